@@ -7,7 +7,7 @@ published.
 
 **Cause.** Each model computes its own penalty, so the same loss function is not the same objective.
 
-**Fix.** If the model has additional outputs and step 0 is not the export, the loss counts as changed, and
+**Fix.** If the model has additional outputs and [other code, `kwargs` or constants](bug-gate-withholds-better-model-with-penalty.md), the loss counts as changed, and
 each label is judged too.
 
 **Test.** `test_lower_penalty_of_the_model_does_not_hide_a_worse_model` in `tests/export/test_gate_inputs.py`.

@@ -15,7 +15,12 @@ refused unless `warm_start.dense_tensors` is `"load"`, because an export of 0.4.
 **Test.** `tests/export/test_warm_start_ties.py`.
 
 **Notes.** Refusing ties in the forward pass again would not help: its remedy, a tie in the constructor, is this trigger.
-A model that removes or reverses the tie of an export of 0.4.0 still loads the untrained values, which is an expected failure
-there. That export equals one with two trained parameters, and the old code is not available to a warm start.
 
-**Cost.** One optional field in commits and exports. A new tie of two trained layers now needs `"load"`.
+An export of 0.4.0 has only hashes of its code, but the replaced parameter has an optimizer state of zero. A changed model
+that has a gradient for such a parameter is refused, if another one of that shape was trained. Loading that other one would
+be a guess: a layer that the old model never used has the same state. The gradient is required because unused layers are common,
+such as the template of `nn.TransformerEncoder`. SGD has no state, and a weight decay in the gradient fills it, so the
+untrained values are still loaded there, which is an expected failure. They are also loaded if a zero-initialized layer hides the gradient.
+
+**Cost.** One optional field in commits and exports. A new tie of two trained layers now needs `"load"`, and so does the
+first use of a layer that the job of an earlier release never trained. The model check runs one more pass.

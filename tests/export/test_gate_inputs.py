@@ -8,7 +8,8 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
-from shardembed.errors import WorkerError
+from shardembed.errors import QualityGateError, WorkerError
+from shardembed.export import verdict
 from shardembed.export.baseline_scoring import load_with_objective
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.model import load_model
@@ -18,8 +19,8 @@ from tests.export.test_gate_comparability import (
     compute_served_loss,
     inject_scorer_fault,
 )
-from tests.export.test_quality_gate import check_withheld
-from tests.support.nights import CITY_TABLE, ITEM_TABLE, Nights
+from tests.export.test_quality_gate import MASKED, check_withheld
+from tests.support.nights import CITY_TABLE, ITEM_TABLE, MODEL_SOURCE, Nights
 
 HASHED_ITEMS = ITEM_TABLE | {"num_embeddings": 10007, "hash": True}
 PENALTY_SOURCE = """
@@ -87,6 +88,99 @@ def test_export_reads_a_list_column_that_the_job_has_removed_with_its_separator(
     expected = compute_served_loss(nights)
     summary = nights.run_job(job_path, "export.max_log_loss_increase=1")
     assert get_baseline_loss(summary) == expected
+
+
+def write_text_job(nights, format_row=None, **data):
+    """Write a night as CSV without a header. `format_row` maps an item and a city to two fields."""
+    format_row = format_row or (lambda item, city: f'"id\\{item}",{city}')
+    paths = {split: f"night-{nights.night_count}-{split}.csv" for split in ("train", "eval")}
+    data = {"column_names": ["label", "price", "item", "city"]} | paths | data
+    job_path = nights.write_job(data=data)
+    for path in (nights.directory / name for name in paths.values()):
+        lines = (
+            f"{row['label']},{row['price']},{format_row(row['item'], row['city'])}\n"
+            for row in pq.read_table(path.with_suffix(".parquet")).to_pylist()
+        )
+        path.write_text("".join(lines))
+    return job_path
+
+
+def compute_text_loss(nights, items):
+    """Return the log loss of the published model on the last night. `items` formats its IDs."""
+    path = nights.directory / f"night-{nights.night_count - 1}-eval.parquet"
+    columns = pq.read_table(path).to_pydict()
+    columns["item"] = [items.format(item) for item in columns["item"]]
+    scores = load_model(nights.output_directory).predict(columns)
+    return pytest.approx(-np.log(np.where(columns["label"], scores, 1 - scores)).mean(), rel=1e-5)
+
+
+@pytest.mark.parametrize(
+    "data",
+    [
+        {"quoting": False},
+        {"backslash_escapes": True},
+        {"column_names": ["label", "price", "city", "item"]},
+        {"quoting": False, "column_names": ["label", "price", "city", "item"]},
+    ],
+    ids=lambda data: "+".join(data),
+)
+def test_wrong_text_format_does_not_lower_the_baseline(tmp_path, data):
+    nights = Nights(tmp_path, tables=[HASHED_ITEMS])
+    nights.run_job(write_text_job(nights))
+    job_path = write_text_job(nights, **data)
+    with pytest.raises(QualityGateError, match="rose from") as refusal:
+        nights.run_job(job_path, "training.max_steps=1")
+    assert get_baseline_loss(refusal.value.summary) == compute_text_loss(nights, "id\\{}")
+
+
+@pytest.mark.parametrize("max_invalid_rows", [0, 10000])
+@pytest.mark.parametrize(
+    ("old_data", "new_data", "row"),
+    [
+        ({}, {"quoting": False}, 'id{},"{}'),
+        ({"quoting": False}, {}, 'id{},"{}\n,"'),
+        ({"quoting": False}, {}, 'id{},"{}\n0,1,id1,"'),
+        ({}, {"backslash_escapes": True}, 'id{},"{}\\"\n"'),
+        ({"backslash_escapes": True}, {}, "id{},{}\\"),
+        ({}, {"column_names": ["label", "price", "city", "item"]}, "{1},id{0}"),
+        ({}, {"column_names": ["label", "price", "item", "city", "new"]}, "id{},{},0"),
+    ],
+)
+def test_text_format_may_change_with_the_data(tmp_path, old_data, new_data, row, max_invalid_rows):
+    nights = Nights(tmp_path, tables=[HASHED_ITEMS], data={"max_invalid_rows": max_invalid_rows})
+    nights.run_job(write_text_job(nights, "id{},{}".format, **old_data))
+    job_path = write_text_job(nights, row.format, check_quotes=False, **new_data)
+    expected = compute_text_loss(nights, "id{}")
+    assert get_baseline_loss(nights.run_job(job_path, "training.max_steps=0")) == expected
+
+
+def test_export_is_not_scored_on_the_labels_of_another_column(tmp_path):
+    nights = Nights(tmp_path, tables=[HASHED_ITEMS])
+    names = ["city", "price", "item", "label"]
+    nights.run_job(write_text_job(nights, lambda item, _: f"{item},{item % 2}", column_names=names))
+    job_path = write_text_job(nights, lambda item, _: f"{item},{item % 2}")
+    expected = compute_text_loss(nights, "{}")
+    summary = nights.run_job(job_path, "export.max_data_shift=off")
+    assert get_baseline_loss(summary) == expected
+
+
+@pytest.mark.parametrize(("penalty", "has_changed_loss"), [("0.001", False), ("0.0", True)])
+def test_new_table_alone_does_not_change_a_penalty(
+    tmp_path, monkeypatch, penalty, has_changed_loss
+):
+    nights, baselines = Nights(tmp_path, **MASKED), []
+    source = MODEL_SOURCE.replace("1e-3", "self.penalty").replace(
+        "super().__init__()",
+        """super().__init__()
+        self.penalty = float(__import__("os").environ["PENALTY"])""",
+    )
+    (tmp_path / "nightly_model.py").write_text(source)
+    monkeypatch.setenv("PENALTY", "0.001")
+    nights.run_night()
+    monkeypatch.setenv("PENALTY", penalty)
+    monkeypatch.setattr(verdict, "find_gate_failure", lambda *args: baselines.append(args[2]))
+    nights.run_night(tables=[ITEM_TABLE, CITY_TABLE])
+    assert baselines[0].export_result and baselines[0].has_changed_loss == has_changed_loss
 
 
 def test_lower_penalty_of_the_model_does_not_hide_a_worse_model(tmp_path):

@@ -289,7 +289,7 @@ def test_retry_that_ends_at_another_step_does_not_undo_a_rollback(nights):
     nights.run_night(training={"deadline": "2999-01-01T00:00:00", "stop_at_deadline": True})
     index = read_index(nights.output_directory)
     index = replace(index, provenance=replace(index.provenance, start_time=time.time()))
-    retry = build_candidate(index, model_digest="0" * 16)
+    retry = build_candidate(index, model_digest="0" * 16, stop_reason="deadline", committed_step=40)
     assert is_publishable(retry, nights)
     restore_previous_export(nights.output_directory)
     verdict = judge_candidate(retry, str(nights.output_directory))
@@ -381,3 +381,21 @@ def test_other_inferred_outputs_do_not_undo_a_rollback(tmp_path, warm_start, mon
     assert nights.read_published_digest() == expected and "was rolled back" in caplog.text
     nights.run_job(path, "model.raw_outputs=[]")
     assert nights.read_published_digest() != expected
+
+
+@pytest.mark.parametrize(
+    ("is_copy", "step", "exit_status"), [(True, 46, 0), (True, 48, 3), (False, 46, 3)]
+)
+def test_job_replaces_a_shorter_copy_of_itself(nights, is_copy, step, exit_status):
+    run_reference(load_job(nights.write_job()), nights.directory / "original")
+    index = read_index(nights.directory / "original")
+    trainer = ReferenceTrainer(index.job)
+    trainer.progress = replace(trainer.progress, step=step)
+    trainer.dense_values[0, 0] += 0.5
+    start_time = index.provenance.start_time if is_copy else time.time()
+    provenance = replace(index.provenance, training_hash="other steps", start_time=start_time)
+    summary = Summary(model_digest=trainer.get_digest(), stop_reason="max_steps")
+    output = str(nights.output_directory)
+    trainer.export_model(output, summary, provenance.order_after(index.provenance))
+    verdict = judge_candidate(build_candidate(index, committed_step=47), output)
+    assert (verdict.is_publishable, verdict.exit_status) == (not exit_status, exit_status)

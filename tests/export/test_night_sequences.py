@@ -137,16 +137,20 @@ def test_late_file_is_refused_after_an_export_without_file_hashes(upgraded_night
         run_constant_pattern(upgraded_nights, [(0,), (1,), (2,), (2, 3)])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=InvalidJobError, reason="The fourth job equals a retry with a late file"
-)
 def test_growing_directory_continues_an_export_without_file_hashes(upgraded_nights):
     run_constant_pattern(upgraded_nights, [range(count) for count in range(1, 6)])
 
 
-def test_growing_directory_continues_after_one_night_with_other_settings(upgraded_nights):
-    windows = [range(count) for count in range(1, 8)]
-    run_constant_pattern(upgraded_nights, windows, {3: ["training.max_steps=1000000000"]})
+def test_growing_directory_with_a_holdout_continues_such_an_export(upgraded_nights):
+    upgraded_nights.sections |= {"data": {"eval": None, "eval_fraction": 0.1}}
+    for night_index in range(5):
+        upgraded_nights.write_job(sample_count=256, training={"epochs": 2})
+        run_window(upgraded_nights, night_index, "*")
+
+
+def test_growing_directory_continues_after_one_night_with_other_settings(nights):
+    windows = [(0,), *(range(1, count) for count in range(2, 8))]
+    run_constant_pattern(nights, windows, {2: ["training.max_steps=1000000000"]})
 
 
 def test_late_file_under_a_constant_pattern_is_refused_if_no_night_repeats_files(nights):

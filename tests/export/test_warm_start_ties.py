@@ -1,5 +1,7 @@
 """A warm start loads the values that the export's forward pass read, or is refused."""
 
+import contextlib
+
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
@@ -34,18 +36,24 @@ def predict_after_warm_start(directory, statements, mode="auto"):
     return train_and_predict(directory / mode, statements, **options)
 
 
-@pytest.fixture
-def release_scores(tmp_path, monkeypatch):
-    """Write an export that does not record its late tie, like one of release 0.4.0."""
+def train_as_release(directory, statements, **job_options):
+    """Write an export with two probes and without late ties, like one of release 0.4.0."""
     describe_code = description.describe_code
 
     def describe_without_ties(runner):
         layout, hashes = describe_code(runner)
-        return replace(layout, late_ties=()), hashes
+        constants = layout.code.constants
+        constants = replace(constants, probe_logits=constants.probe_logits[:2])
+        return replace(layout, late_ties=(), code=replace(layout.code, constants=constants)), hashes
 
-    with monkeypatch.context() as patch:
+    with pytest.MonkeyPatch.context() as patch:
         patch.setattr(description, "describe_code", describe_without_ties)
-        return train_and_predict(tmp_path / "old", LATE_TIE)
+        return train_and_predict(directory / "old", statements, **job_options)
+
+
+@pytest.fixture
+def release_scores(tmp_path):
+    return train_as_release(tmp_path, LATE_TIE)
 
 
 @pytest.mark.parametrize(
@@ -88,9 +96,39 @@ def test_new_tie_of_equal_values_is_loaded(tmp_path):
     np.testing.assert_allclose(scores, expected, atol=1e-6)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="The export does not show its untrained parameter"
-)
-def test_unrecorded_tie_may_be_removed(tmp_path, release_scores):
-    scores = predict_after_warm_start(tmp_path, (LAYERS, USE_LAYERS))
+@pytest.mark.parametrize("tie", ["", "self.second.weight = self.first.weight\n"])
+def test_unrecorded_tie_must_be_recorded_before_it_ends(tmp_path, release_scores, tie):
+    statements = (LAYERS, tie + USE_LAYERS)
+    with pytest.raises(InvalidJobError, match=r"trains 'first\.weight', which had no gradient"):
+        predict_after_warm_start(tmp_path, statements)
+    predict_after_warm_start(tmp_path, LATE_TIE)
+    (tmp_path / "next").mkdir()
+    (tmp_path / "auto").rename(tmp_path / "next/old")
+    scores = predict_after_warm_start(tmp_path / "next", statements)
     np.testing.assert_allclose(scores, release_scores, atol=1e-6)
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        pytest.param(LATE_TIE, id="kept tie"),
+        pytest.param((LAYERS, "extra = self.second(dense).sum(1)"), id="unused layer"),
+        pytest.param((LAYERS, USE_LAYERS), id="no tie"),
+    ],
+)
+def test_other_changes_of_a_model_without_recorded_ties_are_loaded(tmp_path, statements):
+    expected = train_as_release(tmp_path, statements)
+    scores = predict_after_warm_start(tmp_path, (statements[0], f"{statements[1]} + 0.01"))
+    np.testing.assert_allclose(scores, 1 / (1 + (1 / expected - 1) / np.exp(0.01)), atol=1e-5)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="No optimizer state shows the untrained parameter"
+)
+def test_unrecorded_tie_of_a_job_with_sgd_may_be_removed(tmp_path):
+    expected = train_as_release(
+        tmp_path, LATE_TIE, optimizer={"dense": {"name": "sgd", "lr": 0.01}}
+    )
+    with contextlib.suppress(InvalidJobError):
+        scores = predict_after_warm_start(tmp_path, (LAYERS, USE_LAYERS))
+        np.testing.assert_allclose(scores, expected, atol=1e-6)

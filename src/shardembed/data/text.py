@@ -245,6 +245,11 @@ class TextSource:
             for block_index in range(first, index.row_starts.searchsorted(stop)):
                 text = self.read_block(stream, index.blocks[block_index])
                 scan = self.scan(text, is_erasing=True, field_count=len(names))
+                if len(scan.record_lines) != index.blocks[block_index].row_count:
+                    raise InvalidInputError(
+                        f"{self.url} was listed with another data.quoting or "
+                        "data.backslash_escapes, which gives other rows."
+                    )
                 if len(scan.record_lines):
                     lines = scan.record_lines.astype(np.int64) + index.line_starts[block_index] + 1
                     batch = self.parse_block(text, names, column_names, scan.field_counts)

@@ -1,5 +1,6 @@
 """What the quality gate knows about the export from which a job started."""
 
+import itertools
 from collections.abc import Callable
 
 import msgspec
@@ -7,7 +8,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from shardembed.config.identity import describe_arithmetic
-from shardembed.config.job import FORMAT_KEYS, Job
+from shardembed.config.job import FORMAT_KEYS, DataConfig, Job
 from shardembed.errors import InvalidJobError
 from shardembed.export.index import ExportIndex
 from shardembed.export.loss_statistics import has_constant_labels
@@ -23,8 +24,11 @@ NON_SCORING_SETTINGS = (
     "seed",
     "model.loss",
     "training.batch_size",
-    *(f"data.{key}" for key in FORMAT_KEYS if key != "list_separator"),  # It selects rows.
+    *(f"data.{key}" for key in FORMAT_KEYS),  # `list_input_formats` compares them.
 )
+# These only locate the fields, and a wrong value makes the input invalid. Every other one of
+# FORMAT_KEYS can give a feature other values.
+NON_SCORING_FORMAT_KEYS = ("format", "delimiter", "header", "check_quotes")
 
 
 class RecordedEvaluation(Struct, frozen=True):
@@ -98,6 +102,31 @@ def describe_scoring(job: Job) -> dict[str, str]:
     return {key: text for key, text in settings.items() if not key.startswith(NON_SCORING_SETTINGS)}
 
 
+def list_target_columns(job: Job, data: DataConfig) -> list[str | None]:
+    """Return `data.column_names`, with None for each name that is no label or weight of `job`."""
+    targets = (*job.data.label_names, job.data.sample_weight)
+    return [name if name in targets else None for name in data.column_names]
+
+
+def list_input_formats(job: Job, index: ExportIndex) -> list[DataConfig]:
+    """Return `job.data`, followed by its variants with format settings of the export.
+
+    A changed setting follows a change of the data, or is a mistake. Only scores show which.
+    """
+    choices = {
+        key: dict.fromkeys(getattr(data, key) for data in (job.data, index.job.data))
+        for key in FORMAT_KEYS
+        if key not in NON_SCORING_FORMAT_KEYS
+    }
+    variants = (
+        replace(job.data, **dict(zip(choices, values, strict=True)))
+        for values in itertools.product(*choices.values())
+    )
+    # Losses on other labels are not comparable.
+    targets = list_target_columns(job, job.data)
+    return [data for data in variants if list_target_columns(job, data) == targets]
+
+
 def has_same_code(layout: DenseLayout, stored: DenseLayout) -> bool:
     sources, stored_sources = (each.code.sources if each.code else {} for each in (layout, stored))
     return sources.keys() == stored_sources.keys() and all(
@@ -124,6 +153,30 @@ def has_same_loss(job: Job, layout: DenseLayout, probe: LossProbe, index: Export
     )
 
 
+def remove_sizes(layout: DenseLayout) -> DenseLayout:
+    """Omit the constants that follow from the number of features: integers and probe logits."""
+    if not (layout.code and (constants := layout.code.constants)):
+        return layout
+    numbers = {path: each for path, each in constants.numbers.items() if type(each) is not int}
+    # The number of probes identifies the release of the record.
+    probe_logits = (b"",) * len(constants.probe_logits)
+    constants = replace(constants, numbers=numbers, probe_logits=probe_logits)
+    return replace(layout, code=replace(layout.code, constants=constants))
+
+
+def has_same_module(job: Job, layout: DenseLayout, index: ExportIndex) -> bool:
+    """Return whether `model.factory` differs from that of the export at most in its inputs."""
+    model, stored_model, layouts = job.model, index.job.model, (layout, index.dense_layout)
+    inputs, stored_inputs = ((each.features, each.data.dense_features) for each in (job, index.job))
+    return (
+        (model.factory, model.kwargs) == (stored_model.factory, stored_model.kwargs)
+        and has_same_code(*layouts)
+        and has_same_constants(
+            *(layouts if inputs == stored_inputs else map(remove_sizes, layouts))
+        )
+    )
+
+
 def starts_as_export(job: Job, layout: DenseLayout, index: ExportIndex) -> bool:
     """Return whether step 0 of `job` computes the scores of its warm start, `index`.
 
@@ -134,6 +187,7 @@ def starts_as_export(job: Job, layout: DenseLayout, index: ExportIndex) -> bool:
     return (
         job.warm_start.dense_tensors != "initialize"
         and describe_scoring(job) == describe_scoring(index.job)
+        and len(list_input_formats(job, index)) == 1
         and (layout.tensors, layout.raw_labels) == (stored.tensors, stored.raw_labels)
         and (
             job.model.factory is None
@@ -172,8 +226,8 @@ def build_baseline(
     )
     if starts_as_export(job, layout, index):
         return baseline
-    if loss_probe.has_additional_outputs:  # The changed model may compute another term of the loss.
-        baseline = replace(baseline, has_changed_loss=True)
+    if loss_probe.has_additional_outputs and not has_same_module(job, layout, index):
+        baseline = replace(baseline, has_changed_loss=True)  # It may compute another penalty.
     result: EvaluationResult | str = "it has none of the labels of the job"
     if job.export.max_log_loss_increase == "off":
         result = "the gate was off at step 0"

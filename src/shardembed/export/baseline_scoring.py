@@ -21,7 +21,7 @@ import psutil
 from msgspec import Struct
 from msgspec.structs import replace
 
-from shardembed.config.job import FORMAT_KEYS, Job
+from shardembed.config.job import FORMAT_KEYS, DataConfig, Job
 from shardembed.data.files import InputUnavailableError
 from shardembed.data.invalid_rows import SkippedSampleQueue
 from shardembed.data.listing import Listing
@@ -33,6 +33,7 @@ from shardembed.errors import (
     ShardembedError,
     WorkerError,
 )
+from shardembed.export.baseline import list_input_formats
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import ExportIndex, InvalidExportError
 from shardembed.export.loss_statistics import get_loss_value, get_objective
@@ -73,8 +74,8 @@ class ShareResult(Struct, frozen=True):
     encoded_metrics: bytes = b""  # Empty for a host without samples.
     error: str = ""
     is_transient: bool = False
-    # The result with the export's own `data.list_separator`, if the job has another one.
-    alternative: "ShareResult | None" = None
+    # The results with the other entries of `list_input_formats`.
+    alternatives: tuple["ShareResult", ...] = ()
 
 
 def select_code_directory(job: Job, index: ExportIndex) -> str:
@@ -157,18 +158,17 @@ def score_export(share: ScoringShare, source: ExportDirectory, index: ExportInde
     )
     model = load_with_objective(directory, index, job)
     result, *alternatives = (
-        score_listing(model, build_reading_job(job, index, separator), listing, position)
-        for separator in dict.fromkeys((job.data.list_separator, index.job.data.list_separator))
+        score_listing(model, build_reading_job(job, index, data), listing, position)
+        for data in list_input_formats(job, index)
     )
-    return replace(result, alternative=next(iter(alternatives), None))
+    return replace(result, alternatives=tuple(alternatives))
 
 
-def build_reading_job(job: Job, index: ExportIndex, list_separator: str | None) -> Job:
-    """Return a job that reads the samples of `job` with the features of the export."""
-    data = replace(index.job.data, **{key: getattr(job.data, key) for key in SAMPLE_KEYS})
+def build_reading_job(job: Job, index: ExportIndex, data: DataConfig) -> Job:
+    """Return a job that reads the samples of `data` with the features of the export."""
     return replace(
         index.job,
-        data=replace(data, list_separator=list_separator),
+        data=replace(index.job.data, **{key: getattr(data, key) for key in SAMPLE_KEYS}),
         training=job.training,
         evaluation=job.evaluation,
         base_directory=job.base_directory,
@@ -185,7 +185,7 @@ def score_listing(model: ExportedModel, job: Job, listing: Listing, position: in
         for batch in iterate_batches(job, listing, "eval", skipped_samples=skipped):
             positions = position + metrics.sample_count + np.arange(batch.sample_count)
             metrics.add_outputs(model.predict_logits(batch, includes_loss=True), batch, positions)
-    except InvalidInputError as error:  # The other `list_separator` may fit the data.
+    except InvalidInputError as error:  # Another input format may fit the data.
         if (result := describe_failure(error)).is_transient:
             raise
         return result
@@ -264,12 +264,12 @@ def read_output(process: subprocess.Popen[bytes], on_poll: Callable[[bool], None
 def merge_shares(index: ExportIndex, results: Sequence[ShareResult]) -> EvaluationResult | str:
     """Return the export's metrics, or why it cannot be scored.
 
-    A new `data.list_separator` follows a change of the data, or is a mistake. The export is better
-    with the separator that the data has.
+    Of the entries of `list_input_formats`, the export is best with the one that the data has.
     """
-    candidates = [merge_results(index, results)]
-    if any(result.alternative for result in results):
-        candidates.append(merge_results(index, [each.alternative or each for each in results]))
+    count = max(len(result.alternatives) for result in results)
+    # A host without samples, or one that cannot load the export, has a single result.
+    rows = [(result, *(result.alternatives or [result] * count)) for result in results]
+    candidates = [merge_results(index, shares) for shares in zip(*rows, strict=True)]
     scored = [each for each in candidates if not isinstance(each, str)]
     return min(scored, key=get_result_rank) if scored else candidates[0]
 

@@ -24,8 +24,8 @@ from shardembed.export.model_identity import (
     ModelIdentity,
     get_job_marker_name,
     get_legacy_marker_name,
-    get_retry_key,
     identify_export,
+    list_retry_keys,
 )
 
 PREVIOUS_SUFFIX = "index.previous"
@@ -81,8 +81,9 @@ def describe_stored_export(index: ExportIndex, index_name: str | None) -> Stored
 def describe_result(index: ExportIndex) -> PublishedResult:
     if index.is_exported_commit or (provenance := index.provenance) is None:
         return PublishedResult(index.model_digest, None)
-    retry_key = get_retry_key(index.job, identify_export(index), provenance)
-    return PublishedResult(index.model_digest, provenance.get_result_key(index.job), retry_key)
+    is_stopped = index.summary.get("stop_reason") == "deadline"
+    keys = list_retry_keys(index.job, identify_export(index), provenance, is_stopped)
+    return PublishedResult(index.model_digest, provenance.get_result_key(index.job), *keys[:1])
 
 
 def find_exports_with_files(file_names: Collection[str]) -> set[str | None]:

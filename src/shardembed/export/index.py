@@ -94,7 +94,7 @@ class StoredExport(Struct, frozen=True):
 class PublishedResult(Struct, frozen=True, array_like=True):
     model_digest: str
     result_key: str | None  # See `Provenance.get_result_key`. None unless a job published it.
-    retry_key: str | None = None  # See `get_retry_key`. None before release 0.4.1.
+    retry_key: str | None = None  # See `list_retry_keys`. None before release 0.4.1.
 
 
 class Publication(Struct, frozen=True):

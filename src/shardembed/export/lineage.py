@@ -2,15 +2,19 @@
 
 import contextlib
 import datetime
+import itertools
 import math
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
 
 from shardembed.config.identity import get_warm_start_paths
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_exported_job
-from shardembed.data.listing import get_patterns
+from shardembed.data.listing import Listing, get_patterns
 from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.history import OutputState, read_index_copies, read_output_state
@@ -20,13 +24,14 @@ from shardembed.export.model_identity import (
     get_job_marker_name,
     get_legacy_marker_name,
     get_marker_name,
-    get_retry_key,
     has_same_definition,
     identify_export,
     identify_model,
     is_same_model,
+    list_retry_keys,
 )
-from shardembed.export.provenance import Ancestor, Provenance
+from shardembed.export.provenance import Ancestor, Provenance, build_provenance, hash_document
+from shardembed.export.warm_start import list_loaded_names
 from shardembed.models.layout import DenseLayout
 from shardembed.outages import is_outage
 from shardembed.system.threads import start_thread
@@ -107,6 +112,52 @@ def add_predecessors(
         if index and index.provenance:
             provenance = provenance.order_after(index.provenance)
     return record_warm_start(job, provenance, warm_start) if warm_start else provenance
+
+
+def record_inputs(
+    job: Job,
+    provenance: Provenance,
+    listing: Listing,
+    dense_layout: DenseLayout,
+    initial_values: NDArray[np.float32],
+    warm_start: ExportIndex | None,
+) -> Provenance:
+    """Add what tells a new job from its retry, and a retry from the next job.
+
+    `listing` has the training files, and `initial_values` is the dense table of a new module.
+    """
+    loaded_names = list_loaded_names(job, dense_layout, warm_start) if warm_start else ()
+    # The settings determine those of a built-in model, and a factory may read them from a file.
+    checksums = [
+        xxhash.xxh3_64_hexdigest(tensor.get_stored_values(initial_values).data)
+        for tensor in dense_layout.tensors
+        if job.model.factory and tensor.name not in loaded_names
+    ]
+    return msgspec.structs.replace(
+        provenance,
+        initial_values_hash=hash_document(checksums),
+        is_sliding_window=provenance.is_sliding_window
+        or bool(warm_start and begins_with_unlisted_files(listing, warm_start)),
+    )
+
+
+def begins_with_unlisted_files(listing: Listing, index: ExportIndex) -> bool:
+    """Return whether the first files of `listing` are those of an export of release 0.4.0.
+
+    That export has only one hash of all its files. Its sample count shows how many to compare.
+    """
+    if index.provenance is None or index.provenance.file_hashes:
+        return False
+    fraction, sample_count = index.job.data.eval_fraction or 0, index.progress.sample_count
+    row_counts = itertools.accumulate(file.row_count for file in listing.files)
+    for file_count, row_count in enumerate(row_counts, 1):
+        row_stop = row_count - round(row_count * fraction)
+        if row_stop * index.job.training.epochs == sample_count:
+            files = listing.files[:file_count]
+            prefix = msgspec.structs.replace(listing, files=files, row_stop=row_stop)
+            expected = build_provenance(index.job, index.dense_layout, (prefix, prefix), 0, b"")
+            return expected.training_hash == index.provenance.training_hash
+    return False
 
 
 def check_warm_start_unchanged(job: Job, index: ExportIndex | None) -> None:
@@ -299,18 +350,22 @@ def describe_outdated_result(
     digest: str,
     url: str,
     state: OutputState,
+    is_stopped: bool,
 ) -> str | None:
-    """Return why the job's result was withdrawn or replaced in the output `url`, or None."""
+    """Return why the job's result was withdrawn or replaced in the output `url`, or None.
+
+    `is_stopped` says that `training.deadline` has ended the job before its last step.
+    """
     identity, publication = identify_model(digest, job, dense_layout), state.publication
     if state.published and is_same_model(digest, job, dense_layout, state.published):
         return None
     # A job that its deadline has ended gets a new digest from the steps of each rerun.
     result_key = provenance.get_result_key(job)
     digests = [each.model_digest for each in publication.results if each.result_key == result_key]
-    retry_key = get_retry_key(job, identity, provenance)
-    retried_results = [
-        each for each in publication.results if retry_key and each.retry_key == retry_key
-    ]
+    retry_keys = list_retry_keys(job, identity, provenance, is_stopped=True)
+    if is_stopped:  # Two complete runs of one job have the same digest, so they need no key.
+        retry_keys += list_retry_keys(job, identity, provenance, is_stopped=False)
+    retried_results = [each for each in publication.results if each.retry_key in retry_keys]
     marker_names = (
         get_legacy_marker_name(digest, job, dense_layout),
         get_job_marker_name(digest, provenance),
@@ -348,9 +403,9 @@ def describe_withdrawn_ancestor(url: str, state: OutputState, provenance: Proven
 
 
 def describe_lineage_conflict(
-    job: Job, provenance: Provenance, output_url: str, state: OutputState
+    job: Job, provenance: Provenance, step: int, output_url: str, state: OutputState
 ) -> str | None:
-    """Return why the model's warm start forbids replacing `state` of the output, or None."""
+    """Return why the warm start forbids the model of `step` to replace `state`, or None."""
     if job.warm_start is None:
         return None
     if (
@@ -358,6 +413,8 @@ def describe_lineage_conflict(
         and (other := state.published.provenance)
         and other.get_order() > provenance.get_order()
         and other.training_hash != provenance.training_hash
+        # A copy of a commit keeps `start_time`, so with fewer steps it is a part of this job.
+        and not (other.start_time == provenance.start_time and state.published.progress.step < step)
         and not contains_model(provenance.ancestors, identify_export(state.published))
     ):
         return f"{output_url} has the model of a job that started after this one"

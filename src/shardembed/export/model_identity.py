@@ -115,16 +115,24 @@ def get_job_marker_name(digest: str, provenance: Provenance) -> str:
     return get_marker_name(f"{digest}/job/{provenance.training_hash}")
 
 
-def get_retry_key(job: Job, identity: ModelIdentity, provenance: Provenance) -> str | None:
-    """Return a key that a retry without the job's state shares, although it ends at another step.
+def list_retry_keys(
+    job: Job, identity: ModelIdentity, provenance: Provenance, is_stopped: bool
+) -> list[str]:
+    """Return keys that a retry without the job's state shares, although it ends at another step.
 
-    A job that no deadline stops needs none, because its retry has the same digest.
+    `is_stopped` says that the deadline has ended the run. The first key is the one to store. The
+    last covers only what release 0.4.0 recorded alike, so that its rollbacks hold too.
     """
     if not job.training.stop_at_deadline:
-        return None
+        return []
     warm_start = [ancestor.model_digest for ancestor in provenance.ancestors[:1]]
-    definition = (provenance.training_hash, identity.definition_hash)
-    return hash_document((definition, warm_start, job.training.deadline))
+    initializes = job.warm_start is not None and job.warm_start.dense_tensors == "initialize"
+    settings = (job.training.deadline, job.model.raw_outputs, initializes)
+    key = hash_document((provenance.training_hash, settings, warm_start, is_stopped))
+    if provenance.initial_values_hash is None:
+        return [key]
+    values = (identity.definition_hash, provenance.initial_values_hash, provenance.loss_values)
+    return [hash_document((key, values)), key]
 
 
 def get_legacy_marker_name(digest: str, job: Job, dense_layout: DenseLayout) -> str:

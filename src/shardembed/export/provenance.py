@@ -44,6 +44,8 @@ class Provenance(Struct, frozen=True):
     has_constant_patterns: bool = False
     # Whether the warm start was the oldest export of its location, which no rollback withdraws.
     has_oldest_warm_start: bool = False
+    # Of the dense tensors that no warm start replaces. None for a job that began before 0.4.1.
+    initial_values_hash: str | None = None
 
     def get_order(self) -> tuple[float, float]:
         """Return a key that sorts jobs by their start. Clocks decide only if the jobs overlap."""
@@ -85,6 +87,7 @@ class Provenance(Struct, frozen=True):
             is_sliding_window=stored.is_sliding_window,
             has_constant_patterns=stored.has_constant_patterns,
             has_oldest_warm_start=stored.has_oldest_warm_start,
+            initial_values_hash=stored.initial_values_hash,
         )
 
     def add_ancestors(self, ancestors: tuple[Ancestor, ...]) -> "Provenance":

@@ -92,9 +92,10 @@ def judge_replacement(candidate: Candidate, output_url: str, state: OutputState)
     """Decide whether a model that has passed the quality gate may replace `state`."""
     job, provenance, digest = candidate.job, candidate.provenance, candidate.summary.model_digest
     model = (job, candidate.dense_layout, provenance, str(digest))
-    if message := describe_outdated_result(*model, output_url, state):
+    step, is_stopped = candidate.summary.committed_step, candidate.summary.stop_reason == "deadline"
+    if message := describe_outdated_result(*model, output_url, state, is_stopped):
         return Verdict(False, message)
-    reason = describe_lineage_conflict(job, provenance, output_url, state)
+    reason = describe_lineage_conflict(job, provenance, step or 0, output_url, state)
     if reason := reason or describe_early_stop(candidate, state.published):
         return withhold_model(reason, is_final=False)
     message = describe_inactive_gate(job, candidate.baseline is not None)

@@ -1,8 +1,13 @@
 """Checks a model before training, and describes what the checks have found."""
 
 from shardembed.models.code_description import describe_code
+from shardembed.models.compiled import compute_gradient_values
 from shardembed.models.constants import record_initial_variables
-from shardembed.models.determinism import check_determinism
+from shardembed.models.determinism import (
+    check_determinism,
+    create_synthetic_input,
+    get_synthetic_sample_count,
+)
 from shardembed.models.evaluation_mode import create_serving_copy
 from shardembed.models.layout import ModelDescription
 from shardembed.models.loss_probe import probe_loss
@@ -40,6 +45,20 @@ def run_checks(runner: DenseRunner) -> ModelDescription:
         runner.spec.length_pattern,
         mixes_samples,
         loss_probe,
+        list_updated_names(runner),
+    )
+
+
+def list_updated_names(runner: DenseRunner) -> tuple[str, ...]:
+    if runner.job.model.factory is None:
+        return ()
+    synthetic = create_synthetic_input(runner.spec, get_synthetic_sample_count(runner.job), key=0)
+    gradients = runner.train_micro_batch(*synthetic, 0, 0).dense_gradients
+    parameters = runner.layout.tensors[: len(runner.state.parameters)]
+    return tuple(
+        tensor.name
+        for tensor, gradient in zip(parameters, gradients, strict=False)
+        if compute_gradient_values(gradient).any()
     )
 
 

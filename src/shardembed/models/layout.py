@@ -172,6 +172,8 @@ class ModelDescription(Struct, frozen=True):
     # Whether the other samples of a micro-batch may affect a sample's gradient.
     mixes_samples: bool = False
     loss_probe: LossProbe = LossProbe()
+    # The parameters of a factory that have a gradient other than zero on fixed samples.
+    updated_names: tuple[str, ...] = ()
 
 
 def has_same_logits(expected: NDArray, actual: NDArray) -> bool:

@@ -115,7 +115,7 @@ def run_checks(
         yield Check("commit.url", f"{job.commit.url} is writable")
 
     trainer = ReferenceTrainer(msgspec.structs.replace(job, warm_start=None), step_count)
-    layouts, dense_layout = trainer.layouts, trainer.runner.layout
+    layouts, dense_layout = trainer.layouts, trainer.dense_layout
     table_mebibytes = sum(map(count_table_bytes, layouts)) / 2**20
     yield Check(
         "tables",
@@ -123,7 +123,7 @@ def run_checks(
         f"{table_mebibytes:,.1f} MiB including optimizer state and the dense model",
     )
     if job.warm_start is not None:
-        warm_start = WarmStart(job, layouts, dense_layout)
+        warm_start = WarmStart(job, layouts, dense_layout, None, trainer.updated_names)
         for table_index, layout in enumerate(layouts if is_full else ()):
             for _ in warm_start.iterate_chunks(get_table_region(table_index, layout)):
                 pass  # Reading verifies the checksums and the range of the weights.

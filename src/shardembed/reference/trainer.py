@@ -42,6 +42,7 @@ from shardembed.export.lineage import (
     add_predecessors,
     check_warm_start_unchanged,
     find_earlier_result,
+    record_inputs,
 )
 from shardembed.export.model import isolate_torch_state
 from shardembed.export.provenance import Provenance, build_provenance
@@ -117,7 +118,7 @@ class ReferenceTrainer:
         dense_layout, self._is_interleaved = description.layout, description.is_interleaved
         self._interleaves_predictions = description.interleaves_predictions
         self.dense_layout = dense_layout
-        self.loss_probe = description.loss_probe
+        self.loss_probe, self.updated_names = description.loss_probe, description.updated_names
         self.layouts = build_table_layouts(job, dense_layout.row_count)
         self.tables = [SparseTable(index, item) for index, item in enumerate(self.layouts[:-1])]
         self.dense_values = self.runner.get_initial_values()
@@ -136,7 +137,8 @@ class ReferenceTrainer:
             self.warm_start_index = index = read_warm_start_index(job)
             self.job = inherit_id_notations(job, index.job)
             try:
-                self._load_warm_start(WarmStart(job, self.layouts, dense_layout, index))
+                warm_start = WarmStart(job, self.layouts, dense_layout, index, self.updated_names)
+                self._load_warm_start(warm_start)
             except InvalidExportError:
                 check_warm_start_unchanged(job, index)
                 raise
@@ -420,6 +422,8 @@ def run_reference(
             logger.warning(earlier.message)
             return add_wall_seconds(earlier.summary, launch_time)
         provenance = add_predecessors(job, provenance, index, output)
+        initial_values = trainer.runner.get_initial_values()
+        provenance = record_inputs(job, provenance, train_listing, layout, initial_values, index)
         if index and eval_listing.sample_count:
             limited_job = limit_row_counts(job, get_row_counts(index))
             baseline = build_baseline(

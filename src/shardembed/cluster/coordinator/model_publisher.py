@@ -43,6 +43,7 @@ from shardembed.export.lineage import (
     describe_lineage_conflict,
     describe_outdated_result,
     find_earlier_result,
+    record_inputs,
     recover_ancestors,
 )
 from shardembed.export.model_identity import is_same_model
@@ -106,7 +107,11 @@ class ModelPublisher:
             model = (host.job, prepared.dense_layout, prepared.step_count, self.provenance)
             if result := find_earlier_result(*model, index, output):
                 return result
-        self.provenance = add_predecessors(host.job, self.provenance, self._warm_start, output)
+        provenance = add_predecessors(host.job, self.provenance, self._warm_start, output)
+        dense_model = (prepared.dense_layout, prepared.workers.pool.get_initial_dense_values())
+        self.provenance = record_inputs(
+            host.job, provenance, prepared.listing, *dense_model, self._warm_start
+        )
         check_held_out(host.job, prepared.listing, prepared.eval_listing)
         check_deadline(host.job.training, host.deadline_time)
         return None
@@ -147,7 +152,9 @@ class ModelPublisher:
         if state.published and is_same_model(digest, job, layout, state.published):
             message += " The last commit is already published."
             return build_earlier_result(state.published, message)
-        if refusal := describe_outdated_result(job, layout, self.provenance, digest, output, state):
+        model = (job, layout, self.provenance, digest)
+        is_stopped = head.step < self._host.get_prepared_job().step_count
+        if refusal := describe_outdated_result(*model, output, state, is_stopped):
             return EarlierResult(f"{message} {refusal}", build_summary(head, "deadline", 0))
         return None
 
@@ -196,7 +203,8 @@ class ModelPublisher:
         if output and job.warm_start and not reason:
             with contextlib.suppress(OSError, ShardembedError):  # Training needs no output.
                 state = read_output_state(ExportDirectory(output))
-                reason = describe_lineage_conflict(job, self.provenance, output, state)
+                step_count = self._host.get_prepared_job().step_count
+                reason = describe_lineage_conflict(job, self.provenance, step_count, output, state)
         if reason:
             logger.warning("This job's model may not be published: %s.", reason)
 
