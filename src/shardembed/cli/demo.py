@@ -11,6 +11,7 @@ import typer
 from shardembed.cli.console import error_console
 from shardembed.cli.options import HostsOption, OverridesOption, WorkersPerHostOption
 from shardembed.cli.train import report_outcome
+from shardembed.errors import InvalidJobError
 
 
 def run_demo(
@@ -32,7 +33,14 @@ def run_demo(
     from shardembed.launcher.local_cluster import LocalCluster, run_local_cluster
 
     with contextlib.ExitStack() as stack:
-        root = directory or Path(stack.enter_context(tempfile.TemporaryDirectory("-shardembed")))
+        try:
+            root = Path(
+                directory or stack.enter_context(tempfile.TemporaryDirectory("-shardembed"))
+            )
+        except OSError as error:
+            raise InvalidJobError(
+                f"Cannot create a temporary directory: {error}. Set TMPDIR, or pass --directory."
+            ) from error
         job_path = root / "data" / "job.toml"
         if not job_path.exists():
             error_console.print(f"Generating a click log in {job_path.parent}")

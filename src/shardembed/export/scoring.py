@@ -83,6 +83,7 @@ class ScoringSession(NamedTuple):
     path: str
     export_index: ExportIndex
     listed: ScoringInput
+    start_method: str  # Of the worker processes.
 
 
 class ScoringTask(NamedTuple):
@@ -249,27 +250,34 @@ def create_tasks(listing: Listing, worker_count: int) -> Iterator[ScoringTask]:
             yield ScoringTask(listing.files[file_index], task_start, task_stop)
 
 
+def start_fork_server() -> str:
+    """Return the start method of the workers. The server imports PyTorch once for all of them."""
+    multiprocessing.set_forkserver_preload([__name__, "shardembed.models.runner"])
+    try:
+        multiprocessing.forkserver.ensure_running()
+    except OSError:  # Its socket needs a writable temporary directory with a short path.
+        return "spawn"
+    return "forkserver"
+
+
 @contextlib.contextmanager
 def open_session(request: ScoringRequest) -> Iterator[ScoringSession]:
     """This sets the environment of the workers."""
     listed_index = ExportDirectory(request.export_url).read_index()
     listed = list_input(request, listed_index)
     os.environ.update(get_worker_environment(listed.job))
-    # The server imports PyTorch once for all workers, while this process verifies the export.
-    context = multiprocessing.get_context("forkserver")
-    context.set_forkserver_preload([__name__, "shardembed.models.runner"])
     with contextlib.ExitStack() as stack:
         # The server is `python -c`, which would import modules from the working directory.
         if not os.environ.get("PYTHONSAFEPATH"):
             os.environ["PYTHONSAFEPATH"] = "1"
             stack.callback(os.environ.pop, "PYTHONSAFEPATH", None)
-        multiprocessing.forkserver.ensure_running()
+        start_method = start_fork_server()  # It starts while this process verifies the export.
         export = open_export(request.export_url, request.code_directory)
         directory, index = stack.enter_context(export)
         if index.export_id != listed_index.export_id:  # It was published during the listing.
             listed = list_input(request, index)
         index = msgspec.structs.replace(index, job=override_format(index.job, request.overrides))
-        yield ScoringSession(directory.path, index, listed)
+        yield ScoringSession(directory.path, index, listed, start_method)
 
 
 def score_files(request: ScoringRequest) -> Iterator[ScoredRows]:
@@ -279,7 +287,7 @@ def score_files(request: ScoringRequest) -> Iterator[ScoredRows]:
 
 
 def score_input(request: ScoringRequest, session: ScoringSession) -> Iterator[ScoredRows]:
-    listing, context = session.listed.listing, multiprocessing.get_context("forkserver")
+    listing, context = session.listed.listing, multiprocessing.get_context(session.start_method)
     worker_count = min(
         request.worker_count or get_core_count(), -(-listing.sample_count // MIN_TASK_ROW_COUNT)
     )
