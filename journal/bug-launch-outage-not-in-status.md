@@ -13,5 +13,4 @@ keeps the reported step of the previous status, and leaves the status of another
 
 **Test.** `tests/cluster/test_startup_status.py`, and that scenario.
 
-**Not fixed.** `status --etcd` asks a coordinator, and none exists yet. It says that the job waits for agents, or that etcd
-has no such job. Naming the cause there needs a new kind of record.
+**Notes.** `status --etcd` needed [a new kind of record](bug-launch-outage-not-in-metrics-or-etcd.md).

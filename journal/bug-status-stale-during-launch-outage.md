@@ -10,6 +10,4 @@ run, which [another fix](bug-launch-outage-not-in-status.md) ended.
 **Fix.** `train` locks the file `stop-request`. If no agent is registered, `stop` extends that file and waits for the lock. The
 launcher treats that like SIGTERM. A process ID was rejected, because it is wrong in another container.
 
-**Not fixed.** `--metrics-address` is not served during that wait.
-
 **Test.** `test_stop_ends_the_wait_for_storage_at_the_launch` and `test_stop_ends_failed_restarts`.

@@ -1,15 +1,26 @@
 """`status` names an outage that blocks a run before any of its agents has joined."""
 
+import contextlib
+
+import httpx
 import pytest
 from pyarrow import fs
 
-from shardembed.cluster.agent.startup_status import report_startup_waits
+from shardembed.cluster.agent.startup_status import (
+    publish_startup_waits,
+    report_startup_waits,
+    serve_startup_metrics,
+)
 from shardembed.cluster.agent.state_directory import lock_directory
+from shardembed.cluster.common.job_metadata import JobMetadata
 from shardembed.data.filesystem import resolve_filesystem
-from shardembed.launcher.control import read_directory_status
+from shardembed.launcher.control import fetch_status, read_directory_status
+from shardembed.metadata.etcd import EtcdStore
+from shardembed.telemetry.monitoring import MonitoringServer
 from shardembed.telemetry.status import JobStatus, read_latest_status, write_status
 from tests.cluster.test_storage_outages import wait_for_outage_report
-from tests.support.clusters import wait_until
+from tests.support.clusters import JOB_ID, wait_until
+from tests.support.etcd import reserve_addresses
 from tests.support.s3 import start_s3
 from tests.support.s3_outage import start_outage_proxy
 
@@ -36,6 +47,64 @@ def test_status_names_an_input_outage_at_the_launch(harness, etcd, tmp_path):
         for directory, command in commands.items():
             assert command.get_summary()["model_digest"] == harness.reference[0]["model_digest"]
             assert read_directory_status(directory).phase == "finished"
+
+
+@pytest.mark.parametrize("program", ["agent", "train"])
+def test_metrics_and_etcd_answer_during_an_outage_at_the_launch(harness, etcd, tmp_path, program):
+    harness.write_job(8)
+    harness.add_step_barrier(4)
+    with (
+        start_s3(tmp_path / "s3") as bucket_url,
+        start_outage_proxy() as outage,
+        contextlib.closing(EtcdStore(etcd.urls)) as store,
+    ):
+        filesystem, path = resolve_filesystem(url := f"{bucket_url}/train")
+        source = str(harness.job_path.parent / "train")
+        fs.copy_files(source, path, destination_filesystem=filesystem)
+        outage.set()
+        [address] = reserve_addresses(1)
+        options = (f"--set=data.train={url}", "--metrics-address", address)
+        if program == "agent":
+            command = harness.start_agent("a", etcd, 1, *options)
+        else:
+            command = harness.start_train(1, *options)
+        wait_for_outage_report(command)
+        with httpx.Client(base_url=f"http://{address}", trust_env=False, timeout=60) as client:
+            assert client.get("/healthz").status_code == 503
+            assert 'phase="waiting"} 1.0' in client.get("/metrics").text
+            if program == "agent":
+                wait_until(JobMetadata(store, JOB_ID).list_startup_waits, "the agent's record")
+                status = fetch_status(store, JOB_ID, None)
+                assert status.phase == "waiting" and url in status.waiting_for
+            outage.clear()
+            harness.wait_for_fault("barrier")
+            wait_until(lambda: client.get("/healthz").status_code == 200, "a healthy job")
+        assert JobMetadata(store, JOB_ID).list_startup_waits() == []
+        harness.faults.release("barrier")
+        assert command.get_summary()["model_digest"] == harness.reference[0]["model_digest"]
+
+
+def test_record_of_a_wait_is_redacted_and_outlives_an_expired_lease(etcd):
+    with contextlib.closing(EtcdStore(etcd.urls)) as store:
+        metadata = JobMetadata(store, "job")
+        with publish_startup_waits(lambda: EtcdStore(etcd.urls), "job") as publish_wait:
+            publish_wait("hdfs://user:secret@host/input is unavailable")
+            [reason] = wait_until(metadata.list_startup_waits, "a record")
+            assert "host/input" in reason and "secret" not in reason
+            [key] = store.list_prefix(metadata.startup_wait_prefix)
+            store.revoke_lease(int(key.rpartition("/")[2]))
+            assert wait_until(metadata.list_startup_waits, "another record") == [reason]
+            metadata.request_stop()
+            assert fetch_status(store, "job", None).phase == "stopped"
+        assert metadata.list_startup_waits() == []
+
+
+def test_used_metrics_address_is_left_to_the_server_of_the_run():
+    with (
+        contextlib.closing(MonitoringServer("127.0.0.1:0", None, lambda: True)) as server,
+        serve_startup_metrics(server.address, "job"),
+    ):
+        assert httpx.get(f"http://{server.address}/healthz", trust_env=False).status_code == 200
 
 
 def test_status_is_renewed_and_keeps_the_reported_step(tmp_path):

@@ -1,5 +1,6 @@
 """`shardembed agent`."""
 
+import functools
 import os
 import sys
 from pathlib import Path
@@ -86,7 +87,11 @@ def run_agent(
     from shardembed.cli.rendering import ProgressDisplay
     from shardembed.cluster.agent import main
     from shardembed.cluster.agent.signals import unblock_sigterm
-    from shardembed.cluster.agent.startup_status import report_startup_waits
+    from shardembed.cluster.agent.startup_status import (
+        publish_startup_waits,
+        report_startup_waits,
+        serve_startup_metrics,
+    )
     from shardembed.cluster.agent.state_directory import lock_directory
     from shardembed.config.loader import load_job
     from shardembed.data.dense_vectors import expand_dense_vectors
@@ -98,11 +103,17 @@ def run_agent(
             unblock_sigterm()
         error_console.print(reason)
         report_wait(reason)
+        publish_wait(reason)
 
     if max_hosts is not None and max_hosts < min_hosts:
         raise InvalidJobError(f"--max-hosts {max_hosts} is less than --min-hosts {min_hosts}.")
     lock = lock_directory(state_directory)
-    with report_startup_waits(state_directory, job_id, lock) as report_wait:
+    open_store = functools.partial(open_etcd, etcd, etcd_ca, etcd_certificate, etcd_key, etcd_user)
+    with (
+        serve_startup_metrics(metrics_address, job_id),
+        report_startup_waits(state_directory, job_id, lock) as report_wait,
+        publish_startup_waits(open_store, job_id) as publish_wait,
+    ):
         job = retry_during_outage(
             lambda: expand_dense_vectors(load_job(job_path, overrides or ())),
             wait_timeout,
@@ -125,12 +136,7 @@ def run_agent(
         ),
     )
     with ProgressDisplay() as display:
-        outcome = main.run_agent(
-            job,
-            settings,
-            lambda: open_etcd(etcd, etcd_ca, etcd_certificate, etcd_key, etcd_user),
-            display.update,
-        )
+        outcome = main.run_agent(job, settings, open_store, display.update)
     try:
         exit_status = report_outcome(outcome, RESUME_ADVICE)
     except ShardembedError as error:

@@ -84,10 +84,12 @@ def read_existing_state(metadata: JobMetadata) -> JobState:
 
 def fetch_status(store: MetadataStore, job_id: str, token: str | None) -> JobStatus:
     """Ask the coordinator. Without one, describe the job from its records."""
-    state = read_existing_state(JobMetadata(store, job_id))
+    metadata = JobMetadata(store, job_id)
+    reasons = metadata.list_startup_waits()
+    state = metadata.read_state() if reasons else read_existing_state(metadata)
     phase: Phase = "waiting"
-    waiting_for = "agents"
-    if state.outcome:
+    waiting_for = reasons[0] if reasons else "agents"
+    if state.outcome and not reasons:
         phase, waiting_for = state.outcome.phase, state.outcome.message
     if state.is_stop_requested and phase != "finished":
         phase, waiting_for = "stopped", f"The job was stopped. {RESUME_ADVICE}"
@@ -95,9 +97,13 @@ def fetch_status(store: MetadataStore, job_id: str, token: str | None) -> JobSta
         try:
             with contextlib.closing(RpcClient(job_id, token)) as client:
                 address = coordinator.address
-                return call_control_method(
+                status = call_control_method(
                     client, address, "status", None, JobStatus, STATUS_TIMEOUT_SECONDS
                 )
+            if reasons and status.phase == "waiting":
+                waiting_for = f"{status.waiting_for}. An agent cannot start, because {reasons[0]}"
+                return msgspec.structs.replace(status, waiting_for=waiting_for)
+            return status
         except RecoverableError as error:
             phase = "waiting"
             waiting_for = f"unknown, because the coordinator does not answer: {error}"

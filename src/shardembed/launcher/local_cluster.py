@@ -13,7 +13,7 @@ from pathlib import Path
 from msgspec import Struct, structs
 
 from shardembed.cluster.agent.signals import catch_stop_signals
-from shardembed.cluster.agent.startup_status import report_startup_waits
+from shardembed.cluster.agent.startup_status import report_startup_waits, serve_startup_metrics
 from shardembed.cluster.agent.state_directory import (
     LOCAL_JOB_ID,
     check_directory_kind,
@@ -319,8 +319,12 @@ def run_local_cluster(
 
         retry_arguments = (cluster.timeouts.wait_seconds, report_wait, stop_requested)
         directory = cluster.state_directory
+        initial_job_id = "" if job.commit.url else LOCAL_JOB_ID  # The URL decides it.
         try:
-            with report_startup_waits(directory, None, contextlib.nullcontext()) as store_wait:
+            with (
+                serve_startup_metrics(cluster.metrics_address, initial_job_id),
+                report_startup_waits(directory, None, contextlib.nullcontext()) as store_wait,
+            ):
                 job = retry_during_outage(lambda: expand_dense_vectors(job), *retry_arguments)
                 job_id, run_token = retry_during_outage(
                     lambda: acquire_job_id(job, directory, stack, assign_cores(cluster)[0]),

@@ -110,6 +110,7 @@ class JobMetadata:
         self.state_prefix = f"{self.prefix}state/"
         self.member_prefix = f"{self.prefix}members/"
         self.agent_prefix = f"{self.prefix}agents/"
+        self.startup_wait_prefix = f"{self.prefix}startup-waits/"
         self._write_failure: WriteFailure | None = None
         # All that this process has learned of. `read_state` ignores the records that have one.
         self.superseded_nonces: frozenset[str] = frozenset()
@@ -173,6 +174,15 @@ class JobMetadata:
         Their records have no lease, which a paused or cut-off agent would lose.
         """
         return self._list_records(self.agent_prefix)
+
+    def publish_startup_wait(self, reason: str, lease: int) -> None:
+        """Store why an agent cannot register yet. Only `status` reads it."""
+        key = f"{self.startup_wait_prefix}{lease}"
+        self.store.transact({}, {key: msgspec.json.encode(reason)}, lease=lease)
+
+    def list_startup_waits(self) -> list[str]:
+        entries = self.store.list_prefix(self.startup_wait_prefix).values()
+        return [msgspec.json.decode(entry.value, type=str) for entry in entries]
 
     def delete_agent_record(self, member: MemberRecord) -> None:
         self.store.transact({}, {}, [self.agent_prefix + member.disk_id])
