@@ -16,6 +16,7 @@ from tests.support.etcd import reserve_addresses
 START_TIMEOUT_SECONDS = 120
 BUCKET = "test-bucket"
 ACCESS_KEY, SECRET_KEY, REGION = "test-access-key", "test-secret-key", "us-east-1"
+SECOND_ACCESS_KEY, SECOND_SECRET_KEY = "second-access-key", "second-secret-key"
 PORT_OPTIONS = [
     f"-{service}.{option}"
     for service in ("s3", "filer", "master", "volume")
@@ -57,7 +58,10 @@ def start_s3(directory):
     weed = find_weed()
     directory.mkdir(parents=True, exist_ok=True)
     addresses = reserve_addresses(len(PORT_OPTIONS))
-    credentials = [{"accessKey": ACCESS_KEY, "secretKey": SECRET_KEY}]
+    credentials = [
+        {"accessKey": ACCESS_KEY, "secretKey": SECRET_KEY},
+        {"accessKey": SECOND_ACCESS_KEY, "secretKey": SECOND_SECRET_KEY},
+    ]
     identity = {"name": "test", "credentials": credentials, "actions": ["Admin"]}
     (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
     environment = {

@@ -13,6 +13,7 @@ from shardembed.checkpoint.files import Bytes, ManagedFileStore
 from shardembed.data.file_operations import (
     delete_if_exists,
     list_file_sizes,
+    read_file_info,
     read_from_file,
     write_with_backpressure,
 )
@@ -96,7 +97,7 @@ class ObjectStore:
             except OSError as error:
                 # Arrow raises FileNotFoundError only if the object is missing when it is opened.
                 # The type of a later error depends on whether the reply fits into the buffer.
-                info = self._filesystem.get_file_info(f"{self._path}/{name}")
+                info = read_file_info(self._filesystem, f"{self._path}/{name}")
                 if info.type == pyarrow.fs.FileType.NotFound:
                     raise FileNotFoundError(f"{self.location}/{name} was deleted") from error
                 raise
@@ -107,7 +108,7 @@ class ObjectStore:
         return list_file_sizes(self._filesystem, self._path)
 
     def get_modification_time(self, name: str) -> float | None:
-        modification_time = self._filesystem.get_file_info(f"{self._path}/{name}").mtime
+        modification_time = read_file_info(self._filesystem, f"{self._path}/{name}").mtime
         return modification_time.timestamp() if modification_time else None
 
     def delete_file(self, name: str) -> None:

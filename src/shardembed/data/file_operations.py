@@ -8,6 +8,7 @@ from typing import IO, TypeAlias, TypeVar
 import pyarrow as pa
 from pyarrow import fs
 
+from shardembed.data.filesystem import call_with_current_keys
 from shardembed.system.durability import fsync_file
 
 OutputStream: TypeAlias = IO[bytes] | io.RawIOBase | pa.NativeFile
@@ -41,9 +42,13 @@ def read_from_file(
     filesystem: fs.FileSystem, path: str, read: Callable[[pa.NativeFile], Content]
 ) -> Content:
     """Call `read` with the open file. A failed read of a few bytes raises S3's own error."""
-    try:
-        with filesystem.open_input_file(path) as file:
+
+    def read_file(client: fs.FileSystem) -> Content:
+        with client.open_input_file(path) as file:
             return read(file)
+
+    try:
+        return call_with_current_keys(filesystem, read_file)
     except OSError as error:
         if HIDDEN_ERROR_TEXT not in str(error):
             raise
@@ -62,9 +67,18 @@ def write_with_backpressure(stream: OutputStream, content: bytes | memoryview) -
         stream.flush()
 
 
+def read_file_info(filesystem: fs.FileSystem, path: str) -> fs.FileInfo:
+    return call_with_current_keys(filesystem, lambda client: client.get_file_info(path))
+
+
+def list_file_infos(filesystem: fs.FileSystem, directory: str) -> list[fs.FileInfo]:
+    selector = fs.FileSelector(directory, allow_not_found=True)
+    entries = call_with_current_keys(filesystem, lambda client: client.get_file_info(selector))
+    return [entry for entry in entries if entry.is_file]
+
+
 def list_file_sizes(filesystem: fs.FileSystem, directory: str) -> dict[str, int]:
-    entries = filesystem.get_file_info(fs.FileSelector(directory, allow_not_found=True))
-    return {entry.base_name: entry.size for entry in entries if entry.is_file}
+    return {entry.base_name: entry.size for entry in list_file_infos(filesystem, directory)}
 
 
 def delete_if_exists(filesystem: fs.FileSystem, path: str) -> None:

@@ -1,7 +1,10 @@
 """PyArrow file systems for paths and URLs."""
 
+import copy
 import functools
 import os
+from collections.abc import Callable
+from typing import TypeVar
 
 import pyarrow as pa
 from pyarrow import fs
@@ -13,6 +16,11 @@ from shardembed.errors import InvalidJobError
 S3_CONNECT_TIMEOUT_SECONDS = 5
 # The time without received data after which a request fails, not a limit on its duration.
 S3_REQUEST_TIMEOUT_SECONDS = 20
+
+Result = TypeVar("Result")
+
+# By the ID of a result of `connect_s3`: its latest copy, and the change time of the keys' file.
+current_s3_clients: dict[int, tuple[fs.FileSystem, int | None]] = {}
 
 
 def resolve_filesystem(url: str | os.PathLike[str]) -> tuple[fs.FileSystem, str]:
@@ -57,10 +65,43 @@ def connect_s3(
     access_key: str | None,
 ) -> fs.FileSystem:
     """Return a shared client. `access_key` is only a cache key: the AWS SDK reads credentials."""
-    return fs.S3FileSystem(
+    change_time = get_credentials_change_time()
+    filesystem = fs.S3FileSystem(
         endpoint_override=endpoint,
         region=region or ("us-east-1" if endpoint else fs.resolve_s3_region(bucket)),
         tls_ca_file_path=ca_file,
         connect_timeout=S3_CONNECT_TIMEOUT_SECONDS,
         request_timeout=S3_REQUEST_TIMEOUT_SECONDS,
     )
+    current_s3_clients[id(filesystem)] = (filesystem, change_time)
+    return filesystem
+
+
+def get_credentials_change_time() -> int | None:
+    path = os.environ.get("AWS_SHARED_CREDENTIALS_FILE") or "~/.aws/credentials"
+    try:
+        return os.stat(os.path.expanduser(path)).st_ctime_ns
+    except OSError:
+        return None
+
+
+def call_with_current_keys(
+    filesystem: fs.FileSystem, request: Callable[[fs.FileSystem], Result]
+) -> Result:
+    """Repeat a failed idempotent `request` with a new client if the credentials file has changed.
+
+    Arrow's S3 client keeps the keys of that file for minutes, and reports a denial in many ways.
+    """
+    if id(filesystem) not in current_s3_clients:
+        return request(filesystem)
+    client, previous_change_time = current_s3_clients[id(filesystem)]
+    try:
+        return request(client)
+    except FileNotFoundError:
+        raise
+    except OSError:
+        if (change_time := get_credentials_change_time()) in (None, previous_change_time):
+            raise
+    client = copy.copy(filesystem)  # It has the same options, and reads the credentials again.
+    current_s3_clients[id(filesystem)] = (client, change_time)
+    return request(client)

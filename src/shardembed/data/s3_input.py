@@ -29,7 +29,7 @@ from shardembed.data.filesystem import (
     get_s3_endpoint,
 )
 from shardembed.data.handles import ByteRange, InputHandle
-from shardembed.data.s3_session import create_reading_session
+from shardembed.data.s3_session import create_reading_session, register_key_reload
 from shardembed.data.s3_upload import split_path, translate_client_errors
 from shardembed.system.threads import map_in_threads
 
@@ -69,11 +69,12 @@ def create_reading_client(region: str, aws_environment: frozenset[tuple[str, str
     )
     ca_file = dict(aws_environment).get("AWS_CA_BUNDLE") or ssl.get_default_verify_paths().cafile
     try:
-        return session.client(
+        client = session.client(
             "s3", region, endpoint_url=get_s3_endpoint(), verify=ca_file, config=config
         )
     except ValueError as error:  # The endpoint is not a valid URL.
         raise OSError(str(error)) from error
+    return register_key_reload(session, client)
 
 
 @translate_client_errors()

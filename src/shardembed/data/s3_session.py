@@ -1,5 +1,6 @@
 """The settings and credentials of boto3. Reads treat them as tolerantly as Arrow's client."""
 
+import contextlib
 import logging
 import os
 from typing import Any
@@ -12,6 +13,11 @@ import botocore.session
 NO_FILE = (None, None, os.devnull, None)
 WITHOUT_CONFIG_FILE = {"config_file": NO_FILE}
 WITHOUT_PROFILES = {"config_file": NO_FILE, "credentials_file": NO_FILE, "profile": (None,) * 4}
+# The sources of credentials that boto3 reads only once.
+FILE_METHODS = ("shared-credentials-file", "config-file")
+# An expired token has the status 400. The reply to a HEAD request has no error code.
+DENIAL_HTTP_STATUSES = (400, 401, 403)
+SIGNING_KEYS_NAME = "shardembed_signing_keys"
 
 
 def remove_empty_variables() -> dict[str, Any]:
@@ -40,3 +46,31 @@ def create_reading_session() -> boto3.Session:
             if not overrides:
                 logging.getLogger("shardembed").warning("%s. S3 is read without it.", error)
     return boto3.Session(botocore_session=session)
+
+
+def register_key_reload(session: boto3.Session, client: Any) -> Any:
+    """Make `client` repeat a denied request if its credentials file now has other keys.
+
+    Keys that work are kept, since `aws configure set` writes the parts of new ones separately.
+    """
+    credentials = session.get_credentials()
+    if credentials is None or credentials.method not in FILE_METHODS:
+        return client
+    provider = session._session.get_component("credential_provider").get_provider(
+        credentials.method
+    )
+
+    def record_keys(request: Any, **_: object) -> None:
+        request.context[SIGNING_KEYS_NAME] = credentials.get_frozen_credentials()
+
+    def get_retry_delay(response: Any, request_dict: dict[str, Any], **_: object) -> int | None:
+        if response is None or response[0].status_code not in DENIAL_HTTP_STATUSES:
+            return None
+        with contextlib.suppress(botocore.exceptions.BotoCoreError):  # The file is being written.
+            vars(credentials).update(vars(provider.load() or credentials))
+        keys = credentials.get_frozen_credentials()
+        return None if request_dict["context"].get(SIGNING_KEYS_NAME, keys) == keys else 0
+
+    client.meta.events.register("before-sign.s3", record_keys)
+    client.meta.events.register_first("needs-retry.s3", get_retry_delay)
+    return client

@@ -26,7 +26,7 @@ from shardembed.data.filesystem import (
     S3_REQUEST_TIMEOUT_SECONDS,
     get_s3_endpoint,
 )
-from shardembed.data.s3_session import create_session
+from shardembed.data.s3_session import create_session, register_key_reload
 from shardembed.outages import OUTAGE_HTTP_STATUSES, is_outage
 
 MIN_PART_BYTES = 10 * 2**20
@@ -57,9 +57,11 @@ def create_client(region: str, aws_environment: frozenset[tuple[str, str]], is_b
         request_checksum_calculation="when_required",
     )
     try:
-        return create_session().client("s3", region, endpoint_url=get_s3_endpoint(), config=config)
+        session = create_session()
+        client = session.client("s3", region, endpoint_url=get_s3_endpoint(), config=config)
     except ValueError as error:  # The endpoint is not a valid URL.
         raise OSError(str(error)) from error
+    return register_key_reload(session, client)
 
 
 def get_client(filesystem: fs.S3FileSystem, is_brief: bool = False) -> Any:

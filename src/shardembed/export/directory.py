@@ -13,8 +13,10 @@ from shardembed.data.file_operations import (
     OutputStream,
     create_durable_file,
     delete_if_exists,
+    list_file_infos,
     list_file_sizes,
     move_file,
+    read_file_info,
     read_from_file,
     write_with_backpressure,
 )
@@ -129,12 +131,11 @@ class ExportDirectory:
 
     def list_write_times(self) -> dict[str, float]:
         """Return the Unix time of the last change of each file, by the clock of the storage."""
-        selector = pyarrow.fs.FileSelector(self.path, allow_not_found=True)
-        entries = self.filesystem.get_file_info(selector)
-        return {each.base_name: (each.mtime_ns or 0) / 1e9 for each in entries if each.is_file}
+        entries = list_file_infos(self.filesystem, self.path)
+        return {each.base_name: (each.mtime_ns or 0) / 1e9 for each in entries}
 
     def has_file(self, name: str) -> bool:
-        return self.filesystem.get_file_info(self.get_path(name)).is_file
+        return read_file_info(self.filesystem, self.get_path(name)).is_file
 
     def read_file(self, name: str) -> bytes:
         return read_from_file(self.filesystem, self.get_path(name), lambda file: file.read())

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from shardembed.config.suggestions import suggest_name
 from shardembed.data.batch import SampleBatch, slice_batch
+from shardembed.data.filesystem import call_with_current_keys
 from shardembed.data.ids import log_unseen_ids
 from shardembed.data.interleaving import predict_interleaved
 from shardembed.errors import InvalidInputError, InvalidJobError
@@ -281,12 +282,15 @@ def check_same_tensors(stored: DenseLayout, current: DenseLayout) -> None:
 
 
 def download_weights(source: ExportDirectory, index: ExportIndex, path: str) -> None:
-    def download_file(name: str) -> None:
+    def copy_file(name: str, client: pyarrow.fs.FileSystem) -> None:
         with (
-            source.filesystem.open_input_stream(source.get_path(name)) as stream,
+            client.open_input_stream(source.get_path(name)) as stream,
             pyarrow.fs.LocalFileSystem().open_output_stream(f"{path}/{name}") as output,
         ):
             output.upload(stream, buffer_size=2**24)
+
+    def download_file(name: str) -> None:
+        call_with_current_keys(source.filesystem, partial(copy_file, name))
 
     list(map_lazily(download_file, [part.weight_file.name for part in index.parts]))
 

@@ -24,6 +24,7 @@ from shardembed.cluster.common.messages import (
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_text
 from shardembed.data.extents import InputReader
+from shardembed.data.file_operations import read_from_file
 from shardembed.data.filesystem import resolve_filesystem
 from shardembed.data.input_storage import create_handle
 from shardembed.data.listing import Listing, get_file_url, get_patterns
@@ -76,8 +77,7 @@ class PeriodicCheck:
 def read_file_prefixes(*urls: str) -> None:
     for url in urls:
         filesystem, path = resolve_filesystem(url)
-        with filesystem.open_input_file(path) as file:
-            file.read(TRANSFER_BYTES)
+        read_from_file(filesystem, path, lambda file: file.read(TRANSFER_BYTES))
 
 
 def select_pattern_urls(job: Job, listing: Listing) -> list[str]:
