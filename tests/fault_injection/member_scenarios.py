@@ -62,6 +62,21 @@ class MemberScenarios(LocationScenarios):
         testbed.wait_for_recovery(self.record_fault("chain_partition", *testbed.hosts))
         self.heal_network()
 
+    def replace_spare_coordinator(self, spare, members):
+        """Restart `spare`. Return the member that commits next, which needs no new generation."""
+        testbed = self.testbed
+        fault_time = self.kill_hosts("cut_off_spare_coordinator", [spare])
+        testbed.start_agents([spare])
+
+        def find_committing_member():
+            for election in testbed.record.list_events("coordinator_elected", fault_time)[-1:]:
+                commits = testbed.record.list_events("step_committed", election["time"])
+                if commits and testbed.get_coordinator() in members:
+                    return testbed.get_coordinator()
+            return None
+
+        return testbed.wait_until(find_committing_member, "a commit with a member as coordinator")
+
     def cut_off_spares(self):
         """Most agents are cut-off spares, and the coordinator restarts. This needs 7 hosts."""
         testbed = self.testbed
@@ -74,6 +89,8 @@ class MemberScenarios(LocationScenarios):
         testbed.wait_for_commit()
         members, coordinator = testbed.get_members(), testbed.get_coordinator()
         self.split_network(members, [host for host in testbed.hosts if host not in members])
+        if coordinator not in members:
+            coordinator = self.replace_spare_coordinator(coordinator, members)
         fault_time = self.kill_hosts("cut_off_spares", [coordinator])
         testbed.start_agents([coordinator])
         testbed.wait_for_members(members, fault_time)
