@@ -127,16 +127,24 @@ def stop_job(
 ) -> CommitHead | None:
     """Request a commit and a stop, wait until the run has ended, and return the last head.
 
-    Unless `requires_agents`, an unfinished job is also stopped while its agents are restarting.
+    Unless `requires_agents`, an unfinished job is also stopped before or between its agents.
     """
     metadata = JobMetadata(store, job_id)
     state = metadata.read_state()
     previous_outcome = state.outcome
     is_finished = previous_outcome is not None and previous_outcome.has_finished_training
-    may_restart = any(state.revisions.values()) and not is_finished and not requires_agents
-    if not may_restart and not metadata.list_members():
+    has_members = bool(metadata.list_members())
+    if (is_finished or requires_agents) and not has_members:
         raise ShardembedError(f"The job {job_id!r} has no running agent.")
     metadata.request_stop()
+    # With a mistyped ID, the intended job still trains. `stop` and `resume` write these records.
+    record_names = {name for name, revision in state.revisions.items() if revision}
+    if record_names <= {"stop", "superseded"} and not has_members:
+        raise ShardembedError(
+            f"The job {job_id!r} has no running agent, and etcd has no earlier run of it. Check "
+            "--job-id. The stop is stored: agents with this ID exit with status 4 until "
+            "`shardembed resume`."
+        )
     start_time = contact_time = time.monotonic()
     while True:
         # In this order, since agents store the outcome before they exit.
