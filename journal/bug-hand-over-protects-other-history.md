@@ -23,12 +23,15 @@ ended. `receiver_histories.py` now runs first:
 
 Histories that 0.4.0 began all have the empty ID. A head with a later sequence is taken for another history if
 it is older than the job's head or has another origin, and is archived likewise or omitted from the transfer.
+One with fewer steps is archived even if it is complete. At first it blocked the hand-over, which 56 in-process
+combinations of sequence, step, age and origin showed (`tests/checkpoint/test_histories_without_id.py`).
 
 **Test.** `tests/checkpoint/test_hand_over_histories.py` and `tests/checkpoint/test_receiver_histories.py`.
 
 **Costs and limits.**
 
 - One more method between hosts. In the last row the longer history has lost a host, until its files are moved back.
+  If it had lost two before, the job then waits for that move. Refusing instead would lose the leaving hosts' commit.
 - Without a head in etcd, a history that is more recent than that of the leaving hosts may be the job's, so it stays.
 - Of two histories on leaving hosts, only one is copied: the job's, or the longer one if their origins are equal.
 - A history of 0.4.0 with a later sequence and time still counts as a successor if its manifest is unreachable.

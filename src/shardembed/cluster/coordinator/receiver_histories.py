@@ -92,6 +92,8 @@ def separate_histories(
     }
     if heads := {address: head for address, head in blocked_heads.items() if competing_heads[head]}:
         transfer.archive_histories(heads, is_unrelated=True)
+    elif heads := {a: head for a, head in blocked_heads.items() if head.step < job_head.step}:
+        transfer.archive_histories(heads, is_unrelated=False)  # No successor has fewer steps.
     elif is_complete and blocked_heads and all(each.head in competing_heads for each in receivers):
         heads = select_incomplete_history(checkpointer, inventories, competing_heads, blocked_heads)
         transfer.archive_histories(heads, is_unrelated=False)
