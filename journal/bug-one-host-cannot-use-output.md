@@ -14,8 +14,7 @@ attempt file, since the disk below a bare mount point is often small.
 If no two hosts share the output, each coordinator is the minority and resigns, which restarts the wait timeout. So an
 agent that has resigned after a failed export announces no further one.
 
-**Not changed.** If the shared output itself is full for one host, as with a quota per client, the run ends with status
-75. The failed host has deleted its parts by then, so a small probe cannot tell this from an output that is full for all.
+**Not changed.** If the shared output itself is full for one host, [the run ends](bug-output-full-for-one-host.md).
 
 **Cost.** Two fields in heartbeat messages. An agent that exits during its probe leaves a file, which the next export deletes.
 

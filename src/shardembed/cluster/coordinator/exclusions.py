@@ -146,8 +146,11 @@ class Exclusions:
         min_seconds = STORAGE_ERROR_TIMEOUT_COUNT * host_seconds
         member_ids = {agent.agent_id for agent in agents if agent.is_commit_member}
         errors = find_storage_errors(connected, min_seconds)
+        # These are left out already. Each may have its own bare mount point, so they are no group.
+        other_location_ids = {agent.agent_id for agent in agents if agent.has_other_location}
+        located = [beat for beat in connected if beat.member.agent_id not in other_location_ids]
         for check_name in LOCATION_SETTINGS:
-            errors |= find_copied_locations(connected, check_name, member_ids, min_seconds)
+            errors |= find_copied_locations(located, check_name, member_ids, min_seconds)
         ready_ids = {b.member.agent_id for b in connected if b.fingerprint and not b.is_leaving}
         if len(ready_ids.difference(errors)) < policy.required_host_count:
             errors = {}  # The job may not need that storage yet, and names it if it does.

@@ -1,0 +1,68 @@
+"""Hosts that each have a bare mount point do not share one directory."""
+
+import shutil
+import subprocess
+from dataclasses import replace
+
+import pytest
+
+from shardembed.checkpoint.shared_location import LocationView
+from shardembed.cluster.common.messages import FENCE_CHECK_NAME, StorageCheck
+from shardembed.cluster.coordinator.exclusions import Exclusions
+from shardembed.cluster.coordinator.locations import exclude_other_locations
+from tests.cluster.test_decisions import POLICY, observe
+from tests.cluster.test_host_exclusions import SHORT_TIMEOUT, UNSHARE_COMMAND
+from tests.cluster.test_member_choice import build_heartbeat
+from tests.support.clusters import wait_until
+
+
+def test_majority_without_the_mount_of_commit_url_does_not_exclude_the_mounted_hosts():
+    mounted_names, names = "ab", "abcde"
+    markers = {name: "shared" if name in mounted_names else name for name in names}
+    changes = {
+        name: {"location": LocationView(frozenset([markers[name]]), False)} for name in names
+    }
+    heartbeats = [
+        build_heartbeat(
+            name,
+            fingerprint="job",
+            storage_checks={
+                "commit.url": StorageCheck("", 9),
+                FENCE_CHECK_NAME: StorageCheck("" if name in mounted_names else "missing", 9),
+            },
+        )
+        for name in names
+    ]
+    agents = exclude_other_locations(observe(names, changes).agents)
+    agents = Exclusions().mark_agents(agents, heartbeats, replace(POLICY, required_host_count=1), 0)
+    usable_names = [a.name for a in agents if not (a.has_other_location or a.is_backing_off)]
+    assert usable_names == list(mounted_names)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the hosts that lack the coordinator's attempt file count as one group",
+)
+def test_majority_without_the_mount_of_the_output_does_not_exclude_the_mounted_hosts(harness, etcd):
+    def list_output_resignations():
+        events = harness.read_events("coordinator_resigned")
+        return [e for e in events if e["host"] in "ab" and "its --output" in e["reason"]]
+
+    if not shutil.which("unshare") or subprocess.run([*UNSHARE_COMMAND, "true"]).returncode:
+        pytest.skip("cannot create a mount namespace")
+    harness.write_job(4, commit={"url": str(harness.directory / "commits")})
+    harness.output_directory.mkdir()
+    script = 'mount -t tmpfs none "$0" && exec "$@"'
+    unmounted_prefix = (*UNSHARE_COMMAND, "sh", "-c", script, harness.output_directory)
+    agents = []
+    for name in "abcde":
+        prefix = () if name in "ab" else unmounted_prefix
+        agents.append(harness.start_agent(name, etcd, 5, *SHORT_TIMEOUT, command_prefix=prefix))
+        harness.wait_for_event("coordinator_elected")
+    wait_until(
+        lambda: list_output_resignations() or agents[0].process.poll() is not None,
+        "a resignation or the end of the job",
+    )
+    assert not list_output_resignations()
+    harness.check_result(agents[0])
