@@ -7,8 +7,9 @@ from shardembed.checkpoint.directory import CommitDirectory
 from shardembed.checkpoint.inspection import verify_commit
 from shardembed.checkpoint.reader import open_commit
 from shardembed.checkpoint.redundancy.retention import get_head_name, write_head
+from shardembed.cluster.agent.state_directory import load_disk_id
 from shardembed.errors import InvalidInputError
-from tests.support.checkpoints import CheckpointCluster, build_job
+from tests.support.checkpoints import JOB_ID, CheckpointCluster, build_job
 
 
 @pytest.fixture
@@ -16,6 +17,7 @@ def head(tmp_path):
     with CheckpointCluster(tmp_path, build_job(url=str(tmp_path / "shared"))) as cluster:
         cluster.begin_generation(range(2))
         cluster.train(2)
+        load_disk_id(tmp_path / "host-1", JOB_ID)
         return cluster.head
 
 

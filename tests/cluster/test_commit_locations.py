@@ -8,7 +8,6 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from shardembed.checkpoint.errors import CommitUnavailableError
 from shardembed.checkpoint.format.records import CommitHead, Piece, StoredFile
 from shardembed.checkpoint.object_store import open_store
 from shardembed.checkpoint.redundancy.retention import write_head
@@ -16,7 +15,7 @@ from shardembed.checkpoint.shared_location import LocationView
 from shardembed.cluster.coordinator.locations import exclude_other_locations
 from shardembed.cluster.coordinator.observation import AgentView, select_ready
 from shardembed.config.loader import load_job
-from shardembed.errors import InvalidJobError
+from shardembed.errors import InvalidInputError, InvalidJobError
 from shardembed.export.index import InvalidExportError
 from shardembed.launcher import job_ids
 from shardembed.launcher.local_cluster import read_job_id
@@ -202,7 +201,7 @@ def test_head_without_files_of_an_earlier_release_blocks_no_job(harness, url):
     assert job_ids.choose_job_id(*arguments).startswith("local-")
     # This release stores no head before its files, so these have been lost.
     write_head(open_store(str(url)), replace(head, history_id="a"))
-    with pytest.raises(CommitUnavailableError, match="cannot be restored"):
+    with pytest.raises(InvalidInputError, match="manifest is missing"):
         job_ids.choose_job_id(*arguments)
 
 

@@ -18,7 +18,12 @@ from shardembed.checkpoint.files import STORE_ERRORS, verify_file
 from shardembed.checkpoint.format.chunks import ChunkEntry
 from shardembed.checkpoint.format.names import HEAD_LABEL, get_job_tag
 from shardembed.checkpoint.format.records import Piece, Segment
-from shardembed.checkpoint.reader import StoredCommit, check_readable, open_commit
+from shardembed.checkpoint.reader import (
+    StoredCommit,
+    check_readable,
+    is_in_state_directory,
+    open_commit,
+)
 from shardembed.checkpoint.redundancy.retention import get_head_name, select_job_files
 from shardembed.checkpoint.redundancy.stripes import get_piece_size, is_readable
 from shardembed.checkpoint.redundancy.tolerance import survives_losses
@@ -35,6 +40,7 @@ from shardembed.export.writer import (
     write_part,
 )
 from shardembed.numerics.digest import format_digest
+from shardembed.outages import is_outage
 from shardembed.storage.plan import Shard
 from shardembed.storage.shards import LocalShard
 from shardembed.system.cancellation import Cancellation
@@ -213,6 +219,9 @@ def verify_commit(commit: StoredCommit) -> dict[str, Any]:
         except FileNotFoundError:
             pass
         except STORE_ERRORS as error:
+            # EIO of a host's disk is a lost piece. An outage says nothing about the file.
+            if is_outage(error) and not is_in_state_directory(commit.stores[piece.address]):
+                raise RecoverableError(f"cannot read {piece.address}: {error}") from error
             return f"{piece.address}: {error}"
         problem = f"{piece.name} is missing"
         if not commit.is_pinned and commit.is_replaced():

@@ -38,7 +38,7 @@ from shardembed.checkpoint.redundancy.stripes import (
 )
 from shardembed.config.tables import TableLayout, build_table_layouts
 from shardembed.errors import InvalidInputError
-from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME
+from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME, IDENTITY_FILE_NAME
 
 ALL_SEQUENCES = 2**62
 MAX_LISTED_FILE_COUNT = 3
@@ -71,6 +71,12 @@ def find_stores(location: str | os.PathLike[str]) -> list[ManagedFileStore]:
             if paths := [path for path in sorted(Path(store.path).glob(pattern)) if path.is_dir()]:
                 return [CommitDirectory(path) for path in paths]
     return [store]
+
+
+def is_in_state_directory(store: ManagedFileStore) -> bool:
+    """The name is no proof, because `commit.url` and its copies can be named `commits` too."""
+    path = Path(store.location)
+    return path.name == COMMIT_DIRECTORY_NAME and path.with_name(IDENTITY_FILE_NAME).exists()
 
 
 def list_store(store: ManagedFileStore) -> dict[str, int]:
@@ -247,6 +253,8 @@ def find_commit_url(stores: Sequence[ManagedFileStore], head: CommitHead) -> str
     # The last piece is the one that was written to the URL. Only a copy of the URL has it.
     if not file.pieces[-1].is_missing:
         return None
+    if not is_readable(file) and not any(map(is_in_state_directory, stores)):
+        return None  # It may be a copy of the URL that lacks the manifest.
     if head.commit_url:
         return head.commit_url
     if head.manifest.pieces[-1].address == SHARED_ADDRESS and not is_readable(file):

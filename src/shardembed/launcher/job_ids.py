@@ -7,13 +7,14 @@ import secrets
 import socket
 import threading
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from pathlib import Path
 
+from shardembed.checkpoint.assignment import PieceIndex
 from shardembed.checkpoint.branching import copy_commit
 from shardembed.checkpoint.fencing import RunToken, acquire_run_token
 from shardembed.checkpoint.files import ManagedFileStore
-from shardembed.checkpoint.format.names import HEAD_LABEL, get_job_tag
+from shardembed.checkpoint.format.names import HEAD_LABEL, MANIFEST_LABEL, get_job_tag
 from shardembed.checkpoint.format.records import CommitHead, Manifest, select_latest_head
 from shardembed.checkpoint.object_store import open_store
 from shardembed.checkpoint.reader import (
@@ -25,6 +26,7 @@ from shardembed.checkpoint.reader import (
     list_store,
 )
 from shardembed.checkpoint.redundancy.retention import get_proven_sequence, select_job_files
+from shardembed.checkpoint.redundancy.stripes import is_readable
 from shardembed.cluster.agent.state_directory import LOCAL_JOB_ID
 from shardembed.cluster.common.cluster_state import decode_cluster_state
 from shardembed.cluster.common.identity import hash_value
@@ -206,16 +208,39 @@ def has_same_end(job: Job, manifest: Manifest) -> bool:
     return count_steps(job, manifest) == count_steps(manifest.job, manifest)
 
 
-def check_heads_exist(store: ManagedFileStore, names: Iterable[str]) -> None:
-    """A job that has commits in `names` but no intact head may be the one to resume."""
-    job_tags = {get_job_tag(head.job_id) for head in list_heads(store, None)}
-    for name in select_job_files(names, None).values():
-        if name.job_tag not in job_tags and get_proven_sequence([name]) >= 0:
-            raise InvalidInputError(
-                f"commit.url {store.location} has commits whose head file is missing or corrupt. "
-                "Resume their job with its state directory, or, to start at step 0, delete the "
-                f"files {name.job_tag}-* or use another commit.url."
-            )
+def build_incomplete_job_error(store: ManagedFileStore, job_tag: str, defect: str) -> Exception:
+    return InvalidInputError(
+        f"commit.url {store.location} has commits whose {defect}. Resume their job with its state "
+        f"directory, or, to start at step 0, delete the files {job_tag}-* or use another "
+        "commit.url."
+    )
+
+
+def check_heads_exist(store: ManagedFileStore, names: Collection[str]) -> None:
+    """A job that has commits in `names` but no intact head may be the one to resume.
+
+    A job with a lease may be moving to this URL. It stores its head last, after the manifest.
+    """
+    leased_tags = {match[1] for match in map(LEASE_PATTERN.fullmatch, names) if match}
+    job_tags = {
+        name.job_tag
+        for name in select_job_files(names, None).values()
+        if get_proven_sequence([name]) >= 0
+        if name.job_tag not in leased_tags or name.label.startswith((HEAD_LABEL, MANIFEST_LABEL))
+    }
+    deadline = time.monotonic() + LEASE_SECONDS
+    while missing_tags := job_tags - {get_job_tag(head.job_id) for head in list_heads(store, None)}:
+        if not missing_tags <= leased_tags or time.monotonic() >= deadline:
+            job_tag = min(missing_tags - leased_tags or missing_tags)
+            raise build_incomplete_job_error(store, job_tag, "head file is missing or corrupt")
+        time.sleep(LEASE_POLL_SECONDS)
+
+
+def list_heads_without_manifest(
+    stores: Sequence[ManagedFileStore], heads: Iterable[CommitHead]
+) -> list[CommitHead]:
+    index = PieceIndex([(store.location, list_store(store)) for store in stores])
+    return [head for head in heads if not is_readable(index.locate_file(head.manifest))]
 
 
 def choose_job_id(
@@ -235,10 +260,14 @@ def choose_job_id(
         names = list_store(shared_store)  # Before the heads, which another job may be writing.
         heads = list_shared_heads(shared_store)
         if job_id is None:
-            commits = (StoredCommit(stores, head) for head in heads.values())
+            lost_heads = list_heads_without_manifest(stores, heads.values())
+            commits = (StoredCommit(stores, h) for h in heads.values() if h not in lost_heads)
             commit = find_resumable_commit(job, commits, cores)
             if commit and has_same_end(job, commit.manifest):
                 return commit.head.job_id
+            if lost_heads:  # Only its manifest shows whether a job is the one to resume.
+                job_tag = get_job_tag(lost_heads[0].job_id)
+                raise build_incomplete_job_error(shared_store, job_tag, "manifest is missing")
             check_heads_exist(shared_store, names)
             job_id = f"{LOCAL_JOB_ID}-{secrets.token_hex(6)}"
             if commit:

@@ -1,4 +1,5 @@
-"""The subdirectories of an agent's state directory."""
+"""The names in an agent's state directory."""
 
 COMMIT_DIRECTORY_NAME = "commits"
 SNAPSHOT_DIRECTORY_NAME = "snapshots"
+IDENTITY_FILE_NAME = "identity.json"

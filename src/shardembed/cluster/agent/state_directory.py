@@ -14,14 +14,13 @@ import msgspec
 from msgspec import Struct
 
 from shardembed.errors import InvalidJobError
-from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME
+from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME, IDENTITY_FILE_NAME
 from shardembed.system.durability import fsync_file
 from shardembed.telemetry.events import EVENT_FILE_NAME
 
 # The ID of a `train` job that begins without `commit.url`.
 LOCAL_JOB_ID = "local"
 LOCK_FILE_NAME = "lock"
-IDENTITY_FILE_NAME = "identity.json"
 # The processes of a run that was just killed may still be exiting.
 LOCK_TIMEOUT_SECONDS = 3.0
 LOCK_POLL_SECONDS = 0.05
