@@ -142,6 +142,14 @@ def test_text_samples_with_the_name_of_a_sidecar_are_read(tmp_path, name, has_he
     assert read_items(tmp_path, "text", delimiter=";", column_names=column_names) == [1, 2]
 
 
+@pytest.mark.parametrize("character", "\x0b\x0c\x1c\x1d\x1e\x85\u2028\u2029")
+@pytest.mark.parametrize("newline", ["\n", "\r\n", "\r"])
+def test_only_newlines_end_the_samples_of_a_file_named_like_a_sidecar(tmp_path, character, newline):
+    rows = "".join(f"1,{item},{character.join('abcd')}{newline}" for item in (2, 3))
+    write_files(tmp_path, {"text/a.csv": b"1,1,a\n", "text/b.ready": rows.encode()})
+    assert read_items(tmp_path, "text", column_names=["label", "item", "note"]) == [1, 2, 3]
+
+
 def test_text_samples_with_the_name_of_a_sidecar_are_refused_among_parquet_files(tmp_path):
     write_files(tmp_path, {"logs/day_4.csv.done": encode_items([4], "csv")})
     with pytest.raises(InvalidInputError, match=r"day_4\.csv\.done does not end with a Parquet"):

@@ -2,6 +2,7 @@
 
 import contextlib
 import csv
+import io
 import json
 import re
 
@@ -36,7 +37,8 @@ def is_sidecar(job: Job, url: str, name: str, size: int) -> bool:
         with contextlib.suppress(ValueError):
             json.loads(text)
             return True  # The lines of an indented array of numbers look like samples.
-    lines = list(filter(str.strip, text.splitlines()))
+    # `str.splitlines` would also split at characters that a field may contain, such as 0x1D.
+    lines = list(filter(str.strip, io.StringIO(text, newline="")))
     return not any(has_samples(job, lines, delimiter) for delimiter in job.data.delimiter or ",\t")
 
 
