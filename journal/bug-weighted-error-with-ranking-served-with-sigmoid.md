@@ -19,3 +19,5 @@ afterwards, 61 were right at once and 3 more after two further rules. Four are r
 is wrongly raw: an absolute error of a sigmoid plus an L1 penalty so large that the output stays 0. The check
 takes about 18 ms per output instead of 3. ListNet alone stays refused, since no level of its outputs is
 right.
+
+These rules were later replaced by [one per term of the loss](bug-softmax-with-z-loss-served-without-sigmoid.md).

@@ -68,6 +68,7 @@ def create_two_label_job(directory, expression, **model):
         ("(output - label) ** 2 if (label > 300).any() else 0", True),
         ("(output - (label - 0.5) / 0.01) ** 2", True),
         ("(functional.softplus(output) - label) ** 2", True),
+        ("(label >= 2) * (functional.softplus(output) - label).abs()", True),
         ("-label * output.clamp(1e-6, 1 - 1e-6).log()", True),
         ("cross_entropy(output.clamp(1e-6, 1 - 1e-6).logit(), label)", True),
         ("cross_entropy(output, (label >= 30).float())", False),
@@ -96,7 +97,7 @@ def test_output_type_is_inferred_from_the_loss(tmp_path, expression, is_raw):
         "functional.softplus(output) - (label >= 30) * output",
         "label * (-output).exp() + output",
         "functional.softplus(output) - label * output + 0.2 * output**2",
-        "(label >= 2) * (functional.softplus(output) - label).abs()",
+        "(output.tanh() - label) ** 2",
     ],
 )
 def test_unknown_output_type_is_refused(tmp_path, expression):

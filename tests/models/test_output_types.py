@@ -16,6 +16,9 @@ DEFINITIONS = {
     "log_cosh": lambda e: e - functional.logsigmoid(2 * e),
     "mean_pairs": lambda losses, y: (losses * (y[:, None] > y)).mean(1),
     "differences": lambda x: x[:, None] - x,
+    "probability": lambda x: x.clamp(1e-6, 1 - 1e-6),
+    "skip_one_class": lambda losses, y: losses if y.min() < y.max() else 0 * losses,
+    "task_weight": torch.tensor(0.3, requires_grad=True),
 }
 BPR = "mean_pairs(-F.logsigmoid(differences(x)), y)"
 RANKNET = "mean_pairs(F.softplus(-differences(x)), y)"
@@ -66,6 +69,7 @@ OTHER_RAW_LOSSES = [
     f"(differences(x) - differences(y)).square().mean(1) + {BPR}",
     HINGE_MARGIN,
     "log_cosh(x - 1000 * y)",
+    "(x - y.sqrt()) ** 2 + 3 * y * (x.exp().sum().log() - x)",
     "(x - y) ** 2 + 0.1 * x**2 + F.softplus(-x)",
     "(x - y.log1p()) ** 2 + F.softplus(-x)",
 ]
@@ -113,6 +117,7 @@ LOGIT_LOSSES = [
     ),
     *(loss + penalty for loss in (BPR, RANKNET, SOFTMAX) for penalty in ("", " + 0.001 * x**2")),
     "bce(x, y) + 0.5 * x**2",
+    "(click == 2) * bce(x, y)",
     "bce(x, y) + 0.1 * (x - 2 * click) ** 2",
     "bce(x, y) + 0.1 * (1 - (2 * y - 1) * x).relu()",
     f"bce(x, y) + {SQUARED_MARGIN}",
@@ -124,6 +129,7 @@ LOGIT_LOSSES = [
 ]
 UNCLEAR_LOSSES = [
     LISTNET,  # It fits the differences of the outputs to those of the labels, at any level.
+    "(click == 2) * bce(x, y) + 0.001 * x**2",  # No synthetic sample shows the masked term.
     # Each is a cross-entropy with a penalty, and also an error with a smooth penalty.
     "F.softplus(x) - y * x + 0.2 * x**2",
     "(2 - y) * (F.softplus(x) - y * x + 0.2 * x**2)",
@@ -132,13 +138,97 @@ UNCLEAR_LOSSES = [
     f"F.softplus(x) - y * x + 2 * x**2 + {BPR}",
 ]
 
+# Each loss below keeps its type with each of the added terms.
+RAW_BASE_LOSSES = [
+    "(x - y) ** 2",
+    "(x - y).abs()",
+    "huber(x, y)",
+    "(x - y.log1p()) ** 2",
+    "(x - (y - 30) / 5) ** 2",
+    "(x - y / 1000) ** 2",
+    "(y > 1) * (x - y) ** 2",
+    "click * (x - y) ** 2",
+    "(1 + 40 * y) * (x - (y > 0).float()) ** 2",
+    "skip_one_class((x - y) ** 2, y)",
+    "task_weight.exp() * (x - y) ** 2 - task_weight",
+    "torch.where(y > x, 0.9 * (y - x), 0.1 * (x - y))",  # Quantile
+    "2 * (x - y).abs() / (x.abs() + y.abs() + 1e-3)",  # SMAPE
+    "(x.relu().log1p() - y.log1p()) ** 2",
+    "(1 + (x - y) ** 2).log()",  # Cauchy
+    "1 - (-((x - y) ** 2)).exp()",  # Welsch
+    "log_cosh(x - y)",
+    "-F.logsigmoid(x - y) - F.logsigmoid(y - x)",
+    "(F.softplus(x) - y) ** 2",
+    "(x.exp() - y).abs()",
+    "x.exp() - y * x",
+    "x.clamp(max=20).exp() - y * x.clamp(max=20)",
+    "F.softplus(x) - y * F.softplus(x).log()",
+    "2 * y * (-0.5 * x).exp() + 2 * (0.5 * x).exp()",
+    "-torch.distributions.Normal(x, 1.0).log_prob(y)",
+    "F.cross_entropy(-((x[:, None] - y) ** 2) / 2, torch.arange(len(x)), reduction='none')",
+    "(1 - (2 * y - 1) * x).relu()",
+    "(1 - (2 * y - 1) * x).relu() ** 2",
+    "F.binary_cross_entropy(probability(x), y, reduction='none')",
+    "-y * probability(x).log() - (1 - y) * (1 - probability(x)).log()",
+    "bce(probability(x).logit(), y)",
+]
+LOGIT_BASE_LOSSES = [
+    "bce(x, y)",
+    "bce(x, y, pos_weight=torch.tensor(20.0))",
+    "bce(x, 0.9 * y + 0.05)",
+    "bce(x, (y >= 30).float())",
+    "bce(x - 0.5 * (2 * y - 1), y)",
+    "bce(x.clamp(-10, 10), y)",
+    "(1 + y) * bce(x / 20, (y > 0).float())",
+    "(1 + y) * (bce(x, y) + 0.01 * x**2)",
+    "task_weight.exp() * bce(x, y) - task_weight",
+    "0.5 * bce(x, y) + 0.5 * bce(x / 2, 0.2 + 0.6 * click)",  # Distillation
+    "(1 - (-bce(x, y)).exp()) ** 2 * bce(x, y)",
+    "(x.sigmoid() - y) ** 2",
+    "(x.sigmoid() - y.clamp(0, 1)).abs()",
+    "1 - (2 * (x.sigmoid() * y).sum() + 1) / (x.sigmoid().sum() + y.sum() + 1) + 0 * y",  # Dice
+    "F.binary_cross_entropy(x.sigmoid() * (0.1 + 0.8 * click), y, reduction='none')",
+    "F.soft_margin_loss(x, 2 * y - 1, reduction='none')",
+    "F.softplus((1 - 2 * y) * x)",
+    "5 * y * F.softplus(-x) + (1 - y) * F.softplus(x)",
+    "F.cross_entropy(torch.stack([0 * x, x], 1), y.long(), reduction='none')",
+    "((1 - 2 * y) * x).exp()",
+    BPR,
+    RANKNET,
+    SOFTMAX,
+    "y * (x.logsumexp(0) - x)",
+    "-y / y.sum().clamp(min=1) * x.log_softmax(0)",
+    "y * (-x.log_softmax(0) + 1e-4 * x.logsumexp(0) ** 2)",
+    "y * F.softplus(x.roll(1) - x)",
+    f"skip_one_class({SOFTMAX}, y)",
+]
+# These are sums of several terms, so a large penalty makes their type unclear.
+EXPANDED_CROSS_ENTROPIES = [
+    "F.softplus(x) - y * x",
+    "skip_one_class(F.softplus(x) - y * x, y)",
+    "F.softplus(x - 2.3) - y * (x - 2.3)",
+    "F.softplus(x.clamp(-15, 15)) - y * x.clamp(-15, 15)",
+    "torch.logaddexp(x, 0 * x) - y * x",
+    "(1 - y) * x - F.logsigmoid(x)",
+    "torch.where(x >= 0, x, 0 * x) - y * x + (-x.abs()).exp().log1p()",
+]
+PENALTIES = ["x**2", "x.abs()", "x.logsumexp(0) ** 2", "F.softplus(x) ** 2", "x.exp()"]
+SMALL_PENALTIES = [f"1e-4 * {each}" for each in PENALTIES]
+LARGE_PENALTIES = [f"0.5 * {each}" for each in PENALTIES]
+RANKING_TERMS = [
+    f"0.1 * {BPR}",
+    f"10 * {RANKNET}",
+    "10 * y * (x.logsumexp(0) - x)",
+    f"{SOFTMAX} + 0.01 * x.logsumexp(0) ** 2",
+]
 
-def infer_is_raw(expression, micro_batch_size):
+
+def infer_is_raw(expression, micro_batch_size, **definitions):
     code = compile(expression, "loss", "eval")
 
     def compute_loss(outputs, labels):
         arguments = {"x": outputs["label"], "y": labels["label"], "click": labels["click"]}
-        return eval(code, DEFINITIONS | arguments)
+        return eval(code, DEFINITIONS | definitions | arguments)
 
     generator, calls = torch.Generator().manual_seed(0), []
     for _ in range(64 // micro_batch_size):
@@ -156,3 +246,27 @@ def infer_is_raw(expression, micro_batch_size):
 def test_ordinary_losses_have_the_expected_output_type(expressions, expected, micro_batch_size):
     results = {each: infer_is_raw(each, micro_batch_size) for each in expressions}
     assert {each: is_raw for each, is_raw in results.items() if is_raw is not expected} == {}
+
+
+@pytest.mark.parametrize(
+    ("loss", "expected"),
+    [*((each, True) for each in RAW_BASE_LOSSES), *((each, False) for each in LOGIT_BASE_LOSSES)],
+)
+def test_penalties_and_ranking_terms_keep_the_output_type(loss, expected):
+    terms = ["0", *SMALL_PENALTIES, *LARGE_PENALTIES, *RANKING_TERMS]
+    results = {each: infer_is_raw(f"{loss} + {each}", 64) for each in terms}
+    assert results == dict.fromkeys(terms, expected)
+
+
+@pytest.mark.parametrize("loss", EXPANDED_CROSS_ENTROPIES)
+def test_expanded_cross_entropy_is_a_logit_or_refused(loss):
+    terms = ["0", *SMALL_PENALTIES, *RANKING_TERMS]
+    results = {each: infer_is_raw(f"{loss} + {each}", 64) for each in terms}
+    assert results == dict.fromkeys(terms, False)
+    assert [each for each in LARGE_PENALTIES if infer_is_raw(f"{loss} + {each}", 64)] == []
+
+
+def test_compiled_loss_has_the_type_of_its_source():
+    compute_loss = torch.compile(lambda x, y: (x.exp() - y) ** 2, backend="aot_eager")
+    compute_loss(torch.zeros(64, requires_grad=True).clone(), torch.zeros(64)).sum().backward()
+    assert infer_is_raw("compute_loss(x, y)", 64, compute_loss=compute_loss) is True

@@ -1,166 +1,201 @@
-"""The slope of `model.loss` when one output of all samples has the same value.
+"""The slopes of each term of `model.loss` for one output, at fixed outputs and labels.
 
-A ranking term depends only on differences between samples, so it adds nothing to this slope.
+Each term is judged by itself, so its weight does not affect the properties below.
 """
 
-import re
-from collections.abc import Sequence
+import itertools
+from collections import defaultdict
+from collections.abc import Collection
+from dataclasses import dataclass
 
 import torch
 from torch import Tensor
 
 from shardembed.models.loss import LossFunction
+from shardembed.models.loss_graph import PathKind, Signature, iterate_term_gradients
 
 LossArguments = tuple[dict[str, Tensor], dict[str, Tensor]]
 
-# The labels of 0 and 1 of a micro-batch are multiplied by each of these.
-SLOPE_LABEL_SCALES = (0.0, 1.0, 5.0, 1e3)
-# Beyond this magnitude, far from all of those labels, a slope has reached its asymptote.
-ASYMPTOTIC_OUTPUT = 2.0**14
+# Labels of 0 and 1 are multiplied by these, to reach branches such as `if (seconds > 30).any()`.
+LABEL_SCALES = (1.0, 0.5, 5.0, 20.0, 1e3, 1e6, -1.0)
+# The outputs of all samples have one of these values. From a magnitude of 15 on, a sigmoid is
+# saturated. The first and the last lie beyond every label.
+UNIFORM_OUTPUTS = (-1e15, -30.0, -15.0, -0.25, 0.5, 15.0, 30.0, 1e4, 1e15)
+MODERATE_COLUMNS = slice(1, UNIFORM_OUTPUTS.index(30) + 1)
+CENTER_COLUMN = UNIFORM_OUTPUTS.index(0.5)
+# Outputs for the labels 0 and 1. The first pair lies just outside [0, 1]: a loss on logits moves it
+# outward, and a loss on raw values inward.
+OUTWARD_OUTPUTS = ((-0.25, 1.25), (-15.0, 15.0), (-30.0, 30.0))
 # A sum of gradients below this fraction of their magnitudes is a rounding error.
-ROUNDING_TOLERANCE = 1e-5
+ROUNDING_TOLERANCE = 1e-4
 # The precision of an asymptote, as a fraction of the distance between both.
 ASYMPTOTE_TOLERANCE = 0.02
 
 
-def compute_gradient_without(
-    patterns: Sequence[re.Pattern[str]], loss: Tensor, output: Tensor
-) -> Tensor:
-    """Return the gradient of `output` along the paths that have no operation of `patterns`."""
+@dataclass(eq=False)
+class LossTerm:
+    """Slopes are sums over samples. They are NaN where the loss does not accept its arguments."""
 
-    def block_gradients(
-        gradients: tuple[Tensor | None, ...], _: object
-    ) -> tuple[Tensor | None, ...]:
-        return tuple(each if each is None else torch.zeros_like(each) for each in gradients)
+    kinds: set[PathKind]
+    uses_label: bool
+    # [LABEL_SCALES, UNIFORM_OUTPUTS, 2]: the samples with the label 0, and the others.
+    slopes: Tensor
+    # [LABEL_SCALES, UNIFORM_OUTPUTS]: the sum of the gradients' magnitudes.
+    magnitudes: Tensor
+    # [OUTWARD_OUTPUTS, 2]: the slope for a move away from 0, for the labels 0 and 1.
+    outward_slopes: Tensor
 
-    root = loss + 0 * output.sum()
-    pending, visited = [root.grad_fn], set()
-    while pending:
-        if (node := pending.pop()) and node not in visited:
-            visited.add(node)
-            if any(pattern.match(node.name()) for pattern in patterns):
-                node.register_hook(block_gradients)
-            pending += [child for child, _ in node.next_functions]
-    return torch.autograd.grad(root, output)[0]
+    def get_slopes(self, label_scale: float, output: float) -> Tensor:
+        return self.slopes[get_index(label_scale, output)]
 
+    def compute_total_slopes(self) -> Tensor:
+        """Return the sums over all samples. Gradients that cancel each other give exactly 0."""
+        sums = self.slopes.sum(-1)
+        return sums.masked_fill(sums.abs() <= ROUNDING_TOLERANCE * self.magnitudes, 0)
 
-def sum_gradients(gradients: Tensor) -> Tensor:
-    """Sum the last dimension. Gradients that cancel each other give exactly 0."""
-    sums = gradients.sum(-1)
-    return sums.masked_fill(sums.abs() < ROUNDING_TOLERANCE * gradients.abs().sum(-1), 0)
+    def has_exponential(self) -> bool:
+        return not self.kinds.isdisjoint({"logistic", "exponential"})
 
+    def is_shift_invariant(self) -> bool:
+        """Return whether only differences between the samples' outputs matter, as for a ranking."""
+        return not self.compute_total_slopes()[:, MODERATE_COLUMNS].nan_to_num().any()
 
-def is_label_dependent(slopes: Tensor) -> bool:
-    """`slopes` has one row per label scale."""
-    slopes = slopes[slopes.isfinite().all(1)]
-    return not torch.allclose(slopes, slopes[:1], rtol=ROUNDING_TOLERANCE, atol=0)
+    def is_penalty(self) -> bool:
+        """Return whether no label reverses a slope, or raises a positive output."""
+        if self.kinds == {"logistic"}:
+            return False  # It may be a cross-entropy with a low target.
+        slopes = self.slopes[torch.tensor(LABEL_SCALES) > 0]
+        raises, lowers = (each.any(2).any(0) for each in (slopes < 0, slopes > 0))
+        return not (raises[CENTER_COLUMN:].any() or (raises & lowers).any())
 
+    def is_linear(self) -> bool:
+        """Return whether the label adds a constant to the slope, as in `-label * output`."""
+        effects = (self.slopes - self.slopes[0]).nan_to_num()
+        left, right = effects[:, CENTER_COLUMN - 1 : CENTER_COLUMN + 1].unbind(1)
+        is_constant = torch.allclose(left, right, rtol=ROUNDING_TOLERANCE, atol=0)
+        return is_constant and self.kinds == {"other"} and not self.is_shift_invariant()
 
-class SlopeProbe:
-    """Results have the shape [label scale, value], and NaN where the loss refuses its arguments."""
+    def is_bounded(self) -> bool:
+        """Return whether the slope stops growing where a sigmoid saturates."""
+        center, near, far = (
+            torch.cat([self.get_slopes(1, output) for output in outputs]).abs().max()
+            for outputs in ((-0.25, 0.5), (-15, 15), (-30, 30))
+        )
+        # The slope of `exp` grows by more than 1e6 up to 15, and may be 0 at 30 because of a clamp.
+        return bool(far <= 1.5 * max(near, center) and near <= 1e6 * center)
 
-    def __init__(self, name: str, loss_function: LossFunction, calls: list[LossArguments]) -> None:
-        self._name = name
-        self._loss_function = loss_function
-        self._calls = calls
+    def may_be_cross_entropy(self) -> bool:
+        """For a bounded slope: return whether it stops the rise of the output."""
+        tolerance = ASYMPTOTE_TOLERANCE * self.magnitudes[0, CENTER_COLUMN]
+        return self.has_exponential() and bool(self.get_slopes(1, 30).sum() >= -tolerance)
 
-    def compute_slopes(
-        self, values: Sequence[float], blocked: Sequence[re.Pattern[str]] = ()
-    ) -> Tensor:
-        """Omit the paths that have an operation of `blocked`."""
-        return sum_gradients(self._compute_gradients(values, blocked))
+    def is_outward(self) -> bool:
+        negative, positive = self.outward_slopes[0]
+        return bool(negative < 0 and positive <= 0)  # A steep sigmoid is saturated at 1.25.
 
-    def compute_slopes_through(
-        self, values: Sequence[float], patterns: Sequence[re.Pattern[str]]
-    ) -> Tensor:
-        """Include only the paths that have an operation of `patterns`."""
-        total, others = (self._compute_gradients(values, each) for each in ((), patterns))
-        return sum_gradients(torch.cat([total, -others], -1))
+    def is_growing(self) -> bool:
+        _, near, far = self.outward_slopes
+        return bool((far > 1.5 * near.clamp(min=0) + 1e-3).any())
 
-    def compute_label_slope(self, label: float, value: float) -> float:
-        """Return the slope if each sample has `label`."""
-        gradients = [
-            self._compute_gradient(outputs, labels, 0 * labels[self._name] + label, value, ())
-            for outputs, labels in self._calls
-        ]
-        return float(sum_gradients(torch.cat(gradients)))
+    def has_minimum_near_label(self) -> bool:
+        """For the label 20. No logit is that large."""
+        return bool(self.get_slopes(20, 15)[1] < 0 < self.get_slopes(20, 30)[1])
 
-    def _compute_gradients(
-        self, values: Sequence[float], blocked: Sequence[re.Pattern[str]]
-    ) -> Tensor:
-        gradients = [
-            self._compute_gradient(outputs, labels, scale * labels[self._name], value, blocked)
-            for scale in SLOPE_LABEL_SCALES
-            for value in values
-            for outputs, labels in self._calls
-        ]
-        return torch.cat(gradients).reshape(len(SLOPE_LABEL_SCALES), len(values), -1)
+    def has_moving_minimum(self) -> bool:
+        """Return whether the label 1,000, unlike 20, has a finite minimum above the output 30."""
+        totals, points = self.compute_total_slopes(), ((20, 30), (1e3, 30), (1e3, 1e4))
+        small, near, far = (totals[get_index(*point)] for point in points)
+        return bool(small > 0 > near and far > 0)
 
-    @torch.enable_grad()
-    def _compute_gradient(
-        self,
-        outputs: dict[str, Tensor],
-        labels: dict[str, Tensor],
-        label: Tensor,
-        value: float,
-        blocked: Sequence[re.Pattern[str]],
-    ) -> Tensor:
-        output = torch.full_like(outputs[self._name], value, requires_grad=True)
-        labels = {key: each.clone() for key, each in labels.items()} | {self._name: label}
-        try:
-            loss = self._loss_function(outputs | {self._name: output.clone()}, labels).sum()
-            return compute_gradient_without(blocked, loss, output).flatten().double()
-        except Exception:  # These arguments are not those of the job, so any error is possible.
-            return torch.full((output.numel(),), torch.nan, dtype=torch.float64)
+    def has_moving_step(self) -> bool:
+        """Return whether the label moves the slope's step between two constants, as in log-cosh.
 
-
-def has_finite_minimum(probe: SlopeProbe) -> bool:
-    """Return whether the loss rises on both sides of a value that the label sets."""
-    if not is_label_dependent(probe.compute_slopes([0.0])):
-        return False
-    lower, upper = probe.compute_slopes([-ASYMPTOTIC_OUTPUT, ASYMPTOTIC_OUTPUT]).T
-    is_used = (lower.abs() + upper.abs()) > 0  # A mask may select no sample.
-    return bool(is_used.any() and ((lower < 0) & (upper > 0))[is_used].all())
+        In a cross-entropy, it changes the ratio of the constants instead.
+        """
+        rows = self.slopes.transpose(1, 2).flatten(0, 1)
+        rows = rows[rows.isfinite().all(1) & rows.any(1)]  # A mask may select no sample.
+        heights = rows[:, -1:] - rows[:, :1]
+        if len(rows) < 2 or not (heights > 0).all():
+            return False
+        rows = rows / heights
+        is_moving = rows.amax(0) - rows.amin(0) > ASYMPTOTE_TOLERANCE
+        is_between = (rows - rows[:, :1] - 0.5).abs() < 0.5 + ASYMPTOTE_TOLERANCE
+        return bool(is_between.all() and is_moving.any() and not is_moving[0])
 
 
-def is_smooth_absolute_error(probe: SlopeProbe) -> bool:
-    """Return whether the label moves the slope's step between two constants, as in log-cosh.
-
-    In a cross-entropy, it changes the ratio of the constants instead.
-    """
-    values = [factor * ASYMPTOTIC_OUTPUT for factor in (-2, -1, 1, 2)] + [0.0, 10.0]
-    slopes = probe.compute_slopes(values)
-    # A quadratic penalty adds a multiple of the output.
-    penalties = (slopes[:, 3:4] - slopes[:, 2:3]) / ASYMPTOTIC_OUTPUT * torch.tensor(values)
-    slopes = sum_gradients(torch.stack([slopes, -penalties], -1))
-    # The loss may multiply the largest label to a value beyond ASYMPTOTIC_OUTPUT.
-    return has_moving_step(slopes) or has_moving_step(slopes[:-1])
+def get_index(label_scale: float, output: float) -> tuple[int, int]:
+    return LABEL_SCALES.index(label_scale), UNIFORM_OUTPUTS.index(output)
 
 
-def has_moving_step(slopes: Tensor) -> bool:
-    """The columns are two values on each asymptote, and then values between those."""
-    slopes = slopes[slopes.isfinite().all(1) & slopes[:, :4].any(1)]  # A mask may select no sample.
-    lower, upper = slopes[:, 1:2], slopes[:, 2:3]
-    if len(slopes) < 2 or not ((lower < 0) & (upper > 0)).all():
-        return False
-    slopes = slopes / (upper - lower)
-    ranges = slopes.amax(0) - slopes.amin(0)
-    is_between_asymptotes = (slopes - slopes[:, 1:2] - 0.5).abs() < 0.5 + ASYMPTOTE_TOLERANCE
-    return bool(
-        is_between_asymptotes.all()
-        and (ranges[:4] < ASYMPTOTE_TOLERANCE).all()
-        and (ranges[4:] > ASYMPTOTE_TOLERANCE).any()
+def add_terms(terms: Collection[LossTerm]) -> LossTerm:
+    return LossTerm(
+        {kind for each in terms for kind in each.kinds},
+        any(each.uses_label for each in terms),
+        torch.stack([each.slopes for each in terms]).sum(0),
+        torch.stack([each.magnitudes for each in terms]).sum(0),
+        torch.stack([each.outward_slopes for each in terms]).sum(0),
     )
 
 
-def exceeds_logistic_range(probe: SlopeProbe, saturated_output: float) -> bool:
-    """Return whether the label moves the slope further than that of a cross-entropy can move."""
+def measure_loss_terms(
+    name: str, loss_function: LossFunction, calls: list[LossArguments]
+) -> list[LossTerm]:
+    """Return the terms whose gradient for the output `name` is not always 0."""
+    scale_count, uniform_count = len(LABEL_SCALES), len(LABEL_SCALES) * len(UNIFORM_OUTPUTS)
+    points = [
+        *((scale, (each, each), False) for scale in LABEL_SCALES for each in UNIFORM_OUTPUTS),
+        *((scale, (UNIFORM_OUTPUTS[CENTER_COLUMN],) * 2, True) for scale in LABEL_SCALES),
+        *((1.0, pair, False) for pair in OUTWARD_OUTPUTS),
+    ]
+    gradients, kinds = compute_term_gradients(name, loss_function, calls, points)
+    is_positive = torch.cat([labels[name] == 1 for _, labels in calls])
 
-    def compute_intercept(label: float, value: float) -> float:  # It omits a quadratic penalty.
-        near, far = (probe.compute_label_slope(label, each) for each in (value, 2 * value))
-        return 2 * near - far
+    def sum_by_label(values: Tensor) -> Tensor:
+        return torch.stack([values[..., mask].sum(-1) for mask in (~is_positive, is_positive)], -1)
 
-    upper = compute_intercept(0, saturated_output)
-    label_effect = upper - compute_intercept(1, saturated_output)
-    logistic_range = abs(upper - compute_intercept(0, -saturated_output))
-    return logistic_range > 0 and label_effect > (1 + ASYMPTOTE_TOLERANCE) * logistic_range
+    def create_term(signature: Signature, values: Tensor) -> LossTerm:
+        uniform, inverted, outward = values.tensor_split([uniform_count, -len(OUTWARD_OUTPUTS)])
+        uniform = uniform.unflatten(0, (scale_count, -1))
+        change = (uniform[:, CENTER_COLUMN] - inverted).abs()
+        return LossTerm(
+            kinds[signature],
+            bool((change > ROUNDING_TOLERANCE * inverted.abs()).any()),
+            sum_by_label(uniform),
+            uniform.abs().sum(-1),
+            sum_by_label(outward) * torch.tensor([-1, 1]),
+        )
+
+    return [create_term(key, each) for key, each in gradients.items() if each.nan_to_num().any()]
+
+
+@torch.enable_grad()
+def compute_term_gradients(
+    name: str,
+    loss_function: LossFunction,
+    calls: list[LossArguments],
+    points: list[tuple[float, tuple[float, float], bool]],
+) -> tuple[dict[Signature, Tensor], dict[Signature, set[PathKind]]]:
+    """Return the gradients of each term, with the shape [point, sample], and its kinds of paths.
+
+    A point has a label scale, the outputs for the labels 0 and 1, and whether to swap those labels.
+    """
+    shape = (len(points), len(calls), len(calls[0][1][name]))
+    gradients: dict[Signature, Tensor] = defaultdict(lambda: torch.zeros(shape).double())
+    kinds: dict[Signature, set[PathKind]] = defaultdict(set)
+    is_rejected = torch.zeros(shape, dtype=torch.bool)
+    for index in itertools.product(range(len(points)), range(len(calls))):
+        scale, (low, high), is_inverted = points[index[0]]
+        outputs, labels = calls[index[1]]
+        label = 1 - labels[name] if is_inverted else labels[name]
+        output = torch.where(label == 1, high, low).to(outputs[name].dtype).requires_grad_()
+        scaled = {key: values * scale for key, values in (labels | {name: label}).items()}
+        try:
+            loss = loss_function(outputs | {name: output.clone()}, scaled)
+            for signature, term_kinds, gradient in iterate_term_gradients(loss, output):
+                gradients[signature][index] += gradient
+                kinds[signature] |= term_kinds
+        except Exception:  # These arguments are not those of the job, so any error is possible.
+            is_rejected[index] = True
+    return {
+        key: each.masked_fill(is_rejected, torch.nan).flatten(1) for key, each in gradients.items()
+    }, kinds

@@ -1,57 +1,40 @@
 """Which outputs of a model are logits, and which are raw values. See journal/serving-safety.md.
 
 The operations between an output and the loss decide, because they do not depend on masks or on the
-range of the labels. Where they leave both types possible, the slopes of the loss decide.
+range of the labels. Where they leave both types possible, the slopes of the terms that fit the
+label decide, without penalties and ranking terms.
 """
 
+import contextlib
 import itertools
 import re
+import sys
 from collections.abc import Iterator
-from typing import Literal
 
 import torch
 from torch import Tensor
-from torch.autograd.function import BackwardCFunction
 
 from shardembed.errors import InvalidJobError
 from shardembed.models.determinism import MAX_SYNTHETIC_SAMPLE_COUNT, create_synthetic_input
 from shardembed.models.loss import LossFunction
+from shardembed.models.loss_graph import (
+    EXPONENTIAL_PATTERN,
+    LOGISTIC_PATTERN,
+    PathKind,
+    trace_paths,
+)
 from shardembed.models.loss_slopes import (
+    LABEL_SCALES,
     LossArguments,
-    SlopeProbe,
-    compute_gradient_without,
-    exceeds_logistic_range,
-    has_finite_minimum,
-    is_label_dependent,
-    is_smooth_absolute_error,
+    LossTerm,
+    add_terms,
+    measure_loss_terms,
 )
 from shardembed.models.runner import DenseRunner
 from shardembed.models.thread_limit import limit_thread_count
 
-# Both lie outside [0, 1]. A loss on logits moves them outward, and a loss on raw values inward.
-NEGATIVE_OUTPUT, POSITIVE_OUTPUT = -0.25, 1.25
-# No sigmoid is saturated at these.
-SMALL_OUTPUTS = (-1.0, 0.5, 2.0)
-# Between this magnitude and twice that, the slope of a loss on logits does not grow.
-SATURATED_OUTPUT = 15.0
-# A slope that grows by less than this factor there is that of a polynomial.
-MAX_POLYNOMIAL_GROWTH = 10.0
 MIN_SAMPLE_COUNT = 64
-# Labels of 0 and 1 are multiplied by these, to reach branches such as `if (seconds > 30).any()`.
-LABEL_SCALES = (1.0, 0.5, 5.0, 1e3, 1e6, -1.0)
-# The names of autograd nodes.
-LOGISTIC_PATTERN = re.compile(
-    r"(Sigmoid|LogSigmoid|BinaryCrossEntropyWithLogits|SoftMarginLoss)Backward"
-)
-EXPONENTIAL_PATTERN = re.compile(
-    r"(Exp(2|m1)?|Softplus|.*Softmax|Log.*exp2?|Tanh)Backward|PowBackward2", re.I
-)
-LOGISTIC_OR_EXPONENTIAL_PATTERNS = (LOGISTIC_PATTERN, EXPONENTIAL_PATTERN)
-LOGARITHM_PATTERN = re.compile(r"Log(2|10|1p|it)?Backward")
 LAYER_PATTERN = re.compile(r"(Addmm|Mm|Bmm)Backward")
-
-# The first of these operations on a path from an output to the loss. "other" if there is none.
-PathKind = Literal["logistic", "exponential", "logarithm", "other"]
 
 
 def find_raw_labels(runner: DenseRunner, is_strict: bool = True) -> tuple[str, ...]:
@@ -102,100 +85,58 @@ def is_raw_output(
         return False if is_unused_output_a_logit(name, loss_function, calls) else None
     if kinds <= {"logarithm", "other"}:
         return True
-    probe = SlopeProbe(name, loss_function, calls)
-    if is_smooth_absolute_error(probe):
+    with contextlib.ExitStack() as stack:
+        if "torch._dynamo" in sys.modules:  # A compiled graph hides its terms, and frees buffers.
+            stack.enter_context(torch.compiler.set_stance("force_eager"))
+        terms = measure_loss_terms(name, loss_function, calls)
+    if "logistic" in kinds and all(each.is_penalty() for each in terms):
+        return False if kinds == {"logistic"} else None  # A mask selects no synthetic sample.
+    return is_raw_by_terms(*select_terms(terms)) if terms else None
+
+
+def select_terms(terms: list[LossTerm]) -> tuple[list[LossTerm], list[LossTerm]]:
+    """Return the terms that fit the label, and those together with any that may complete them."""
+    ranking = [each for each in terms if each.is_shift_invariant()]
+    # In `label * output.exp().sum().log() - label * output`, two terms form one ranking term.
+    parts = [each for each in terms if each.uses_label and each not in ranking]
+    for pair in itertools.combinations(parts, 2):
+        if add_terms(pair).is_shift_invariant():
+            ranking += pair
+    pointwise = [each for each in terms if each not in ranking]
+    unpenalized = [each for each in pointwise if not each.is_penalty()]
+    if fitting := [each for each in unpenalized if each.uses_label]:
+        return fitting, pointwise
+    # The loss only ranks, or its target is not the output's own label.
+    fitting = unpenalized + [each for each in terms if each in ranking and each.uses_label]
+    return fitting or terms, terms
+
+
+def is_raw_by_terms(fitting: list[LossTerm], terms: list[LossTerm]) -> bool | None:
+    fit, whole = add_terms(fitting), add_terms(terms)
+    if fit.has_moving_step():
         return True
-    if kinds == {"logistic"}:
+    if fit.kinds == {"logistic"}:
         return False
-    exponential_slopes = probe.compute_slopes_through(
-        SMALL_OUTPUTS, LOGISTIC_OR_EXPONENTIAL_PATTERNS
-    )
-    is_ranking_only = not exponential_slopes.nan_to_num().any()
-    if is_ranking_only and has_finite_minimum(probe):
-        return True  # An error plus a ranking loss, whatever their weights.
-    if "logistic" in kinds and (
-        is_logistic_with_penalty(name, loss_function, calls) or is_logistic_with_ranking(probe)
-    ):
-        return False
-    has_growing_term = has_growing_exponential_term(probe)
-    # A ranking term may outweigh such a term in the slopes below.
-    if (
-        has_growing_term
-        and is_label_dependent(probe.compute_slopes([0.0]))
-        and probe.compute_label_slope(1, POSITIVE_OUTPUT) > 0
-    ):
+    bounded = [each for each in terms if each.is_bounded()]
+    completed = [each for each in fitting if each.uses_label]
+    completed += [each for each in bounded if each.has_exponential() and each not in completed]
+    if completed and add_terms(completed).has_moving_minimum():
         return True
-    may_have_penalty = "other" in kinds and not (
-        has_growing_term or is_ranking_only or exceeds_logistic_range(probe, SATURATED_OUTPUT)
-    )
-    return is_raw_by_outward_slopes(name, loss_function, calls, may_have_penalty)
-
-
-def is_raw_by_outward_slopes(
-    name: str, loss_function: LossFunction, calls: list[LossArguments], may_have_penalty: bool
-) -> bool | None:
-    """`may_have_penalty` says that the loss may be a cross-entropy plus a penalty on the logit."""
-    slopes = compute_outward_slopes(name, loss_function, calls, NEGATIVE_OUTPUT, POSITIVE_OUTPUT)
-    if slopes is None or not slopes.isfinite().all():
-        return True  # A loss on logits accepts every finite output.
-    if (slopes < 0).all():
-        return False
-    near, far = (
-        compute_outward_slopes(name, loss_function, calls, -magnitude, magnitude)
-        for magnitude in (SATURATED_OUTPUT, 2 * SATURATED_OUTPUT)
-    )
-    if near is None or far is None:
-        return None
-    if not (far > 1.5 * near.clamp(min=0) + 1e-3).any():
-        return None
-    if may_have_penalty and (far.abs() <= MAX_POLYNOMIAL_GROWTH * near.abs()).all():
-        # The term that grows is either an error or a penalty on a logit.
-        return True if has_direct_error(name, loss_function, calls) else None
-    return True
-
-
-@torch.enable_grad()
-def has_direct_error(name: str, loss_function: LossFunction, calls: list[LossArguments]) -> bool:
-    """Return whether the terms without an exponential function are flat at the label."""
-    outputs, labels = calls[0]
-    output = labels[name].clone().requires_grad_()
-    label_copies = {key: values.clone() for key, values in labels.items()}
-    loss = loss_function(outputs | {name: output.clone()}, label_copies).sum()
-    return not compute_gradient_without(LOGISTIC_OR_EXPONENTIAL_PATTERNS, loss, output).any()
-
-
-@torch.enable_grad()
-def is_logistic_with_penalty(
-    name: str, loss_function: LossFunction, calls: list[LossArguments]
-) -> bool:
-    """Return whether the output's label affects its gradient only through logistic operations."""
-    for (outputs, labels), scale in itertools.product(calls, LABEL_SCALES):
-        gradients = []
-        for values in (labels[name], 1 - labels[name]):
-            output = outputs[name].detach().requires_grad_()
-            scaled = {key: each * scale for key, each in (labels | {name: values}).items()}
-            try:
-                loss = loss_function(outputs | {name: output.clone()}, scaled).sum()
-            except (AssertionError, IndexError, RuntimeError, ValueError):
-                break  # The loss does not accept such labels.
-            gradients.append(compute_gradient_without([LOGISTIC_PATTERN], loss, output))
-        if len(gradients) == 2 and not torch.allclose(gradients[0], gradients[1]):
+    # Other terms complete such a fit: `softplus` makes `-label * output` a cross-entropy, and `exp`
+    # makes it a Poisson loss.
+    bounded_fitting = [each for each in fitting if each in bounded]
+    is_partial = any(map(LossTerm.is_linear, bounded_fitting)) or not fit.outward_slopes[:, 0].any()
+    if bounded_fitting and add_terms(bounded).may_be_cross_entropy():
+        if whole.is_outward():
             return False
-    return True
-
-
-def is_logistic_with_ranking(probe: SlopeProbe) -> bool:
-    """Return whether the label sets the level of the output only through logistic operations."""
-    logistic_slopes = probe.compute_slopes_through(SMALL_OUTPUTS, [LOGISTIC_PATTERN])
-    other_slopes = probe.compute_slopes(SMALL_OUTPUTS, blocked=[LOGISTIC_PATTERN])
-    return is_label_dependent(logistic_slopes) and not is_label_dependent(other_slopes)
-
-
-def has_growing_exponential_term(probe: SlopeProbe) -> bool:
-    """Return whether the loss has a term such as `exp(output)` or `softplus(output) ** 2`."""
-    values = (SATURATED_OUTPUT, 2 * SATURATED_OUTPUT)
-    near, far = probe.compute_slopes_through(values, [EXPONENTIAL_PATTERN]).T
-    return bool(((near > 0) & (far > 1.5 * near)).any())
+        if is_partial:
+            return None
+    if not fit.has_exponential() or not fit.outward_slopes[0].isfinite().all():
+        return True  # A loss on logits accepts every finite output.
+    deciding = whole if is_partial else fit
+    if deciding.is_outward():
+        return False
+    return True if deciding.is_growing() or deciding.has_minimum_near_label() else None
 
 
 def is_unused_output_a_logit(
@@ -234,48 +175,4 @@ def iterate_path_kinds(
                 loss = loss_function(outputs | {name: output.clone()}, scaled)
             except (AssertionError, IndexError, RuntimeError, ValueError):
                 continue  # The loss does not accept such labels.
-            yield from trace_paths(loss, output)
-
-
-def trace_paths(loss: Tensor, output: Tensor) -> Iterator[PathKind]:
-    pending: list[tuple[torch.autograd.graph.Node | None, PathKind]] = [(loss.grad_fn, "other")]
-    visited = set(pending)
-    while pending:
-        node, kind = pending.pop()
-        if node is None:
-            continue
-        if getattr(node, "variable", None) is output:
-            yield kind
-        elif LOGISTIC_PATTERN.match(node.name()):
-            kind = "logistic"
-        elif EXPONENTIAL_PATTERN.match(node.name()) or isinstance(node, BackwardCFunction):
-            kind = "exponential"  # A custom function may be one.
-        elif LOGARITHM_PATTERN.match(node.name()):
-            kind = "logarithm"
-        inputs = {(child, kind) for child, _ in node.next_functions} - visited
-        visited |= inputs
-        pending += inputs
-
-
-@torch.enable_grad()
-def compute_outward_slopes(
-    name: str,
-    loss_function: LossFunction,
-    calls: list[LossArguments],
-    negative_output: float,
-    positive_output: float,
-) -> Tensor | None:
-    """Return the derivative of the loss for an outward move, for the labels 0 and 1."""
-    slopes = torch.zeros(2)
-    for outputs, labels in calls:
-        moves = torch.zeros(2, requires_grad=True)
-        trial = torch.where(
-            labels[name] == 1, positive_output + moves[1], negative_output - moves[0]
-        )
-        label_copies = {key: values.clone() for key, values in labels.items()}
-        try:
-            loss = loss_function(outputs | {name: trial}, label_copies).sum()
-        except (AssertionError, RuntimeError, ValueError):
-            return None
-        slopes += torch.autograd.grad(loss + 0 * moves.sum(), moves)[0]
-    return slopes
+            yield from trace_paths(loss.grad_fn, output)
