@@ -73,6 +73,15 @@ def test_commits_with_the_id_local_are_resumed_and_never_mixed(harness, other, t
     assert harness.read_events("training_started")[0]["step"] == 8
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both jobs have the ID local")
+def test_two_jobs_that_began_without_a_url_can_share_one(harness, other, tmp_path):
+    harness.write_job(8)
+    other.write_job(8, seed=5)
+    for job in (harness, other):
+        job.start_train(1, "--set", "training.max_steps=4").wait_for_exit()
+        job.check_result(job.start_train(1, f"--set=commit.url={tmp_path / 'shared'}"))
+
+
 @pytest.mark.parametrize(
     ("point", "context"),
     [
