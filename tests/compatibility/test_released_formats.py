@@ -157,7 +157,8 @@ def test_model_with_buffers_and_constants_scores_and_resumes(release):
     release.state_directory = release.directory / "custom-state"
     release.output_directory = release.directory / "custom-model"
     samples = pq.read_table(release.directory / "train")
-    scores = shardembed.load_model(release.output_directory).predict(samples)
+    model = shardembed.load_model(release.output_directory, code_directory=release.directory)
+    scores = model.predict(samples)
     assert scores[:4] == pytest.approx(CUSTOM_SCORES)
     assert release.start_train(2).get_summary()["committed_step"] == 6
     assert release.read_events("training_started")[-1]["step"] == 3
