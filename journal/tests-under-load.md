@@ -8,6 +8,7 @@ clusters and 6 to 9 busy loops. No assertion, timeout, workload or seed was chan
 | `test_changed_traffic_gets_a_new_plan_at_a_commit` | Reproduced in 2 of 2 runs. Workers run at nice 10, so other processes slowed the steps from 0.24 s to 0.3 to 1.5 s. The throttled link was then no longer the limit: a step's 290 kB fit its burst of 512 kB, it measured 2 to 25 times too fast, and the review rightly found no gain | The job runs at nice -15 |
 | `test_a_slow_cpu_gets_no_micro_batches_while_its_host_is_needed` | Not reproduced, and no log was kept. Its median step needs the new plan before step 150. Under load, searches took 20 to 30 s each, and the plan changed at steps 69 and 97 | The same |
 | `test_leaving_hosts_wait_for_the_files_of_restarting_ones` | Leaving hosts wait 20 s for an absent member, as documented, and a new agent's imports took longer | The new agents import their modules before the kill, and block at `agent.launched` until the others wait |
+| `test_successor_finishes_the_commit_of_a_killed_coordinator` | [A bug of the watchdog](bug-starved-worker-killed-as-hung.md). The first failure left no log, so it may have had another cause | None |
 
 **Wrong guess.** We first blamed the first test on the search process, which runs at nice 5. It does take 20 to 30 s
 under load, but five searches ended in time, and each found no gain.

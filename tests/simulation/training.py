@@ -69,6 +69,9 @@ class SimulatedWorkers:
     def get_cpu_seconds(self):
         return {}
 
+    def get_runnable_pids(self):
+        return set()
+
     def list_stopped_workers(self):
         return []
 

@@ -10,7 +10,7 @@ from shardembed.cluster.common.messages import Failure
 from shardembed.cluster.common.workers import Workers
 
 MAX_PINGED_PEER_COUNT = 8
-# Workers that get less than this share of one core are blocked or stopped, not slow.
+# Workers that get less than this share of a core are blocked or stopped, unless they are runnable.
 MIN_CPU_FRACTION = 0.01
 HUNG_TASK_STEP_MULTIPLE = 4
 
@@ -28,6 +28,7 @@ class Watchdog:
         self._activity: tuple[GenerationExecutor, int] | None = None
         self._activity_time = 0.0
         self._cpu_sample: tuple[float, dict[int, float]] | None = None
+        self._runnable_pids: set[int] = set()
         # Doubles while tasks are declared hung at one step, since they may wait for something.
         self._hung_task_multiplier = 1
         self._hung_step: int | None = None
@@ -61,6 +62,9 @@ class Watchdog:
         trainer = executor.handler.trainer
         task_seconds = trainer.get_activity().task_seconds if trainer else 0.0
         cpu_seconds = self._workers.get_cpu_seconds()
+        # Other processes can take a worker's core. An idle one is runnable only while it polls.
+        previous_pids, self._runnable_pids = self._runnable_pids, self._workers.get_runnable_pids()
+        is_starved = not previous_pids.isdisjoint(self._runnable_pids)
         if not task_seconds or self._cpu_sample is None:
             self._cpu_sample = (now, cpu_seconds)
             return None
@@ -78,7 +82,7 @@ class Watchdog:
         ]
         if max(used_seconds, default=0.0) > MIN_CPU_FRACTION * timeout:
             self._cpu_sample = (now, cpu_seconds)
-        elif min(now - sample_time, task_seconds) > timeout:
+        elif min(now - sample_time, task_seconds) > timeout and not is_starved:
             self._hung_step = recorder.progress.step
             self._hung_task_multiplier *= 2
             message = f"a worker task has run for {task_seconds:.1f} s without using the CPU"

@@ -41,6 +41,15 @@ class Workers:
                 seconds[pid] = times.user + times.system
         return seconds
 
+    def get_runnable_pids(self) -> set[int]:
+        """Return the workers whose main thread is running or waits for a core."""
+        pids = set()
+        for pid in self.pool.get_worker_pids():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if psutil.Process(pid).status() == psutil.STATUS_RUNNING:
+                    pids.add(pid)
+        return pids
+
     def list_stopped_workers(self) -> list[tuple[int, int]]:
         """Return the PID and the context switch count of each worker that a signal has stopped."""
         workers = []
