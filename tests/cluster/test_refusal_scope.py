@@ -115,3 +115,9 @@ def test_refused_warm_start_ends_the_hosts_at_all_mount_paths(harness, etcd):
         agents.append(harness.start_agent(name, etcd, 3, job_path=job_path))
     for agent in agents:
         assert "in the last commit it is unset" in agent.wait_for_exit(2).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Such an agent has no fingerprint")
+def test_refusal_of_other_settings_does_not_end_an_agent_without_workers():
+    refusal = Outcome(exit_status=2, settings_hash="other", refused_fingerprints=("other",))
+    assert not refusal.applies_to(())
