@@ -161,7 +161,7 @@ def check_other_history(
     values[:row_count] += WEIGHT_PERTURBATION * draws
     repeated.bind_values(values)
     other = create_synthetic_input(runner.spec, min(3, synthetic.batch.sample_count), key=100)
-    with contextlib.suppress(InvalidJobError):  # The model may not accept these weights.
+    with contextlib.suppress(InvalidJobError, SystemExit):  # The model may reject these weights.
         repeated.train_micro_batch(*other, 1, 1)
         repeated.run_forward(*other)
     repeated.module.zero_grad()

@@ -45,7 +45,7 @@ def detect_label_usage(loss_function: LossFunction, calls: list[LossArguments]) 
         inverted = {name: 1 - values for name, values in labels.items()}
         try:
             losses = [compute_losses(loss_function, outputs, each) for each in (labels, inverted)]
-        except InvalidJobError:  # The loss does not accept these labels.
+        except (InvalidJobError, SystemExit):  # The loss does not accept these labels.
             return True
         if not torch.equal(*losses):
             return True
@@ -74,6 +74,6 @@ def record_values(loss_function: LossFunction, calls: list[LossArguments]) -> by
         }
         try:
             losses.append(compute_losses(loss_function, outputs | fixed_outputs, fixed_labels))
-        except InvalidJobError:  # It may need the gradients of the outputs.
+        except (InvalidJobError, SystemExit):  # It may need the gradients of the outputs.
             return b""
     return torch.cat(losses)[:MIN_SAMPLE_COUNT].numpy().tobytes()

@@ -194,7 +194,7 @@ def compute_term_gradients(
             for signature, term_kinds, gradient in iterate_term_gradients(loss, output):
                 gradients[signature][index] += gradient
                 kinds[signature] |= term_kinds
-        except Exception:  # These arguments are not those of the job, so any error is possible.
+        except (Exception, SystemExit):  # These arguments are not those of the job.
             is_rejected[index] = True
     return {
         key: each.masked_fill(is_rejected, torch.nan).flatten(1) for key, each in gradients.items()

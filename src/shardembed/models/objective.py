@@ -42,7 +42,7 @@ def compute_outputs(
             losses = compute_sample_losses(
                 outputs, batch, runner.spec.label_names, runner.loss_function
             )
-    except Exception:  # It may need gradients, or an output that exists only in training mode.
+    except (Exception, SystemExit):  # It may need gradients, or an output of the training mode.
         return result
     result[:, -1:] = losses.detach().numpy()
     return result

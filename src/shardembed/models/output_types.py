@@ -173,6 +173,6 @@ def iterate_path_kinds(
             scaled = {key: values * scale for key, values in labels.items()}
             try:
                 loss = loss_function(outputs | {name: output.clone()}, scaled)
-            except (AssertionError, IndexError, RuntimeError, ValueError):
+            except (AssertionError, IndexError, RuntimeError, ValueError, SystemExit):
                 continue  # The loss does not accept such labels.
             yield from trace_paths(loss.grad_fn, output)

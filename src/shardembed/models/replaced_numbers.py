@@ -153,6 +153,6 @@ def affects_result(
         except DivergenceError as error:
             if error.is_loop:
                 return True
-        except InvalidJobError:  # The code does not accept this value.
+        except (InvalidJobError, SystemExit):  # The code does not accept this value.
             continue
     return False
