@@ -228,7 +228,7 @@ class ExportedModel:
             return runner
 
         with self._activate_modules(), isolate_torch_state():
-            runner = create_runner()
+            runner = self._imports.call_factory(create_runner) if self._imports else create_runner()
             record_initial_variables(runner)
             if code and code.constants:
                 check_constants(runner, code.constants)

@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterable, Iterator
 from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
-from typing import Any, ClassVar
+from typing import Any, ClassVar, TypeVar
 
 import psutil
 import torch
@@ -22,6 +22,8 @@ from shardembed.models.sources import SourceFile, find_sources, get_top_level_na
 from shardembed.models.thread_limit import limit_thread_count
 
 LIBRARY_DIRECTORIES = (f"{Path(torch.__file__).parent}/", f"{Path(__file__).parents[1]}/")
+
+Result = TypeVar("Result")
 
 # The source of each module of the user's code, at the time when it was last made importable.
 imported_sources: dict[str, SourceFile] = {}
@@ -157,6 +159,7 @@ class ModelImports:
         self._sources, self._base_directory = sources, base_directory
         self._names = {*sources, *map(get_top_level_name, sources)}
         self._modules: dict[str, ModuleType] = {}
+        self._reusable_modules: dict[str, ModuleType] = {}  # Earlier imports of the same code.
         self._is_imported = False
         # Whether the model has a module that was imported before, with the variables of that time.
         self.reuses_modules = False
@@ -173,6 +176,7 @@ class ModelImports:
         if not is_served and sources.keys() <= imported_sources.keys():
             return
         is_current = all(has_source(previous[name], each) for name, each in sources.items())
+        self._reusable_modules = previous if is_current else {}
         register_sources(self._sources, self._base_directory)
         for name in previous:
             if is_local_module(name, self._base_directory):
@@ -191,9 +195,44 @@ class ModelImports:
             sys.modules.update(previous)
         self.reuses_modules = any(sys.modules.get(name) is previous[name] for name in sources)
 
+    def call_factory(self, factory: Callable[[], Result]) -> Result:
+        """Retry with the earlier imports if `factory` fails, as on a registry that is now empty."""
+        previous, self._reusable_modules = self._reusable_modules, {}
+        try:
+            return factory()
+        except InvalidJobError as error:
+            if not previous or error.__cause__ is None:  # A refusal has no cause.
+                raise
+        self._replace_modules(previous)
+        self.reuses_modules = True
+        return factory()
+
+    def _get_imported_modules(self) -> dict[str, ModuleType]:
+        return {name: sys.modules[name] for name in self._names if name in sys.modules}
+
+    def _replace_modules(self, modules: dict[str, ModuleType]) -> None:
+        for name in self._names - modules.keys():
+            sys.modules.pop(name, None)
+        sys.modules.update(modules)
+
+    @contextlib.contextmanager
+    def _preserve_caller_modules(self) -> Iterator[None]:
+        """Restore the modules that the caller imported, since `pickle` finds classes by name."""
+        previous = self._get_imported_modules()
+        registered = {key: imported_sources[key] for key in self._names & imported_sources.keys()}
+        caller_names = (previous.keys() & self._sources.keys()) - registered.keys()
+        try:
+            yield
+        finally:
+            if any(sys.modules.get(name) is not previous[name] for name in caller_names):
+                self._replace_modules(previous)
+                for name in self._sources:
+                    imported_sources.pop(name, None)
+                imported_sources.update(registered)
+
     @contextlib.contextmanager
     def activate_modules(self) -> Iterator[None]:
-        with self._lock:
+        with self._lock, self._preserve_caller_modules():
             if not self._is_imported:
                 self._import_again()
                 self._is_imported = True
@@ -204,9 +243,7 @@ class ModelImports:
             try:
                 yield
             finally:
-                self._modules = {
-                    name: sys.modules[name] for name in self._names if name in sys.modules
-                }
+                self._modules = self._get_imported_modules()
                 self._served_modules.update(self._modules.values())
 
 

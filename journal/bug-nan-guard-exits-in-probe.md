@@ -1,0 +1,13 @@
+# A probe triggered a guard that calls `sys.exit`
+
+**Found by** an independent model-run test of the clients. No release had this bug.
+
+**Symptom.** The job ended before training.
+
+**Cause.** The probes tolerated exceptions, but not `SystemExit`.
+
+**Fix.** The probes of the loss, of other weights and of replaced numbers treat it as rejected arguments.
+
+**Test.** `test_loss_that_exits_on_extreme_outputs_trains` in `tests/export/test_caller_modules.py`.
+
+**Notes.** This does not cover the probe in `models/constants.py`.

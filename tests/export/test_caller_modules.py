@@ -1,0 +1,56 @@
+"""A model's code may share modules with its caller, and may call `sys.exit` on a probe."""
+
+import pickle
+import sys
+
+import pytest
+
+import shardembed
+from shardembed.errors import InvalidJobError
+from shardembed.models import user_code
+from shardembed.reference.trainer import run_reference
+from tests.support.stateful_models import create_model_job
+
+GUARDED_LOSS = """
+import sys
+
+def compute_guarded_loss(outputs, labels):
+    name = next(iter(labels))
+    probability, label = outputs[name].sigmoid(), labels[name]
+    loss = -label * probability.log() - (1 - label) * (1 - probability).log()
+    return loss if loss.isfinite().all() else sys.exit("the loss is not finite")
+"""
+
+
+def test_callers_class_can_be_pickled_after_each_load(tmp_path, monkeypatch):
+    run_reference(create_model_job(tmp_path, "", "pass"), tmp_path / "model")
+    monkeypatch.delitem(user_code.imported_sources, "stateful_ranking")
+    model_class = sys.modules["stateful_ranking"].Model
+    for _ in range(2):
+        assert type(shardembed.load_model(tmp_path / "model").dense_module) is not model_class
+        assert pickle.loads(pickle.dumps(model_class)) is model_class
+
+
+def test_factory_reads_registry_that_the_caller_filled(tmp_path, monkeypatch):
+    job = create_model_job(tmp_path, "self.plugin = REGISTRY['relu']()", "pass", "REGISTRY = {}")
+    user_code.import_function("model.factory", job.model.factory, job.base_directory)
+    module = sys.modules["stateful_ranking"]
+    module.REGISTRY["relu"] = module.nn.ReLU
+    run_reference(job, tmp_path / "model")
+    monkeypatch.delitem(user_code.imported_sources, "stateful_ranking")
+    for _ in range(2):
+        assert type(shardembed.load_model(tmp_path / "model").dense_module.plugin) is module.nn.ReLU
+
+
+def test_loss_that_exits_on_extreme_outputs_trains(tmp_path):
+    model = {"loss": "stateful_ranking:compute_guarded_loss"}
+    job = create_model_job(tmp_path, "", "pass", GUARDED_LOSS, model=model)
+    run_reference(job, tmp_path / "model")
+    assert shardembed.load_model(tmp_path / "model").job.model.loss == model["loss"]
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidJobError, reason="instances share the parameter")
+def test_module_level_layer_with_a_parameter_trains(tmp_path):
+    job = create_model_job(tmp_path, "self.activation = LAYER", "pass", "LAYER = nn.PReLU()")
+    run_reference(job, tmp_path / "model")
+    assert shardembed.load_model(tmp_path / "model").dense_module.activation.weight == 0.25
