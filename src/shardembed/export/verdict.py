@@ -71,7 +71,8 @@ def describe_early_stop(candidate: Candidate, published: ExportIndex | None) -> 
     # A job may use its deadline as a time budget, and never reach its last step.
     has_similar_budget = (
         published.summary.get("stop_reason") == "deadline"
-        and summary.committed_samples >= MIN_TRAINED_FRACTION * published.progress.sample_count
+        and (summary.committed_samples or 0)
+        >= MIN_TRAINED_FRACTION * published.progress.sample_count
     )
     if has_similar_budget or step >= MIN_TRAINED_FRACTION * candidate.planned_step_count:
         return None

@@ -44,7 +44,7 @@ class Summary(Struct, frozen=True, kw_only=True):
     """A value that was not measured is None. One that does not apply is UNSET and is omitted."""
 
     committed_step: int | None = None
-    committed_samples: int = 0
+    committed_samples: int | None = 0
     skipped_sample_count: int | UnsetType | None = UNSET
     skipped_rows: list[str] | UnsetType | None = UNSET
     empty_file_count: int | UnsetType = UNSET  # Omitted if 0.

@@ -378,11 +378,21 @@ class Supervisor:
         self._status = JobStatus(job_id=self._status.job_id, time=self._status.time)
 
     def _build_signal_outcome(self) -> Outcome:
-        head = self._host.checkpointer.confirmed_head
+        """A host has no `confirmed_head` before its first generation, and a spare's may be old."""
+        head = self._host.checkpointer.confirmed_head or self._initial_head
+        status = self.get_status()
+        summary = build_summary(head, "signal", status.recovery_count)
+        if status.committed_step is not None and (not head or status.committed_step > head.step):
+            summary = msgspec.structs.replace(
+                summary,
+                committed_step=status.committed_step,
+                committed_samples=None,  # `status.sample_count` includes uncommitted steps.
+                model_digest=status.model_digest,
+            )
         return Outcome(
             exit_status=RESUMABLE_EXIT_STATUS,
             message="This host received a signal.",
-            summary=build_summary(head, "signal", self.get_status().recovery_count),
+            summary=summary,
             is_job_ended=False,
         )
 
@@ -397,7 +407,7 @@ class Supervisor:
                 status,
                 committed_step=summary.committed_step,
                 commit_time=status.commit_time or (head.time if head else None),
-                sample_count=summary.committed_samples,
+                sample_count=summary.committed_samples or 0,
                 model_digest=summary.model_digest,
                 train_loss=summary.train_loss,
             )
