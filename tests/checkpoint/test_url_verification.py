@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from shardembed import faults
+from shardembed.checkpoint.format.names import get_job_tag, parse_file_name
 from shardembed.checkpoint.inspection import open_stored_commit, verify_commit
 from shardembed.cluster.agent.state_directory import load_disk_id
 from shardembed.errors import ShardembedError
@@ -62,3 +63,14 @@ def test_read_error_of_a_state_directory_is_a_problem(tmp_path, monkeypatch):
         fail_first_read(monkeypatch)
         (problem,) = verify_commit(commit)["problems"]
     assert "Input/output error" in problem
+
+
+def test_job_without_a_head_still_requires_a_job_id(tmp_path):
+    write_commit(tmp_path, url := tmp_path / "shared")
+    for path in list(url.glob("*-manifest-*")):
+        name = parse_file_name(path.name)._replace(job_tag=get_job_tag("later"), sequence=1)
+        shutil.copy(path, url / str(name))
+    with pytest.raises(ShardembedError, match="--job-id"), open_stored_commit([str(url)], None):
+        pass
+    with open_stored_commit([str(url)], JOB_ID) as commit:
+        assert not verify_commit(commit)["problems"]

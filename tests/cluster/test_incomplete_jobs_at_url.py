@@ -37,29 +37,44 @@ def test_missing_manifest_is_refused_with_its_files_and_blocks_no_resume(harness
         choose_job_id(harness, url, "seed=5")
 
 
-def test_job_that_moves_to_the_url_blocks_no_other_job(harness, url, monkeypatch):
-    job_id = read_job_id(harness.state_directory)
-    heads = {path: path.read_bytes() for path in url.glob("*-head")}
-    delete_files(url, "*-head")
-
-    def store_heads(seconds):
-        for path, content in heads.items():
-            path.write_bytes(content)
-
-    lease_path = url / f"lease-{get_job_tag(job_id)}-t1-ab"
-    lease_path.touch()
-    with monkeypatch.context() as patch:  # The head follows the manifest.
-        patch.setattr(job_ids.time, "sleep", store_heads)
-        assert choose_job_id(harness, url, "seed=5") != job_id
-
-    delete_files(url, "*-head")
-    monkeypatch.setattr(job_ids, "LEASE_SECONDS", 0)
-    with pytest.raises(InvalidInputError, match="head file is missing"):
+def test_corrupt_manifest_is_refused_with_its_files_and_blocks_no_resume(harness, url):
+    job_tag = get_job_tag(choose_job_id(harness, url, "training.epochs=2"))
+    (path,) = url.glob(f"{job_tag}-*-manifest-*")
+    content = bytearray(path.read_bytes())
+    content[100] ^= 1
+    path.write_bytes(content)
+    assert choose_job_id(harness, url) == read_job_id(harness.state_directory)
+    with pytest.raises(InvalidInputError, match=f"manifest.*delete.* {job_tag}-"):
         choose_job_id(harness, url, "seed=5")
 
-    delete_files(url, "*-manifest-*")  # The job is uploading its segments, or was killed then.
-    assert choose_job_id(harness, url, "seed=5") != job_id
 
-    lease_path.unlink()
+def test_lease_of_a_killed_run_hides_no_lost_head(harness, url):
+    (url / f"lease-{get_job_tag(read_job_id(harness.state_directory))}-t1-ab").touch()
+    for pattern in ("*-head", "*-manifest-*"):
+        delete_files(url, pattern)
+        with pytest.raises(InvalidInputError, match="head file is missing"):
+            choose_job_id(harness, url)
+
+
+@pytest.mark.parametrize("program", ["agent", "train"])
+def test_job_that_moves_to_the_url_blocks_no_other_job(harness, etcd, tmp_path, program):
+    def start_job(option):
+        if program == "agent":
+            return harness.start_agent("a", etcd, 1, option)
+        return harness.start_train(1, option)
+
+    harness.write_job(8)
+    start_job("--set=training.max_steps=4").wait_for_exit()
+    url = tmp_path / "url"
+    harness.faults.add_rule("manifest", "commit.create", "delay", path="-manifest-")
+    harness.faults.add_rule("move", "commit.create", "block", path="-head", after_rule="manifest")
+    command = start_job(f"--set=commit.url={url}")
+    harness.wait_for_fault("move")
+    assert list(url.glob("*-manifest-*")) and not list(url.glob("*-head"))
+    assert choose_job_id(harness, url, "seed=5").startswith("local-")
+    harness.faults.release("move")
+    harness.check_result(command)
+
+    delete_files(url, "*-head")
     with pytest.raises(InvalidInputError, match="head file is missing"):
         choose_job_id(harness, url, "seed=5")

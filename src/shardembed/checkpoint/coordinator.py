@@ -18,7 +18,7 @@ from shardembed.checkpoint.errors import (
     DigestMismatchError,
 )
 from shardembed.checkpoint.fencing import RunFence
-from shardembed.checkpoint.format.names import MANIFEST_LABEL, FileName
+from shardembed.checkpoint.format.names import MANIFEST_LABEL, FileName, get_move_marker_name
 from shardembed.checkpoint.format.records import (
     SHARED_ADDRESS,
     CommitHead,
@@ -145,6 +145,9 @@ class CommitCoordinator:
                 delete_abandoned_files(
                     self._shared_store, job_tag, sequence, generation, self._other_generations
                 )
+            if self.head and not select_job_files(self._shared_names, job_tag):
+                with contextlib.suppress(OSError):  # The commit reports an unwritable URL.
+                    self._shared_store.publish_file(get_move_marker_name(job_tag), b"")
         if self.head:
             self._complete_head(self.head, failures)
         no_segments: list[list[Segment]] = [[] for _ in self._members]

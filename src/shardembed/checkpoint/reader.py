@@ -28,6 +28,7 @@ from shardembed.checkpoint.redundancy.retention import (
     PIN_SECONDS,
     create_pin,
     get_proven_sequence,
+    list_committed_job_tags,
     read_heads,
     select_job_files,
 )
@@ -192,8 +193,13 @@ class StoredCommit:
 def find_latest_commit(stores: Sequence[ManagedFileStore], job_id: str | None) -> CommitHead | None:
     """Return the newest head, unless the files prove that a later head has been lost."""
     # Listed before the heads are read, so that a running job cannot make the head look old.
-    names = [name for store in stores for name in list_store(store)]
+    names = {name for store in stores for name in list_store(store)}
     if head := find_head(stores, job_id):
+        if job_id is None and (tags := list_committed_job_tags(names) - {get_job_tag(head.job_id)}):
+            raise InvalidInputError(
+                f"{stores[0].location} has commits of several jobs, and the head of the files "
+                f"{min(tags)}-* is missing or corrupt; select the other with --job-id {head.job_id}"
+            )
         sequence = get_proven_sequence(select_job_files(names, get_job_tag(head.job_id)).values())
         if sequence > head.sequence:
             raise CommitUnavailableError(

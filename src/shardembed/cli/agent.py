@@ -86,7 +86,7 @@ def run_agent(
     from shardembed.cli.console import error_console
     from shardembed.cli.rendering import ProgressDisplay
     from shardembed.cluster.agent import main
-    from shardembed.cluster.agent.signals import unblock_sigterm
+    from shardembed.cluster.agent.signals import watch_deferred_sigterm
     from shardembed.cluster.agent.startup_status import (
         publish_startup_waits,
         report_startup_waits,
@@ -100,7 +100,7 @@ def run_agent(
 
     def report_outage(reason: str) -> None:
         if not (state_directory / COMMIT_DIRECTORY_NAME).exists():  # Nothing to hand over.
-            unblock_sigterm()
+            exits_on_sigterm.set()
         error_console.print(reason)
         report_wait(reason)
         publish_wait(reason)
@@ -110,6 +110,7 @@ def run_agent(
     lock = lock_directory(state_directory)
     open_store = functools.partial(open_etcd, etcd, etcd_ca, etcd_certificate, etcd_key, etcd_user)
     with (
+        watch_deferred_sigterm() as exits_on_sigterm,
         serve_startup_metrics(metrics_address, job_id),
         report_startup_waits(state_directory, job_id, lock) as report_wait,
         publish_startup_waits(open_store, job_id) as publish_wait,

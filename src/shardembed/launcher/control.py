@@ -133,13 +133,13 @@ def stop_job(
     state = metadata.read_state()
     previous_outcome = state.outcome
     is_finished = previous_outcome is not None and previous_outcome.has_finished_training
-    has_members = bool(metadata.list_members())
-    if (is_finished or requires_agents) and not has_members:
+    has_agents = bool(metadata.list_startup_waits() or metadata.list_members())
+    if (is_finished or requires_agents) and not has_agents:
         raise ShardembedError(f"The job {job_id!r} has no running agent.")
     metadata.request_stop()
     # With a mistyped ID, the intended job still trains. `stop` and `resume` write these records.
     record_names = {name for name, revision in state.revisions.items() if revision}
-    if record_names <= {"stop", "superseded"} and not has_members:
+    if record_names <= {"stop", "superseded"} and not has_agents:
         raise ShardembedError(
             f"The job {job_id!r} has no running agent, and etcd has no earlier run of it. Check "
             "--job-id. The stop is stored: agents with this ID exit with status 4 until "
@@ -150,8 +150,9 @@ def stop_job(
         # In this order, since agents store the outcome before they exit.
         revision, members = store.get_revision(), metadata.list_members()
         state = metadata.read_state()
-        if state.outcome and (state.outcome != previous_outcome or not members):
-            check_stopped(state.outcome, is_new=state.outcome != previous_outcome)
+        if state.outcome and ((is_new := state.outcome != previous_outcome) or not members):
+            if is_new or not metadata.list_startup_waits():  # Those agents will read the request.
+                check_stopped(state.outcome, is_new)
             return state.reported_head
         is_running = True if members else is_generation_running(state)
         now = time.monotonic()

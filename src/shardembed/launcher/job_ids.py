@@ -10,11 +10,11 @@ import time
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from pathlib import Path
 
-from shardembed.checkpoint.assignment import PieceIndex
 from shardembed.checkpoint.branching import copy_commit
+from shardembed.checkpoint.errors import CommitUnavailableError
 from shardembed.checkpoint.fencing import RunToken, acquire_run_token
 from shardembed.checkpoint.files import ManagedFileStore
-from shardembed.checkpoint.format.names import HEAD_LABEL, MANIFEST_LABEL, get_job_tag
+from shardembed.checkpoint.format.names import HEAD_LABEL, get_job_tag
 from shardembed.checkpoint.format.records import CommitHead, Manifest, select_latest_head
 from shardembed.checkpoint.object_store import open_store
 from shardembed.checkpoint.reader import (
@@ -25,8 +25,7 @@ from shardembed.checkpoint.reader import (
     list_heads,
     list_store,
 )
-from shardembed.checkpoint.redundancy.retention import get_proven_sequence, select_job_files
-from shardembed.checkpoint.redundancy.stripes import is_readable
+from shardembed.checkpoint.redundancy.retention import list_committed_job_tags, select_job_files
 from shardembed.cluster.agent.state_directory import LOCAL_JOB_ID
 from shardembed.cluster.common.cluster_state import decode_cluster_state
 from shardembed.cluster.common.identity import hash_value
@@ -217,30 +216,25 @@ def build_incomplete_job_error(store: ManagedFileStore, job_tag: str, defect: st
 
 
 def check_heads_exist(store: ManagedFileStore, names: Collection[str]) -> None:
-    """A job that has commits in `names` but no intact head may be the one to resume.
-
-    A job with a lease may be moving to this URL. It stores its head last, after the manifest.
-    """
-    leased_tags = {match[1] for match in map(LEASE_PATTERN.fullmatch, names) if match}
-    job_tags = {
-        name.job_tag
-        for name in select_job_files(names, None).values()
-        if get_proven_sequence([name]) >= 0
-        if name.job_tag not in leased_tags or name.label.startswith((HEAD_LABEL, MANIFEST_LABEL))
-    }
-    deadline = time.monotonic() + LEASE_SECONDS
-    while missing_tags := job_tags - {get_job_tag(head.job_id) for head in list_heads(store, None)}:
-        if not missing_tags <= leased_tags or time.monotonic() >= deadline:
-            job_tag = min(missing_tags - leased_tags or missing_tags)
-            raise build_incomplete_job_error(store, job_tag, "head file is missing or corrupt")
-        time.sleep(LEASE_POLL_SECONDS)
+    """A job that has commits in `names` but no intact head may be the one to resume."""
+    job_tags = {get_job_tag(head.job_id) for head in list_heads(store, None)}
+    if missing_tags := list_committed_job_tags(names) - job_tags:
+        defect = "head file is missing or corrupt"
+        raise build_incomplete_job_error(store, min(missing_tags), defect)
 
 
-def list_heads_without_manifest(
+def read_intact_commits(
     stores: Sequence[ManagedFileStore], heads: Iterable[CommitHead]
-) -> list[CommitHead]:
-    index = PieceIndex([(store.location, list_store(store)) for store in stores])
-    return [head for head in heads if not is_readable(index.locate_file(head.manifest))]
+) -> dict[str, StoredCommit]:
+    """Return the commits by job ID, without those whose manifest is missing or corrupt."""
+    commits = {}
+    for head in heads:
+        try:
+            commits[head.job_id] = StoredCommit(stores, head)
+        except CommitUnavailableError as error:
+            if is_outage(error):
+                raise
+    return commits
 
 
 def choose_job_id(
@@ -260,14 +254,14 @@ def choose_job_id(
         names = list_store(shared_store)  # Before the heads, which another job may be writing.
         heads = list_shared_heads(shared_store)
         if job_id is None:
-            lost_heads = list_heads_without_manifest(stores, heads.values())
-            commits = (StoredCommit(stores, h) for h in heads.values() if h not in lost_heads)
-            commit = find_resumable_commit(job, commits, cores)
+            commits = read_intact_commits(stores, heads.values())
+            commit = find_resumable_commit(job, commits.values(), cores)
             if commit and has_same_end(job, commit.manifest):
                 return commit.head.job_id
-            if lost_heads:  # Only its manifest shows whether a job is the one to resume.
-                job_tag = get_job_tag(lost_heads[0].job_id)
-                raise build_incomplete_job_error(shared_store, job_tag, "manifest is missing")
+            # Only its manifest shows whether a job is the one to resume.
+            if lost_ids := heads.keys() - commits.keys():
+                job_tag, defect = get_job_tag(min(lost_ids)), "manifest is missing or unreadable"
+                raise build_incomplete_job_error(shared_store, job_tag, defect)
             check_heads_exist(shared_store, names)
             job_id = f"{LOCAL_JOB_ID}-{secrets.token_hex(6)}"
             if commit:

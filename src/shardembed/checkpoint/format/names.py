@@ -29,6 +29,11 @@ def get_job_tag(job_id: str) -> str:
     return xxhash.xxh32_hexdigest(job_id.encode())
 
 
+def get_move_marker_name(job_tag: str) -> str:
+    """The marker shows that a job's head is not lost, but has not reached `commit.url` yet."""
+    return f"move-{job_tag}"
+
+
 def parse_file_name(name: str) -> FileName | None:
     """Return None for a file that is not a commit file."""
     if match := NAME_PATTERN.fullmatch(name):

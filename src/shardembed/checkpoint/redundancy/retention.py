@@ -17,6 +17,7 @@ from shardembed.checkpoint.format.names import (
     HEAD_LABEL,
     FileName,
     get_job_tag,
+    get_move_marker_name,
     parse_file_name,
 )
 from shardembed.checkpoint.format.records import CommitHead, decode_record, encode_record
@@ -64,6 +65,15 @@ def get_proven_sequence(names: Iterable[FileName]) -> int:
     A head is written after its commit point, and any other file after that of the previous commit.
     """
     return max((name.sequence - (name.label != HEAD_LABEL) for name in names), default=-1)
+
+
+def list_committed_job_tags(names: Collection[str]) -> set[str]:
+    """Return the tags of the jobs that `names` show to have stored a head in their location."""
+    return {
+        name.job_tag
+        for name in select_job_files(names, None).values()
+        if get_proven_sequence([name]) >= 0 and get_move_marker_name(name.job_tag) not in names
+    }
 
 
 def create_pin(store: ManagedFileStore, sequence: int) -> str:
@@ -128,7 +138,10 @@ def delete_obsolete_files(
             obsolete_names.append(match[0])
         else:
             pinned_sequence = max(pinned_sequence, int(match[1]))
-    for name, parsed in select_job_files(names, get_job_tag(head.job_id)).items():
+    job_tag = get_job_tag(head.job_id)
+    if (marker_name := get_move_marker_name(job_tag)) in names:
+        obsolete_names.append(marker_name)
+    for name, parsed in select_job_files(names, job_tag).items():
         is_referenced = name in referenced_files or name == get_head_name(head)
         is_obsolete = not is_referenced and (candidates is None or name in candidates)
         if pinned_sequence < parsed.sequence <= head.sequence and is_obsolete:
