@@ -98,6 +98,17 @@ def test_finished_job_stores_its_whole_commit_at_a_new_url(harness, url):
     assert read_latest_head(url).model_digest == harness.reference[0]["model_digest"]
 
 
+def test_verify_reads_the_url_to_which_a_finished_job_was_copied(harness, url, tmp_path):
+    harness.write_job(4, commit={"url": str(old_url := tmp_path / "old")})
+    harness.start_train(1).wait_for_exit()
+    shutil.copytree(old_url, url, dirs_exist_ok=True)
+    harness.check_result(harness.start_train(1, f"--set=commit.url={url}"))
+    shutil.rmtree(old_url)
+    harness.start_command("verify", harness.state_directory).wait_for_exit()
+    max(url.glob("*-h0-*")).unlink()
+    harness.start_command("verify", harness.state_directory).wait_for_exit(1)
+
+
 def test_status_omits_a_head_that_has_not_reached_the_url(harness, url):
     harness.write_job(12, commit={"interval_steps": 4, "url": str(url)})
     harness.faults.add_rule("head", "metadata.after_write", "delay", operation="head", skip_count=2)

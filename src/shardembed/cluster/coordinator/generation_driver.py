@@ -55,6 +55,7 @@ from shardembed.cluster.coordinator.unrelated_histories import (
 )
 from shardembed.config.id_rules import adopt_unrecorded_settings, list_unrecorded_settings
 from shardembed.config.progress import TrainingProgress
+from shardembed.config.redaction import redact_text
 from shardembed.data.invalid_rows import SkippedRows
 from shardembed.data.listing import list_empty_files
 from shardembed.errors import AbortedError, InvalidInputError, PeerError
@@ -141,7 +142,7 @@ class GenerationDriver:
         if commits.head and commits.head != self._state.head:
             self._publish_head(commits.head)  # Of another history, which has proved usable.
         if outcome := self._publisher.begin_generation(self._state.head, previous_state):
-            if previous_state and self._is_missing_at_url(commits):
+            if previous_state and (self._has_new_url(commits) or self._is_missing_at_url(commits)):
                 self._repeat_commit(commits, previous_state)
             return outcome
         self._update_state(deadline=self._publisher.deadline)
@@ -178,11 +179,16 @@ class GenerationDriver:
             # A commit that only records the plan writes no row. A repair first waits for new steps.
             has_steps_left = progress.step < self._host.get_prepared_job().step_count
             defers_repair = not commits.is_redundant and has_steps_left
-            is_complete = is_unchanged and commits.is_redundant
+            is_complete = is_unchanged and commits.is_redundant and not self._has_new_url(commits)
             starts_with_commit = self.request.requires_commit or not (is_complete or defers_repair)
         self._update_state(requires_commit=starts_with_commit or defers_repair)
         self._start_training(progress, starts_with_commit, results, placement, cluster_state)
         return self._follow_training(commits, cluster_state)
+
+    def _has_new_url(self, commits: CommitCoordinator) -> bool:
+        """Readers of the state directories use the `commit.url` that the latest commit names."""
+        url, manifest = self._host.job.commit.url, commits.manifest
+        return bool(url and manifest and manifest.job.commit.url != redact_text(url))
 
     def _is_missing_at_url(self, commits: CommitCoordinator) -> bool:
         """Return whether `commit.url` is set, and lacks the head or one of its files."""
