@@ -132,7 +132,9 @@ class GenerationMonitor:
             planned_ids=self.planned_ids,
             is_stopping=self.is_stopping,
             has_live_state=self.state.has_live_state,
-            is_evaluation_interruptible=self._is_evaluation_interruptible(heartbeats),
+            is_evaluation_interruptible=self._can_interrupt_wait(heartbeats, "evaluation"),
+            is_input_wait_interruptible=not any(beat.is_commit_running for beat in heartbeats)
+            and self._can_interrupt_wait(heartbeats, "samples", "the first step"),
             is_redundant=self.state.is_redundant,
             store_seconds=self.state.store_seconds,
             blocked_seconds=min(self.state.store_seconds, self.get_inactive_seconds()),
@@ -164,12 +166,13 @@ class GenerationMonitor:
         subject = "a reply from" if call_time else "a commit that does not advance at"
         return f"{subject} commit.url ({redact_text(host.job.commit.url)})"
 
-    def _is_evaluation_interruptible(self, heartbeats: list[Heartbeat]) -> bool:
-        is_evaluating = all(beat.waiting_for == "evaluation" for beat in heartbeats)
+    def _can_interrupt_wait(self, heartbeats: list[Heartbeat], *reasons: str) -> bool:
+        """Return whether each member waits for one of `reasons`, and a pause would lose no step."""
+        is_waiting = all(beat.waiting_for in reasons for beat in heartbeats)
         is_committed = not self._count_uncommitted_steps()
         return (
             self.state.phase == "training"
-            and is_evaluating
+            and is_waiting
             and (is_committed or all(beat.has_live_state for beat in heartbeats))
         )
 

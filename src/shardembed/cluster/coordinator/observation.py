@@ -88,6 +88,8 @@ class GenerationView:
     has_live_state: bool = False
     # Whether an evaluation between two steps is running, and ending it would lose no step.
     is_evaluation_interruptible: bool = False
+    # Whether all members wait for samples, no commit runs, and a pause would lose no step.
+    is_input_wait_interruptible: bool = False
     stopping_seconds: float = 0.0
     # The predicted time of the steps after the last commit.
     uncommitted_seconds: float = 0.0

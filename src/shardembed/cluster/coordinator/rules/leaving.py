@@ -26,6 +26,7 @@ from shardembed.cluster.coordinator.observation import (
     select_connected,
 )
 from shardembed.cluster.coordinator.rules.live_state import (
+    MAX_WAIT_SECONDS,
     interrupt_evaluation,
     retry_blocked_commit,
 )
@@ -94,6 +95,11 @@ def handle_leaving_hosts(
         is_overdue = generation.store_seconds > policy.timeouts.progress_seconds
     if is_overdue:
         return Pause(Failure(kind="peer", message=f"{description}, and the metadata store is down"))
+    is_stalled = generation.stalled_seconds > 2 * policy.timeouts.host_seconds
+    is_stalled &= generation.stopping_seconds > MAX_WAIT_SECONDS
+    has_writable_receiver = not all(a.is_leaving or a.has_recent_disk_stall for a in connected)
+    if is_endangered and is_stalled and has_writable_receiver and select_holders(connected):
+        return Pause(Failure(kind="peer", message=f"{description}, and the last commit stalled"))
     return interrupt_evaluation(generation) or Continue()
 
 

@@ -76,3 +76,22 @@ def interrupt_evaluation(generation: GenerationView) -> Pause | None:
     if generation.is_evaluation_interruptible and generation.stopping_seconds > MAX_WAIT_SECONDS:
         return Pause(Failure(kind="peer", message="a stop interrupted the evaluation"))
     return None
+
+
+def interrupt_input_stall(
+    observation: Observation, generation: GenerationView, policy: Policy
+) -> Pause | None:
+    """Members agree on a stop within a step. A recovery commits their steps without samples."""
+    is_due = generation.is_input_wait_interruptible and not generation.store_seconds
+    is_due &= generation.stopping_seconds > MAX_WAIT_SECONDS
+    if not is_due or generation.stalled_seconds < policy.timeouts.host_seconds:
+        return None
+    # A silent member or a blocked disk causes the same wait, but prevents that commit.
+    usable_ids = {
+        agent.agent_id
+        for agent in select_connected(observation, policy)
+        if not (agent.has_recent_disk_stall or agent.is_backing_off or agent.delays_commits)
+    }
+    if not usable_ids.issuperset((*generation.agent_ids, observation.coordinator_id)):
+        return None
+    return Pause(Failure(kind="peer", message="a stop interrupted the wait for samples"))

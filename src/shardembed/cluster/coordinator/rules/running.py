@@ -24,7 +24,10 @@ from shardembed.cluster.coordinator.observation import (
 from shardembed.cluster.coordinator.rules.faults import find_fault
 from shardembed.cluster.coordinator.rules.joins import verify_join_links
 from shardembed.cluster.coordinator.rules.leaving import handle_leaving_hosts
-from shardembed.cluster.coordinator.rules.live_state import interrupt_evaluation
+from shardembed.cluster.coordinator.rules.live_state import (
+    interrupt_evaluation,
+    interrupt_input_stall,
+)
 from shardembed.cluster.coordinator.rules.members import (
     find_refusal,
     select_members,
@@ -82,11 +85,13 @@ def decide_during_generation(
     ready = select_ready(connected)
     if refusal := find_refusal(observation, ready):
         return refusal
+    is_exit_requested = observation.is_stop_requested or any(a.is_leaving for a in connected)
+    if is_exit_requested and (pause := interrupt_input_stall(observation, generation, policy)):
+        return pause
     if departure := handle_leaving_hosts(observation, generation, policy):
         return departure
     # A requested stop commits every step, however long that takes.
-    is_ending = observation.is_stop_requested or generation.is_deadline_due
-    is_ending = is_ending or any(agent.is_leaving for agent in connected)
+    is_ending = is_exit_requested or generation.is_deadline_due
     is_running = generation.phase == "training" and not is_ending
     is_running = is_running and not select_silent_members(observation, policy)
     if is_running and (change := handle_stragglers(observation, generation, policy, ready)):
