@@ -170,6 +170,22 @@ def test_rows_without_labels_are_no_sidecar(tmp_path):
     assert entry.name == "text/requests.md"
 
 
+@pytest.mark.parametrize(
+    ("name", "content", "is_input"),
+    [
+        ("README.md", b"# Candidates\nWritten nightly, after retrieval.\nDo not edit.\n", False),
+        ("day.done", b"20270109\t5000\n", False),
+        ("b.ready", b"8\tgift\n9\tsale\n", True),
+    ],
+)
+def test_sidecars_of_input_without_header_and_label(tmp_path, name, content, is_input):
+    write_files(tmp_path, {"text/a.tsv": b"7\tgift\n", f"text/{name}": content})
+    job = create_item_job(tmp_path, "text")
+    data = msgspec.structs.replace(job.data, column_names=("item", "note"))
+    entries = find_entries(msgspec.structs.replace(job, data=data), [str(tmp_path / "text")])
+    assert (f"text/{name}" in [entry.name for entry in entries]) == is_input
+
+
 def test_sidecar_with_numbers_that_are_no_labels_is_skipped(tmp_path):
     write_files(tmp_path, {"text/a.csv": b"1,7\n", "text/a.metadata": b"1024,8192\n"})
     assert read_items(tmp_path, "text", column_names=["label", "item"]) == [7]

@@ -61,11 +61,14 @@ def has_samples(job: Job, lines: list[str], delimiter: str) -> bool:
         rows = [row for row in all_rows if len(row) == len(names)]
         if indices := [index for index, name in enumerate(names) if name in data.label_names]:
             count = sum(all(is_label(job, row[index].strip()) for index in indices) for row in rows)
-            # Without a header as evidence, a few lines of a script or a document may fit by chance.
-            return count > 0 and (not data.column_names or 2 * count >= len(all_rows))
-        # Input to score has no label. A schema has the name of one column in each line.
-        other_names = used_names - {names[0]}
-        return bool(rows) and other_names.isdisjoint(row[0].strip() for row in rows)
+        elif data.column_names and len(all_rows) == 1:
+            count = 0  # Only its field count would distinguish a marker's line from a sample.
+        else:
+            # Input to score has no label. A schema has the name of one column in each line.
+            is_schema = not (used_names - {names[0]}).isdisjoint(row[0].strip() for row in rows)
+            count = 0 if is_schema else len(rows)
+        # Without a header as evidence, a few lines of a script or a document may fit by chance.
+        return count > 0 and (not data.column_names or 2 * count >= len(all_rows))
     return False
 
 
