@@ -95,6 +95,18 @@ def test_rerun_with_corrected_raw_outputs_is_published_after_a_rollback(harness,
     assert (index.model_digest, index.dense_layout.raw_labels) == (digest, ())
 
 
+def test_resume_with_other_inferred_output_types_is_refused(harness, nights):
+    nights.sections |= {
+        "model": {"loss": "nightly_model:compute_masked_loss"},
+        "data": {"label": ["label", "purchase"]},
+    }
+    harness.job_path = nights.write_job(sample_count=256)
+    harness.start_train(1, '--set=model.raw_outputs=["purchase"]').wait_for_exit()
+    assert "Set model.raw_outputs = ['purchase']" in harness.start_train(1).wait_for_exit(2).stderr
+    index = ExportDirectory(harness.output_directory).read_index()
+    assert index.dense_layout.raw_labels == ("purchase",)
+
+
 def test_finished_agent_exports_again_with_corrected_raw_outputs(harness, nights, etcd):
     nights.sections |= {
         "model": {"loss": "nightly_model:compute_masked_loss"},
