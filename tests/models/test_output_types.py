@@ -222,6 +222,34 @@ RANKING_TERMS = [
     f"{SOFTMAX} + 0.01 * x.logsumexp(0) ** 2",
 ]
 
+# Each formula is applied to each transformation `z` of the output.
+CROSS_ENTROPY_FORMULAS = [
+    "bce({z}, y)",
+    "{z}.clamp(min=0) - {z} * y + (-{z}.abs()).exp().log1p()",
+    "{z}.relu() - {z} * y + F.softplus(-{z}.abs()) + 1e-3 * x**2",
+    "(1 - y) * {z} + (1 + 4 * y) * ((-{z}.abs()).exp().log1p() + (-{z}).relu())",
+    "(1 + 3 * click) * (F.softplus({z}) - y * {z})",
+    "click * F.softplus({z}) - y * {z}",  # Binomial: `click` is the number of trials.
+    "-y * ({z}.sigmoid() + 1e-7).log() - (1 - y) * (1 - {z}.sigmoid() + 1e-7).log()"
+    " + 0.001 * (x - (2 * y - 1)) ** 2",
+    "F.binary_cross_entropy(probability({z}.sigmoid()), y, reduction='none') + 1e-3 * huber(x, y)",
+]
+REGRESSION_FORMULAS = [
+    "({z} - y) ** 2 + 0.1 * " + BPR,
+    "huber({z}, y) + 0.01 * F.softplus(-x)",
+    "(1 + click) * log_cosh({z} - y)",
+    "(F.softplus({z}) - y) ** 2",
+    "{z}.exp() - y * {z}",
+    "click * {z}.exp() - y * {z}",  # Poisson: `click` is the exposure.
+]
+TRANSFORMATIONS = ["x", "(x - 2.3)", "(x - 6)", "(x + 1.5)", "(x / 4)", "(2 * x - 0.7)"]
+TRANSFORMED_LOSSES = {
+    formula.format(z=transformation): is_raw
+    for is_raw, formulas in ((False, CROSS_ENTROPY_FORMULAS), (True, REGRESSION_FORMULAS))
+    for formula in formulas
+    for transformation in TRANSFORMATIONS
+}
+
 
 def infer_is_raw(expression, micro_batch_size, **definitions):
     code = compile(expression, "loss", "eval")
@@ -231,7 +259,7 @@ def infer_is_raw(expression, micro_batch_size, **definitions):
         return eval(code, DEFINITIONS | definitions | arguments)
 
     generator, calls = torch.Generator().manual_seed(0), []
-    for _ in range(64 // micro_batch_size):
+    for _ in range(0, 64, micro_batch_size):
         output, label, click = torch.rand(3, micro_batch_size, generator=generator)
         calls.append(({"label": output - 0.5}, {"label": label.round(), "click": click.round()}))
     return is_raw_output("label", compute_loss, calls)
@@ -264,6 +292,28 @@ def test_expanded_cross_entropy_is_a_logit_or_refused(loss):
     results = {each: infer_is_raw(f"{loss} + {each}", 64) for each in terms}
     assert results == dict.fromkeys(terms, False)
     assert [each for each in LARGE_PENALTIES if infer_is_raw(f"{loss} + {each}", 64)] == []
+
+
+@pytest.mark.parametrize(("loss", "expected"), TRANSFORMED_LOSSES.items())
+def test_offsets_and_temperatures_never_invert_the_output_type(loss, expected):
+    assert infer_is_raw(loss, 64) in ((True, None) if expected else (False,))
+
+
+@pytest.mark.parametrize("loss", ["click * F.softplus(x) - y * x", BPR, SOFTMAX])
+def test_output_type_does_not_depend_on_micro_batch_size(loss):
+    assert {infer_is_raw(loss, size) for size in (1, 2, 7, 16, 32, 64)} == {False}
+
+
+def test_loss_may_reject_more_samples_than_micro_batch_size():
+    assert infer_is_raw("torch.ones(16)[: len(x)] * (x.exp() - y * x)", 16) is True
+
+
+@pytest.mark.xfail(strict=True, reason="Near [0, 1], these have the slopes of a cross-entropy.")
+@pytest.mark.parametrize(
+    "loss", ["(F.softplus(x / 4) - y).abs()", "(x / 4 - y) ** 2 + 0.1 * bce(x, (y > 0).float())"]
+)
+def test_regression_of_a_scaled_output_is_no_logit(loss):
+    assert infer_is_raw(loss, 64) is not False
 
 
 def test_compiled_loss_has_the_type_of_its_source():

@@ -82,12 +82,22 @@ class LossTerm:
             for outputs in ((-0.25, 0.5), (-15, 15), (-30, 30))
         )
         # The slope of `exp` grows by more than 1e6 up to 15, and may be 0 at 30 because of a clamp.
-        return bool(far <= 1.5 * max(near, center) and near <= 1e6 * center)
+        grows_exponentially = "exponential" in self.kinds and near > 1e6 * center
+        return bool(far <= 1.5 * max(near, center) and not grows_exponentially)
 
-    def may_be_cross_entropy(self) -> bool:
+    def stops_increase(self) -> bool:
         """For a bounded slope: return whether it stops the rise of the output."""
         tolerance = ASYMPTOTE_TOLERANCE * self.magnitudes[0, CENTER_COLUMN]
-        return self.has_exponential() and bool(self.get_slopes(1, 30).sum() >= -tolerance)
+        return bool(self.get_slopes(1, 30).sum() >= -tolerance)
+
+    def is_classifier(self) -> bool:
+        """Return whether the term by itself is a loss on logits, such as a cross-entropy."""
+        is_saturating = self.uses_label and self.has_exponential() and self.is_bounded()
+        fits_label = self.get_slopes(1e3, 30)[1] < 0 < self.get_slopes(1e3, 1e4)[1]
+        return is_saturating and self.is_outward() and not (fits_label or self.has_moving_minimum())
+
+    def is_always_outward(self) -> bool:
+        return not (self.outward_slopes > 0).any()
 
     def is_outward(self) -> bool:
         negative, positive = self.outward_slopes[0]

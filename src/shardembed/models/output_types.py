@@ -15,7 +15,11 @@ import torch
 from torch import Tensor
 
 from shardembed.errors import InvalidJobError
-from shardembed.models.determinism import MAX_SYNTHETIC_SAMPLE_COUNT, create_synthetic_input
+from shardembed.models.determinism import (
+    MAX_SYNTHETIC_SAMPLE_COUNT,
+    create_synthetic_input,
+    draw_values,
+)
 from shardembed.models.loss import LossFunction
 from shardembed.models.loss_graph import (
     EXPONENTIAL_PATTERN,
@@ -34,6 +38,7 @@ from shardembed.models.runner import DenseRunner
 from shardembed.models.thread_limit import limit_thread_count
 
 MIN_SAMPLE_COUNT = 64
+NORMALIZED_SAMPLE_COUNT = 63  # It is odd, so that inverted labels have another sum.
 LAYER_PATTERN = re.compile(r"(Addmm|Mm|Bmm)Backward")
 
 
@@ -75,19 +80,42 @@ def record_loss_arguments(runner: DenseRunner, loss_function: LossFunction) -> l
     return calls
 
 
+@torch.enable_grad()
+def normalize_calls(loss_function: LossFunction, calls: list[LossArguments]) -> list[LossArguments]:
+    """Return one call whose size and labels do not depend on `training.micro_batch_size`.
+
+    Return `calls` if the loss accepts only their size.
+    """
+    outputs, labels = dict(calls[0][0]), calls[0][1]
+    sample_shape = next(iter(labels.values())).shape
+    draws = torch.tensor(draw_values(NORMALIZED_SAMPLE_COUNT * len(labels), 1)).round()
+    labels = dict(
+        zip(labels, draws.reshape(NORMALIZED_SAMPLE_COUNT, -1).T.contiguous(), strict=True)
+    )
+    try:
+        for key, value in outputs.items():
+            if isinstance(value, Tensor) and value.shape[:1] == sample_shape:
+                outputs[key] = torch.cat([each[key] for each, _ in calls])[:NORMALIZED_SAMPLE_COUNT]
+        loss_function(dict(outputs), {key: values.clone() for key, values in labels.items()})
+    except (Exception, SystemExit):
+        return calls
+    return [(outputs, labels)]
+
+
 @limit_thread_count()  # The loss is called hundreds of times on small tensors.
 def is_raw_output(
-    name: str, loss_function: LossFunction, calls: list[LossArguments]
+    name: str, loss_function: LossFunction, recorded_calls: list[LossArguments]
 ) -> bool | None:
     """Return None if the type is unknown."""
-    kinds = set(iterate_path_kinds(name, loss_function, calls))
-    if not kinds:
-        return False if is_unused_output_a_logit(name, loss_function, calls) else None
-    if kinds <= {"logarithm", "other"}:
-        return True
     with contextlib.ExitStack() as stack:
         if "torch._dynamo" in sys.modules:  # A compiled graph hides its terms, and frees buffers.
             stack.enter_context(torch.compiler.set_stance("force_eager"))
+        calls = normalize_calls(loss_function, recorded_calls)
+        kinds = set(iterate_path_kinds(name, loss_function, calls))
+        if not kinds:
+            return False if is_unused_output_a_logit(name, loss_function, recorded_calls) else None
+        if kinds <= {"logarithm", "other"}:
+            return True
         terms = measure_loss_terms(name, loss_function, calls)
     if "logistic" in kinds and all(each.is_penalty() for each in terms):
         return False if kinds == {"logistic"} else None  # A mask selects no synthetic sample.
@@ -112,10 +140,12 @@ def select_terms(terms: list[LossTerm]) -> tuple[list[LossTerm], list[LossTerm]]
 
 
 def is_raw_by_terms(fitting: list[LossTerm], terms: list[LossTerm]) -> bool | None:
+    """Evidence of a cross-entropy takes precedence. If the evidence conflicts, return None."""
     fit, whole = add_terms(fitting), add_terms(terms)
     if fit.has_moving_step():
         return True
-    if fit.kinds == {"logistic"}:
+    has_classifier = any(map(LossTerm.is_classifier, fitting))
+    if fit.kinds == {"logistic"} or (has_classifier and whole.is_outward()):
         return False
     bounded = [each for each in terms if each.is_bounded()]
     completed = [each for each in fitting if each.uses_label]
@@ -126,17 +156,21 @@ def is_raw_by_terms(fitting: list[LossTerm], terms: list[LossTerm]) -> bool | No
     # makes it a Poisson loss.
     bounded_fitting = [each for each in fitting if each in bounded]
     is_partial = any(map(LossTerm.is_linear, bounded_fitting)) or not fit.outward_slopes[:, 0].any()
-    if bounded_fitting and add_terms(bounded).may_be_cross_entropy():
+    is_bounded = all(each in bounded for each in terms if each in fitting or each.has_exponential())
+    if bounded_fitting and (saturating := add_terms(bounded)).has_exponential():
         if whole.is_outward():
-            return False
-        if is_partial:
+            return False if saturating.stops_increase() or is_bounded else None
+        if is_partial and saturating.stops_increase():
             return None
-    if not fit.has_exponential() or not fit.outward_slopes[0].isfinite().all():
+    if not fit.outward_slopes[0].isfinite().all():
         return True  # A loss on logits accepts every finite output.
     deciding = whole if is_partial else fit
-    if deciding.is_outward():
-        return False
-    return True if deciding.is_growing() or deciding.has_minimum_near_label() else None
+    if deciding.has_exponential() and deciding.is_outward():
+        is_unbounded = not fit.has_exponential() or not (bounded_fitting or fit.is_always_outward())
+        return None if is_unbounded else False
+    if not fit.has_exponential() or deciding.is_growing() or deciding.has_minimum_near_label():
+        return True
+    return None
 
 
 def is_unused_output_a_logit(
