@@ -10,4 +10,5 @@
 
 **Test.** `test_killed_scoring_process_leaves_no_download` in `tests/export/test_gate_inputs.py`.
 
-**Notes.** SIGKILL of the agent during the scoring still leaves the directory.
+**Not fixed.** SIGKILL of the agent during the scoring still leaves the directory: its name is random, so no later run knows
+whether another job uses it. No fix was tried. `tests/cluster/test_killed_download.py` is an expected failure.

@@ -13,4 +13,4 @@ generation. The limit of 500 direct heartbeats a second still applies.
 **Limit.** A coordinator with a timeout below 1.2 s can still miss an agent with a long one. Sending the coordinator's timeout
 in its replies would cover that, and was not built.
 
-**Test.** `tests/cluster/test_mixed_host_timeouts.py`.
+**Test.** `tests/cluster/test_mixed_host_timeouts.py`. The limit is an expected failure there.

@@ -12,4 +12,4 @@ return, a random number, a random array or a duration that the import puts in a 
 and makes the export unloadable: a known issue.
 
 **Test.** `test_many_numbers_beside_a_time_are_compared_without_a_new_process` in
-`tests/models/test_object_inspection.py`.
+`tests/models/test_object_inspection.py`. `test_export_with_an_unused_random_number_of_the_import_scores` is the expected failure.

@@ -17,3 +17,4 @@ client in `call_with_current_keys`.
 whose old keys still work would fail between the two.
 
 **Not covered.** The keys of the `source_profile` of an assumed role are still read once.
+`tests/data/test_assumed_role.py` is an expected failure.

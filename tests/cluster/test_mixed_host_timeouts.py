@@ -1,5 +1,7 @@
 """Agents of one job with different values of `--host-timeout`."""
 
+from dataclasses import replace
+
 import pytest
 
 from shardembed.cluster.common.settings import Timeouts
@@ -12,3 +14,13 @@ def test_agent_with_a_longer_timeout_stays_connected_between_its_heartbeats(host
     interval_seconds = Timeouts(host_seconds=host_seconds).get_heartbeat_interval(4)
     observation = observe(changes={"b": {"heartbeat_age_seconds": 3 * interval_seconds}})
     assert select_connected(observation, POLICY) == list(observation.agents)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="An agent does not know the coordinator's timeout"
+)
+def test_agent_stays_connected_to_a_coordinator_with_a_timeout_below_its_interval():
+    policy = replace(POLICY, timeouts=Timeouts(host_seconds=0.5))
+    interval_seconds = Timeouts(host_seconds=120).get_heartbeat_interval(4)
+    observation = observe(changes={"b": {"heartbeat_age_seconds": interval_seconds}})
+    assert select_connected(observation, policy) == list(observation.agents)

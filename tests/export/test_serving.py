@@ -14,6 +14,7 @@ from shardembed.export.serving import serving_model, writer
 from shardembed.export.serving.serving_model import ServingModel
 from shardembed.export.serving.writer import write_serving_export
 from shardembed.reference.trainer import run_reference
+from tests.support.clusters import wait_until
 from tests.support.exports import run_command, write_sharded_export
 from tests.support.jobs import DEFAULT_TABLES, create_job, draw_samples
 
@@ -202,6 +203,8 @@ def test_update_waits_for_a_running_request(tmp_path, monkeypatch):
         if not is_loaded.is_set():
             update.start()
             assert is_loaded.wait(60)
+            entry_lock = served._request_lock._entry_lock
+            wait_until(lambda: entry_lock.locked() or not update.is_alive(), "the update's lock")
             update.join(0.5)
         return run_program(*arguments)
 

@@ -16,6 +16,9 @@ from tests.support.planning import build_cluster
 
 HOST_COUNT = 3
 STEP_COUNT = 8
+# The error of one host's counter with relocation, as a fraction of the hosts' mean.
+RELOCATION_TOLERANCES = {"served_row_count": 0.12, "updated_row_count": 0.22}
+GRID_RELOCATION_TOLERANCES = {"served_row_count": 0.22, "updated_row_count": 0.5}
 
 
 @pytest.fixture(scope="module")
@@ -65,5 +68,9 @@ def test_bytes_and_counters_match_the_prediction(job, cluster, reference_digest,
         measured = [np.mean([getattr(r, name) for r in hooks.reports]) for hooks in cluster.hooks]
         predicted = [getattr(host, name) for host in estimate.hosts]
         if plan.relocation_pool_row_count:  # The running job decides which host holds a row.
+            is_grid = settings.get("route") == "grid"
+            tolerances = GRID_RELOCATION_TOLERANCES if is_grid else RELOCATION_TOLERANCES
+            max_error = tolerances.get(name, 0.05) * np.mean(measured)
+            assert predicted == pytest.approx(measured, abs=max_error), name
             predicted, measured = [sum(predicted)], [sum(measured)]
         assert predicted == pytest.approx(measured, abs=0.05 * np.mean(measured)), name

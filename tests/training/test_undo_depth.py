@@ -13,6 +13,7 @@ from shardembed.storage.slots import SLOT_REUSE_STEP_COUNT
 from shardembed.training.hooks import CommitFlags
 from shardembed.training.loop import TrainingLoop
 from tests.support import hosts
+from tests.support.clusters import wait_until
 from tests.training.test_task_order import compute_reference, create_job_with_redone_steps
 from tests.training.test_undo import HOST_COUNT, CrashingRun
 
@@ -32,13 +33,23 @@ def test_two_steps_of_moves_are_undone_unless_slots_are_reused_earlier(
     job = create_job_with_redone_steps(tmp_path, 0)
     job = replace(job, evaluation=replace(job.evaluation, interval_steps=100))
     expected_digests, finish_step = compute_reference(job)[0], TrainingLoop._finish_step
+    mark_rows, marked_iterations = TrainingLoop._mark_rows, {}
+
+    def mark_and_record_rows(loop, iteration):
+        mark_rows(loop, iteration)
+        marked_iterations[loop._routing.host_index] = iteration
 
     def finish_step_or_fail(loop, request):
         if loop._routing.host_index == 0 and request.iteration == 3:
+            wait_until(
+                lambda: all(marked_iterations[index] > 3 for index in range(1, HOST_COUNT)),
+                "the other hosts' moves of the next step",
+            )
             wait_until_idle(loop._engine)
             raise WorkerError("the agent was too late")
         return finish_step(loop, request)
 
+    monkeypatch.setattr(TrainingLoop, "_mark_rows", mark_and_record_rows)
     monkeypatch.setattr(TrainingLoop, "_finish_step", finish_step_or_fail)
     monkeypatch.setattr(location_table, "SLOT_REUSE_STEP_COUNT", reuse_step_count)
     gc.collect()  # The address space holds only 15 arenas, those of earlier tests included.
