@@ -18,3 +18,7 @@ is stalled.
 **Notes.** The first attempt kept such connections if they had retransmissions, as a sign of loss. The
 host was still removed: on a busy machine, 3% of these segments are sent again without any loss. A lossy
 link still shows in the connections that carry vectors.
+
+**Still open.** Reruns on a busy machine removed the host at times. Four peers send it segments of 400 to 520 bytes,
+which the filter sometimes keeps. `test_link_in_an_incomplete_grid_row_is_suspect_only_if_it_is_busy_longer` has the
+expected failures. Limiting that row's slowdown by `compute_busy_ratio` passed 3 of 3 runs, but is not reviewed or merged.

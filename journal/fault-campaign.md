@@ -452,3 +452,8 @@ Each size ran once. [The manual](../docs/fault-testing.md#large-clusters-on-one-
   survives only two lost disks. Their loss at once, with `commit.url`, was not run.
 - The script is not kept. It compared only the last commit with `shardembed reference`, and checked that the reported
   steps never decreased and that no agent printed a traceback.
+
+## The whole script
+
+`check_faults.sh` first ran to its end on `dddb62f`, with 7 parallel jobs and no violation.
+[The manual](../docs/fault-testing.md#results) has the figures. The result of an earlier run was lost after 14 of its 16 stages had passed.

@@ -149,6 +149,12 @@ def test_false_suspicions_do_not_grow_with_the_host_count():
 
 def observe_loads(usage, get_step):
     """Return the stragglers after a minute in which host "a" reports `usage`."""
+    return observe_usages(dict.fromkeys("abcd", HEALTHY_USAGE) | {"a": usage}, get_step)
+
+
+def observe_usages(usages, get_step, route="host"):
+    """Return the stragglers after a minute. `usages` has each member's usage by name."""
+    plan = SimpleNamespace(embedding_tables=[SimpleNamespace(route=route)])
     tracker = StragglerTracker()
     straggler_monitor = StragglerMonitor(tracker, SimpleNamespace(append=lambda event: None))
     estimate = SimpleNamespace(embedding_seconds=1.0, dense_seconds=1.0)
@@ -158,22 +164,75 @@ def observe_loads(usage, get_step):
                 HEARTBEAT,
                 member=structs.replace(HEARTBEAT.member, agent_id=name, name=name),
                 progress=TrainingProgress(step=get_step(second)),
-                usage=usage if name == "a" else HEALTHY_USAGE,
+                usage=usage,
             )
-            for name in "abcd"
+            for name, usage in usages.items()
         ]
         generation_monitor = SimpleNamespace(
             state=SimpleNamespace(
-                phase="training", start_step=0, estimate=SimpleNamespace(hosts=[estimate] * 4)
+                phase="training",
+                start_step=0,
+                estimate=SimpleNamespace(hosts=[estimate] * len(usages)),
             ),
-            driver=SimpleNamespace(agent_ids=tuple("abcd")),
+            driver=SimpleNamespace(agent_ids=tuple(usages)),
             get_heartbeats=heartbeats.copy,
             planning=SimpleNamespace(
-                review_steps=lambda *_: None, get_descriptions=lambda: [HostDescription(1)] * 4
+                review_steps=lambda *_: None,
+                get_descriptions=lambda: [HostDescription(1)] * len(usages),
+                get_plan=lambda: plan,
             ),
         )
         straggler_monitor.check_generation(generation_monitor, float(second))
     return [(each.name, each.resource) for each in tracker.list_stragglers()]
+
+
+RATES_SMALL_MESSAGES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="small messages to the host have a low rate"
+)
+
+
+@pytest.mark.parametrize(
+    ("route", "host_index", "slow_direction", "is_straggler"),
+    [
+        pytest.param("grid", 15, None, False, marks=RATES_SMALL_MESSAGES),
+        pytest.param("grid", 16, None, False, marks=RATES_SMALL_MESSAGES),
+        ("grid", 16, "incoming", True),
+        ("grid", 16, "outgoing", True),
+        ("grid", 14, None, True),
+        ("host", 16, None, True),
+    ],
+)
+def test_link_in_an_incomplete_grid_row_is_suspect_only_if_it_is_busy_longer(
+    route, host_index, slow_direction, is_straggler
+):
+    """The rates are those of 17 hosts with equal links. Hosts 7 to 9 send small messages."""
+    fraction = 0.1 if slow_direction else 0.34
+    incoming_fraction = 0.8 if slow_direction == "incoming" else fraction
+    outgoing_fraction = 0.8 if slow_direction == "outgoing" else fraction
+    usage = structs.replace(
+        HEALTHY_USAGE,
+        connection_count=7,
+        link_fraction=7 * fraction,
+        median_bytes_per_second=4.5e5,
+        slowest_bytes_per_second=3.5e5,
+        slowest_fraction=fraction,
+    )
+    sender = structs.replace(
+        usage,
+        link_fraction=6 * fraction + incoming_fraction,
+        slowest_bytes_per_second=9e4 * fraction / incoming_fraction,
+        slowest_fraction=incoming_fraction,
+        slowest_peer=host_index,
+    )
+    usages = {str(index): sender if index in (7, 8, 9) else usage for index in range(17)}
+    usages[str(host_index)] = structs.replace(
+        usage,
+        connection_count=3,
+        link_fraction=3 * outgoing_fraction,
+        median_bytes_per_second=6e5 * fraction / outgoing_fraction,
+    )
+    expected = [(str(host_index), "link")] if is_straggler else []
+    assert observe_usages(usages, lambda second: second, route) == expected
 
 
 @pytest.mark.parametrize(

@@ -4,10 +4,13 @@ import pickle
 import sys
 
 import pytest
+import xxhash
 
 import shardembed
 from shardembed.errors import InvalidJobError
 from shardembed.models import user_code
+from shardembed.models.determinism import create_synthetic_input
+from shardembed.models.runner import DenseRunner
 from shardembed.reference.trainer import run_reference
 from tests.support.stateful_models import create_model_job
 
@@ -54,3 +57,19 @@ def test_module_level_layer_with_a_parameter_trains(tmp_path):
     job = create_model_job(tmp_path, "self.activation = LAYER", "pass", "LAYER = nn.PReLU()")
     run_reference(job, tmp_path / "model")
     assert shardembed.load_model(tmp_path / "model").dense_module.activation.weight == 0.25
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each micro-batch hashes it twice")
+def test_frozen_parameter_is_not_hashed_in_each_micro_batch(tmp_path, monkeypatch):
+    constructor = "self.frozen = nn.Linear(512, 512).requires_grad_(False)"
+    runner = DenseRunner(create_model_job(tmp_path, constructor, "pass"))
+    byte_counts, compute_hash = [], xxhash.xxh3_64_intdigest
+
+    def record_hash(data):
+        byte_counts.append(memoryview(data).nbytes)
+        return compute_hash(data)
+
+    monkeypatch.setattr(xxhash, "xxh3_64_intdigest", record_hash)
+    for index in range(8):
+        runner.train_micro_batch(*create_synthetic_input(runner.spec, 4, key=0), 0, index)
+    assert sum(byte_counts) < 4 * runner.module.frozen.weight.nbytes

@@ -234,3 +234,28 @@ def test_killed_scoring_process_leaves_no_download(tmp_path, monkeypatch):
     with pytest.raises(WorkerError, match="failed 3 times, last with status -9"):
         nights.run_night(data={"dense_features": []}, warm_start=warm_start)
     assert not list(temporary_directory.rglob("download*"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fewest invalid rows decide")
+@pytest.mark.parametrize("max_invalid_rows", [0, 10])
+def test_one_invalid_row_does_not_select_the_wrong_format(tmp_path, max_invalid_rows):
+    nights = Nights(tmp_path, tables=[HASHED_ITEMS], data={"max_invalid_rows": max_invalid_rows})
+    nights.run_job(write_text_job(nights))
+    job_path = write_text_job(nights, column_names=["label", "city", "item", "price"])
+    with (tmp_path / "night-1-eval.csv").open("a") as file:
+        file.write("0,inf,id1,1\n")
+    expected = compute_text_loss(nights, "id\\{}").expected
+    overrides = ("export.max_data_shift=off", "export.max_log_loss_increase=1")
+    summary = nights.run_job(job_path, *overrides)
+    assert get_baseline_loss(summary) == pytest.approx(expected, rel=0.01)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any change of features is exempt")
+def test_removed_table_changes_a_penalty_of_the_embeddings(tmp_path, monkeypatch):
+    nights, baselines = Nights(tmp_path, **MASKED), []
+    source = MODEL_SOURCE.replace("logits.square()", "embeddings.get_padded().square()")
+    (tmp_path / "nightly_model.py").write_text(source)
+    nights.run_night(tables=[ITEM_TABLE, CITY_TABLE])
+    monkeypatch.setattr(verdict, "find_gate_failure", lambda *args: baselines.append(args[2]))
+    nights.run_night(tables=[CITY_TABLE])
+    assert baselines[0].has_changed_loss

@@ -6,10 +6,12 @@ import shutil
 
 import pyarrow.parquet as pq
 import pytest
+from msgspec import structs
 
 from shardembed.config.loader import load_job
+from shardembed.data import parquet
 from shardembed.errors import InvalidJobError
-from shardembed.export import provenance
+from shardembed.export import lineage, provenance
 from shardembed.reference.trainer import run_reference
 from tests.support.nights import Nights
 
@@ -163,3 +165,37 @@ def test_late_file_under_a_constant_pattern_is_refused_if_no_night_repeats_files
 )
 def test_growing_directory_may_begin_from_a_model_of_other_files(nights):
     run_constant_pattern(nights, [(0,), (1,), (1, 2)])
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidJobError, reason="File hashes cover the used columns")
+def test_growing_directory_continues_after_a_new_feature(nights, monkeypatch):
+    monkeypatch.setattr(parquet, "MAX_HASHED_GAP_BYTES", 0)
+    overrides = dict.fromkeys((3, 4), ('data.dense_features=["price", "seconds"]',))
+    run_constant_pattern(nights, [range(count) for count in range(1, 6)], overrides)
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidJobError, reason="The rerun records no overlap")
+def test_growing_directory_continues_after_a_rerun_of_an_earlier_release(nights, monkeypatch):
+    """The third night resumes a commit that, like those of 0.4.0, has no `is_sliding_window`."""
+    record_warm_start, call_indexes = lineage.record_warm_start, itertools.count(1)
+
+    def record_as_resumed(*arguments):
+        result = record_warm_start(*arguments)
+        stored = structs.replace(result, file_hashes=b"", is_sliding_window=False)
+        return result.copy_predecessors(stored) if next(call_indexes) == 2 else result
+
+    monkeypatch.setattr(lineage, "record_warm_start", record_as_resumed)
+    run_constant_pattern(nights, [range(count) for count in range(1, 5)])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="Files of a job without steps are an overlap"
+)
+def test_late_file_is_refused_after_a_job_without_steps(nights):
+    nights.run_night(sample_count=256)
+    job_path = nights.write_job(sample_count=256, data={"train": "night-[12]-train.parquet"})
+    nights.run_job(job_path, "training.max_steps=0")
+    nights.run_job(job_path)
+    nights.write_job(sample_count=256)
+    with pytest.raises(InvalidJobError, match="trained on twice"):
+        nights.run_job(job_path)
