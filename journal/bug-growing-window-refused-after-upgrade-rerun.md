@@ -1,7 +1,11 @@
-# A growing window is refused after a rerun of a night of 0.4.0 (open)
+# A growing window was refused after a rerun of a night of 0.4.0
 
 - **Found by** an independent model-run test of the clients.
 - **Showed as** status 2 on the next night.
-- **Cause.** The new export has file hashes, but copies the default of `is_sliding_window` from the old commit.
-- **Not fixed,** for lack of time.
-- **Test.** `test_growing_directory_continues_after_a_rerun_of_an_earlier_release`, which is expected to fail.
+- **Cause.** The new export had file hashes, but copied the default of `is_sliding_window` from the old commit.
+- **Fix.** A resume of such a commit looks up its warm start in that location's history, for at most 3 s, and compares the
+  files as a new job does. Without that export, `is_sliding_window` is null, and the next job is accepted as it is after an
+  export of 0.4.0.
+- **Cost.** In that last case a retry with a late file is accepted too, as 0.4.0 documented. Nothing stored separates the two.
+- **Test.** `tests/compatibility/test_released_windows.py`, on state directories that 0.4.0 wrote. It replaces a test that
+  imitated the resume.

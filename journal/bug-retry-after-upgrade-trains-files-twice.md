@@ -14,7 +14,7 @@ chain for one that repeats its files by design.
 **Test.** `test_late_file_is_refused_after_an_export_without_file_hashes` in `tests/export/test_night_sequences.py`.
 
 **Cost.** At first, a window that really grows was refused on its second night after the upgrade. Now
-`begins_with_unlisted_files` proves the shared files: it takes as many files from the start of the listing as give the export's
+`find_unlisted_window` proves the shared files: it takes as many files from the start of the listing as give the export's
 sample count, and recomputes its `training_hash` from them. `test_growing_directory_continues_an_export_without_file_hashes` shows it.
 The refusal remains if that job stopped early, or if new files sort first. One night with other settings, such as a
 `training.max_steps` that it never reaches, then records the shared files, and the refusal names that remedy.

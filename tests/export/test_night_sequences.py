@@ -4,14 +4,14 @@ import itertools
 import json
 import shutil
 
+import numpy as np
 import pyarrow.parquet as pq
 import pytest
-from msgspec import structs
 
 from shardembed.config.loader import load_job
 from shardembed.data import parquet
 from shardembed.errors import InvalidJobError
-from shardembed.export import lineage, provenance
+from shardembed.export import provenance
 from shardembed.reference.trainer import run_reference
 from tests.support.nights import Nights
 
@@ -167,30 +167,58 @@ def test_growing_directory_may_begin_from_a_model_of_other_files(nights):
     run_constant_pattern(nights, [(0,), (1,), (1, 2)])
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidJobError, reason="File hashes cover the used columns")
-def test_growing_directory_continues_after_a_new_feature(nights, monkeypatch):
+@pytest.fixture
+def new_feature_settings(monkeypatch):
+    """Content checksums cover only the used columns, as they do in large files."""
     monkeypatch.setattr(parquet, "MAX_HASHED_GAP_BYTES", 0)
-    overrides = dict.fromkeys((3, 4), ('data.dense_features=["price", "seconds"]',))
+    return ('data.dense_features=["price", "seconds"]',)
+
+
+@pytest.mark.parametrize("first_index", [1, 3])
+def test_growing_directory_continues_after_a_new_feature(nights, new_feature_settings, first_index):
+    overrides = dict.fromkeys(range(first_index, 5), new_feature_settings)
     run_constant_pattern(nights, [range(count) for count in range(1, 6)], overrides)
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidJobError, reason="The rerun records no overlap")
-def test_growing_directory_continues_after_a_rerun_of_an_earlier_release(nights, monkeypatch):
-    """The third night resumes a commit that, like those of 0.4.0, has no `is_sliding_window`."""
-    record_warm_start, call_indexes = lineage.record_warm_start, itertools.count(1)
-
-    def record_as_resumed(*arguments):
-        result = record_warm_start(*arguments)
-        stored = structs.replace(result, file_hashes=b"", is_sliding_window=False)
-        return result.copy_predecessors(stored) if next(call_indexes) == 2 else result
-
-    monkeypatch.setattr(lineage, "record_warm_start", record_as_resumed)
-    run_constant_pattern(nights, [range(count) for count in range(1, 5)])
+def test_late_file_is_refused_after_a_new_feature(nights, new_feature_settings):
+    overrides = dict.fromkeys((2, 3), new_feature_settings)
+    with pytest.raises(InvalidJobError, match="trained on twice"):
+        run_constant_pattern(nights, [(0,), (0, 1), (2,), (2, 3)], overrides)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="Files of a job without steps are an overlap"
-)
+def run_equal_footers(nights, windows, overrides):
+    """Like `run_constant_pattern`, with permutations of one table, whose footers are all equal."""
+    job_paths = [nights.write_job(sample_count=256) for _ in windows]
+    table = pq.read_table(nights.directory / "night-0-train.parquet")
+    directory, footers = nights.directory / "window", set()
+    for night_index, window in enumerate(windows):
+        shutil.rmtree(directory, ignore_errors=True)
+        directory.mkdir()
+        for day in window:
+            rows = table.take(np.random.default_rng(day).permutation(len(table)))
+            path = directory / f"{day}.parquet"
+            pq.write_table(rows, path, compression="none", use_dictionary=False)
+            footers.add(parquet.ParquetSource(str(path)).footer)
+        assert len(footers) == 1
+        nights.run_job(job_paths[night_index], "data.train=window", *overrides.get(night_index, ()))
+
+
+def test_equal_footers_are_no_overlap_with_unchanged_columns(nights):
+    with pytest.raises(InvalidJobError, match="trained on twice"):
+        run_equal_footers(nights, [(0,), (1,), (1, 2)], {})
+
+
+def test_repeated_footers_are_no_overlap_after_a_new_feature(nights, new_feature_settings):
+    overrides = dict.fromkeys((1, 2), new_feature_settings)
+    with pytest.raises(InvalidJobError, match="trained on twice"):
+        run_equal_footers(nights, [(0,), (1, 2), (1, 2, 3)], overrides)
+
+
+def test_window_with_repeated_footers_grows_after_a_new_feature(nights, new_feature_settings):
+    overrides = dict.fromkeys((2, 3), new_feature_settings)
+    run_equal_footers(nights, [range(count) for count in range(1, 5)], overrides)
+
+
 def test_late_file_is_refused_after_a_job_without_steps(nights):
     nights.run_night(sample_count=256)
     job_path = nights.write_job(sample_count=256, data={"train": "night-[12]-train.parquet"})
@@ -199,3 +227,28 @@ def test_late_file_is_refused_after_a_job_without_steps(nights):
     nights.write_job(sample_count=256)
     with pytest.raises(InvalidJobError, match="trained on twice"):
         nights.run_job(job_path)
+
+
+@pytest.mark.parametrize("job_count", [1, 2])
+def test_late_file_is_refused_if_jobs_without_steps_follow_its_night(nights, job_count):
+    nights.run_night(sample_count=256)
+    job_path = nights.write_job(sample_count=256, data={"train": "night-[12]-train.parquet"})
+    nights.run_job(job_path)
+    for seed in range(job_count):
+        summary = nights.run_job(job_path, "training.max_steps=0", f"seed={seed}")
+        assert summary["committed_samples"] == 0
+    nights.write_job(sample_count=256)
+    with pytest.raises(InvalidJobError, match="trained on twice"):
+        nights.run_job(job_path)
+
+
+@pytest.mark.parametrize("fixture_name", ["nights", "upgraded_nights"])
+@pytest.mark.parametrize("has_new_file", [False, True])
+def test_growing_directory_continues_after_a_job_without_steps(request, fixture_name, has_new_file):
+    nights = request.getfixturevalue(fixture_name)
+    for night_index in range(4):
+        job_path = nights.write_job(sample_count=256, data={"train": "night-*-train.parquet"})
+        if night_index == 2:
+            pattern = f"night-[0-{1 + has_new_file}]-train.parquet"
+            nights.run_job(job_path, "training.max_steps=0", f"data.train={pattern}")
+        assert nights.run_job(job_path)["committed_samples"] == 256 * (night_index + 1)

@@ -31,6 +31,7 @@ from shardembed.export.model_identity import (
     list_retry_keys,
 )
 from shardembed.export.provenance import Ancestor, Provenance, build_provenance, hash_document
+from shardembed.export.training_window import TrainingWindow
 from shardembed.export.warm_start import list_loaded_names
 from shardembed.models.layout import DenseLayout
 from shardembed.outages import is_outage
@@ -73,10 +74,25 @@ def contains_model(ancestors: tuple[Ancestor, ...], identity: ModelIdentity) -> 
     return any(identify_ancestor(ancestor).matches(identity) for ancestor in ancestors)
 
 
-def get_training_patterns(job: Job, warm_start: ExportIndex) -> tuple[set[str], set[str]]:
-    """Return `data.train` of the job, and of its warm start's job."""
-    patterns = get_patterns(redact_exported_job(job), "train")
-    return set(patterns), set(get_patterns(warm_start.job, "train"))
+def build_window(job: Job, provenance: Provenance) -> TrainingWindow:
+    return TrainingWindow(
+        patterns=get_patterns(redact_exported_job(job), "train"),
+        column_names=tuple(job.get_column_names()),
+        settings_hash=provenance.settings_hash,
+        file_hashes=provenance.file_hashes,
+        footer_hashes=provenance.footer_hashes,
+        is_sliding_window=provenance.is_sliding_window,
+        has_constant_patterns=provenance.has_constant_patterns,
+    )
+
+
+def get_trained_window(index: ExportIndex) -> TrainingWindow:
+    """Return the window of the latest job with steps in the lineage of `index`, or an empty one."""
+    if index.provenance is None:
+        return TrainingWindow()
+    if index.job.training.max_steps == 0:
+        return index.provenance.inherited_window or TrainingWindow()
+    return build_window(index.job, index.provenance)
 
 
 def is_oldest_export(url: str, export_id: str) -> bool:
@@ -88,15 +104,24 @@ def is_oldest_export(url: str, export_id: str) -> bool:
 
 
 def record_warm_start(job: Job, provenance: Provenance, warm_start: ExportIndex) -> Provenance:
-    patterns, stored_patterns = get_training_patterns(job, warm_start)
-    stored = warm_start.provenance
     is_oldest = job.warm_start and is_oldest_export(job.warm_start.path, warm_start.export_id)
     return msgspec.structs.replace(
-        provenance.add_ancestors(list_lineage(warm_start)),
-        # False if the warm start lists no files: equal patterns can match replaced files.
-        is_sliding_window=bool(stored and provenance.overlaps_files(stored)),
-        has_constant_patterns=patterns == stored_patterns,
-        has_oldest_warm_start=bool(is_oldest),
+        provenance.add_ancestors(list_lineage(warm_start)), has_oldest_warm_start=bool(is_oldest)
+    )
+
+
+def record_window(
+    job: Job, provenance: Provenance, listing: Listing, warm_start: ExportIndex
+) -> Provenance:
+    """Record how the training files in `listing` relate to those that `warm_start` trained on."""
+    window = build_window(job, provenance)
+    previous = find_unlisted_window(listing, warm_start) or get_trained_window(warm_start)
+    return msgspec.structs.replace(
+        provenance,
+        # False if `previous` lists no files: equal patterns can match replaced files.
+        is_sliding_window=window.overlaps_files(previous),
+        has_constant_patterns=set(window.patterns) == set(previous.patterns),
+        inherited_window=previous if job.training.max_steps == 0 else None,
     )
 
 
@@ -133,21 +158,17 @@ def record_inputs(
         for tensor in dense_layout.tensors
         if job.model.factory and tensor.name not in loaded_names
     ]
-    return msgspec.structs.replace(
-        provenance,
-        initial_values_hash=hash_document(checksums),
-        is_sliding_window=provenance.is_sliding_window
-        or bool(warm_start and begins_with_unlisted_files(listing, warm_start)),
-    )
+    provenance = msgspec.structs.replace(provenance, initial_values_hash=hash_document(checksums))
+    return record_window(job, provenance, listing, warm_start) if warm_start else provenance
 
 
-def begins_with_unlisted_files(listing: Listing, index: ExportIndex) -> bool:
-    """Return whether the first files of `listing` are those of an export of release 0.4.0.
+def find_unlisted_window(listing: Listing, index: ExportIndex) -> TrainingWindow | None:
+    """Return the window of an export of release 0.4.0, if its files are the first of `listing`.
 
     That export has only one hash of all its files. Its sample count shows how many to compare.
     """
     if index.provenance is None or index.provenance.file_hashes:
-        return False
+        return None
     fraction, sample_count = index.job.data.eval_fraction or 0, index.progress.sample_count
     row_counts = itertools.accumulate(file.row_count for file in listing.files)
     for file_count, row_count in enumerate(row_counts, 1):
@@ -156,8 +177,11 @@ def begins_with_unlisted_files(listing: Listing, index: ExportIndex) -> bool:
             files = listing.files[:file_count]
             prefix = msgspec.structs.replace(listing, files=files, row_stop=row_stop)
             expected = build_provenance(index.job, index.dense_layout, (prefix, prefix), 0, b"")
-            return expected.training_hash == index.provenance.training_hash
-    return False
+            if expected.training_hash != index.provenance.training_hash:
+                return None
+            window = build_window(index.job, expected)
+            return msgspec.structs.replace(window, is_sliding_window=None)
+    return None
 
 
 def check_warm_start_unchanged(job: Job, index: ExportIndex | None) -> None:
@@ -166,16 +190,33 @@ def check_warm_start_unchanged(job: Job, index: ExportIndex | None) -> None:
         raise RecoverableError("warm_start.path was replaced while the job read it.")
 
 
-def recover_ancestors(job: Job, warm_start_id: str | None) -> tuple[Ancestor, ...]:
-    """Look up the warm start of a commit without a provenance, if its location still has it."""
+def find_warm_start(job: Job, warm_start_id: str | None) -> ExportIndex | None:
+    """Look up the warm start of a resumed job, if its location still has it."""
     if job.warm_start:
         with contextlib.suppress(OSError, ShardembedError):  # A resumed job does not need it.
             directory = ExportDirectory(job.warm_start.path)
             copies = read_index_copies(directory, directory.list_files())
             for index in (directory.read_index(), *copies.values()):
                 if index.export_id == warm_start_id:
-                    return list_lineage(index)
-    return ()
+                    return index
+    return None
+
+
+def recover_ancestors(job: Job, warm_start_id: str | None) -> tuple[Ancestor, ...]:
+    """Return the ancestors of a commit without a provenance."""
+    index = find_warm_start(job, warm_start_id)
+    return list_lineage(index) if index else ()
+
+
+def recover_window(
+    job: Job, provenance: Provenance, listing: Listing, warm_start_id: str | None
+) -> Provenance:
+    """Apply `record_window` to a job that began before 0.4.1, if its warm start is found."""
+    future = start_thread("warm start", find_warm_start, job, warm_start_id)
+    with contextlib.suppress(TimeoutError):
+        if index := future.result(OPTIONAL_READ_TIMEOUT_SECONDS):
+            return record_window(job, provenance, listing, index)
+    return provenance
 
 
 def build_earlier_result(index: ExportIndex, message: str) -> EarlierResult:
@@ -194,24 +235,12 @@ def has_replaced_own_warm_start(job: Job, warm_start: ExportIndex) -> bool:
     return any(path == stored_path for path, stored_path in paths)
 
 
-def has_moved_window(job: Job, warm_start: ExportIndex) -> bool:
-    """Return whether `data.train` is the next position of a window, and not a retry.
-
-    The files cannot show it if the window grows, or if the period that has left it had no samples.
-    """
-    patterns, stored_patterns = get_training_patterns(job, warm_start)
-    if (stored := warm_start.provenance) and stored.is_sliding_window:
-        return stored.has_constant_patterns or patterns != stored_patterns
-    return set() < patterns & stored_patterns < stored_patterns
-
-
 def check_new_files(
     job: Job, provenance: Provenance, warm_start: ExportIndex, output_url: str | None
 ) -> None:
     """Refuse the retry of a job with added files, which would train the others a second time."""
-    if not (warm_start.provenance and provenance.repeats_files(warm_start.provenance)):
-        return
-    if has_moved_window(job, warm_start):
+    window, previous = build_window(job, provenance), get_trained_window(warm_start)
+    if not window.repeats_files(previous) or window.has_moved_window(previous):
         return
     if has_replaced_own_warm_start(job, warm_start) or find_in_output(warm_start, output_url):
         raise InvalidJobError(

@@ -1,7 +1,7 @@
 """Which job, data and earlier models a model came from. Every commit and export stores it."""
 
 import math
-from collections import Counter
+from collections.abc import Iterable
 
 import msgspec
 import xxhash
@@ -10,10 +10,10 @@ from msgspec import Struct
 from shardembed.config.identity import describe_arithmetic
 from shardembed.config.job import Job
 from shardembed.data.listing import Listing, get_content_key
+from shardembed.export.training_window import FILE_HASH_BYTES, TrainingWindow
 from shardembed.models.layout import DenseLayout
 
 MAX_ANCESTOR_COUNT = 400
-FILE_HASH_BYTES = 8
 
 
 class Ancestor(Struct, frozen=True, array_like=True):
@@ -40,12 +40,17 @@ class Provenance(Struct, frozen=True):
     file_hashes: bytes = b""
     loss_values: bytes = b""  # See `LossProbe`. Empty before release 0.4.1.
     # Whether the job has training files of its warm start's job, and whether it has its patterns.
-    is_sliding_window: bool = False
+    # None if the job began before release 0.4.1, and its warm start was unavailable at the resume.
+    is_sliding_window: bool | None = False
     has_constant_patterns: bool = False
     # Whether the warm start was the oldest export of its location, which no rollback withdraws.
     has_oldest_warm_start: bool = False
     # Of the dense tensors that no warm start replaces. None for a job that began before 0.4.1.
     initial_values_hash: str | None = None
+    # Like `file_hashes`, but independent of the job's columns. See `hash_footers`.
+    footer_hashes: bytes = b""
+    # With `training.max_steps = 0`, the window of the latest ancestor that had steps.
+    inherited_window: TrainingWindow | None = None
 
     def get_order(self) -> tuple[float, float]:
         """Return a key that sorts jobs by their start. Clocks decide only if the jobs overlap."""
@@ -60,19 +65,6 @@ class Provenance(Struct, frozen=True):
         deadline = job.training.deadline if job.training.stop_at_deadline else None
         return hash_document((self.start_time, self.training_hash, deadline))
 
-    def repeats_files(self, other: "Provenance") -> bool:
-        """Return whether this job has the settings and all the training files of `other`."""
-        files, other_files = self.count_files(), other.count_files()
-        return self.settings_hash == other.settings_hash and Counter() < other_files <= files
-
-    def overlaps_files(self, other: "Provenance") -> bool:
-        """Return whether this job and `other` share a training file."""
-        return bool(self.count_files() & other.count_files())
-
-    def count_files(self) -> Counter[bytes]:
-        offsets = range(0, len(self.file_hashes), FILE_HASH_BYTES)
-        return Counter(self.file_hashes[offset : offset + FILE_HASH_BYTES] for offset in offsets)
-
     def set_finish_time(self, finish_time: float) -> "Provenance":
         """An earlier run's time stays, because a rerun may commit the last step again."""
         return msgspec.structs.replace(self, finish_time=self.finish_time or finish_time)
@@ -84,10 +76,11 @@ class Provenance(Struct, frozen=True):
             start_time=stored.start_time,
             ancestors=stored.ancestors,
             min_order_time=stored.min_order_time,
-            is_sliding_window=stored.is_sliding_window,
+            is_sliding_window=stored.is_sliding_window if stored.file_hashes else None,
             has_constant_patterns=stored.has_constant_patterns,
             has_oldest_warm_start=stored.has_oldest_warm_start,
             initial_values_hash=stored.initial_values_hash,
+            inherited_window=stored.inherited_window,
         )
 
     def add_ancestors(self, ancestors: tuple[Ancestor, ...]) -> "Provenance":
@@ -118,9 +111,17 @@ def hash_samples(listing: Listing) -> str:
     return hash_document((keys, listing.row_start, listing.row_stop))
 
 
-def hash_files(listing: Listing) -> bytes:
-    keys = (get_content_key(file) for file in listing.files if file.extent_runs)
+def hash_keys(keys: Iterable[tuple]) -> bytes:
     return b"".join(bytes.fromhex(hash_document(key))[:FILE_HASH_BYTES] for key in keys)
+
+
+def hash_files(listing: Listing) -> bytes:
+    return hash_keys(get_content_key(file) for file in listing.files if file.extent_runs)
+
+
+def hash_footers(listing: Listing) -> bytes:
+    """Cover the size and footer of each Parquet file, and all bytes of each text file."""
+    return hash_keys((file.size, file.checksum) for file in listing.files if file.extent_runs)
 
 
 def build_provenance(
@@ -153,4 +154,5 @@ def build_provenance(
         settings_hash=hash_document(definition),
         file_hashes=hash_files(listings[0]),
         loss_values=loss_values,
+        footer_hashes=hash_footers(listings[0]),
     )

@@ -45,6 +45,7 @@ from shardembed.export.lineage import (
     find_earlier_result,
     record_inputs,
     recover_ancestors,
+    recover_window,
 )
 from shardembed.export.model_identity import is_same_model
 from shardembed.export.provenance import Provenance, build_provenance, hash_document
@@ -129,9 +130,13 @@ class ModelPublisher:
             self.provenance,
             start_time=head.time,
             ancestors=recover_ancestors(host.job, cluster_state.warm_start_id),
+            is_sliding_window=None,
         )
         is_finished = is_expired or head.step == host.get_prepared_job().step_count
         provenance = self.provenance.copy_predecessors(stored)
+        if not (cluster_state.provenance and stored.file_hashes):  # A release before 0.4.1.
+            listing = host.get_prepared_job().listing
+            provenance = recover_window(host.job, provenance, listing, cluster_state.warm_start_id)
         if is_new_job:  # It starts now, although its first steps are older.
             provenance = provenance.order_after(stored).order_after(self.provenance)
             provenance = add_predecessors(host.job, provenance, None, output)
