@@ -3,6 +3,7 @@
 import copy
 import functools
 import os
+import weakref
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -74,6 +75,7 @@ def connect_s3(
         request_timeout=S3_REQUEST_TIMEOUT_SECONDS,
     )
     current_s3_clients[id(filesystem)] = (filesystem, change_time)
+    weakref.finalize(filesystem, current_s3_clients.pop, id(filesystem))  # IDs are reused.
     return filesystem
 
 
