@@ -7,10 +7,12 @@ import pytest
 import xxhash
 
 import shardembed
-from shardembed.errors import InvalidJobError
 from shardembed.models import user_code
 from shardembed.models.determinism import create_synthetic_input
+from shardembed.models.random_draws import has_random_operators
 from shardembed.models.runner import DenseRunner
+from shardembed.models.specification import ModelSpec
+from shardembed.models.synthetic_lengths import call_with_accepted_lengths
 from shardembed.reference.trainer import run_reference
 from tests.support.stateful_models import create_model_job
 
@@ -52,11 +54,40 @@ def test_loss_that_exits_on_extreme_outputs_trains(tmp_path):
     assert shardembed.load_model(tmp_path / "model").job.model.loss == model["loss"]
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidJobError, reason="instances share the parameter")
 def test_module_level_layer_with_a_parameter_trains(tmp_path):
     job = create_model_job(tmp_path, "self.activation = LAYER", "pass", "LAYER = nn.PReLU()")
     run_reference(job, tmp_path / "model")
     assert shardembed.load_model(tmp_path / "model").dense_module.activation.weight == 0.25
+
+
+@pytest.mark.parametrize(
+    "layer",
+    ["nn.PReLU()", "nn.PReLU().requires_grad_(False)", "nn.Dropout()", "nn.BatchNorm1d(1)"],
+)
+def test_module_level_layer_gives_the_weights_of_a_local_layer(tmp_path, layer):
+    hook = "self.register_forward_pre_hook(apply_layer)"
+    definitions = f"""LAYER = {layer}
+def apply_layer(module, inputs):
+    return module.extra(inputs[0].reshape(-1, 1) - 0.5).view_as(inputs[0]), inputs[1]
+"""
+    weights = []
+    for name, expression in (("local", layer), ("shared", "LAYER")):
+        (directory := tmp_path / name).mkdir()
+        job = create_model_job(directory, f"self.extra = {expression}; {hook}", "pass", definitions)
+        run_reference(job, directory / "model")
+        state = shardembed.load_model(directory / "model").dense_module.state_dict()
+        weights.append({key: tensor.tolist() for key, tensor in state.items()})
+    assert weights[0] == weights[1]
+
+
+def test_exit_rejects_a_length_pattern(tmp_path):
+    spec = ModelSpec(create_model_job(tmp_path, "", "pass"))
+    call_with_accepted_lengths(spec, lambda: spec.length_pattern == "full" or sys.exit("empty bag"))
+    assert spec.length_pattern == "full"
+
+
+def test_exit_under_the_draw_recorder_counts_as_a_draw():
+    assert has_random_operators(sys.exit)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="each micro-batch hashes it twice")

@@ -51,6 +51,6 @@ def has_random_operators(function: Callable[[], object]) -> bool:
     try:
         with recorder:
             function()
-    except InvalidJobError:  # The model uses an operator that does not support the recorder.
+    except (InvalidJobError, SystemExit):  # An operator of the model does not support the recorder.
         return True
     return recorder.has_drawn

@@ -139,7 +139,7 @@ class DenseRunner:
         if not self.mixes_samples:
             # Placeholders without an effect stay, since their removal changes the others' bits.
             vectors = vectors.copy()
-            with contextlib.suppress(InvalidJobError):
+            with contextlib.suppress(InvalidJobError, SystemExit):
                 if self._is_finite_and_stateless(result := self._run_passes(batch, vectors, *rest)):
                     return result
             self.module.zero_grad()
@@ -313,7 +313,17 @@ class DenseRunner:
                 logit_gradients = leaf.grad.numpy()
             return loss_sum, model.run_backward(pooled, logit_gradients)
 
+    def _restore_shared_layers(self) -> None:
+        """Restore the parameters and the mode of the layers that another instance has used."""
+        if not self.overrides_eval:  # The `eval` of a serving copy would affect training.
+            self.state.rebind_shared_parameters()
+        if self.state.acquire_layers() and not (self.overrides_eval and self.is_serving):
+            with report_model_errors("the model's train method"):
+                self.module.train(self.module.training)
+
     def _prepare_module(self, is_training: bool, random_stream: str) -> None:
+        if self.job.model.factory:
+            self._restore_shared_layers()
         repeats_hooks = self._has_mode_hooks and not (self.is_serving and self.overrides_eval)
         if repeats_hooks and not self.module.training:
             # They may clear a cache of the weights. A worker can miss all steps of an interval.

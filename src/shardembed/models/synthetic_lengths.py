@@ -31,12 +31,14 @@ def call_with_accepted_lengths(spec: ModelSpec, function: Callable[[], Result]) 
 
     The input may pair the IDs of two sequences, or always fill them.
     """
-    errors = []
+    errors: list[BaseException] = []
     for spec.length_pattern in get_args(LengthPattern):
         try:
             return function()
         except InvalidJobError as error:
             if error.__cause__ is None:  # It is a refusal, and no exception of the model.
                 raise
+            errors.append(error)
+        except SystemExit as error:
             errors.append(error)
     raise errors[0]
