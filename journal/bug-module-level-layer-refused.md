@@ -1,13 +1,20 @@
-# A layer built at module level is refused
+# A layer built at module level was refused
 
 **Found by** an independent model-run test of the clients. No release had this bug.
 
-**Symptom.** The model check reports a write to a parameter.
+**Symptom.** The model check reported a write to a parameter.
 
-**Cause.** The check's second instance binds the shared parameter to its own dense table.
+**Cause.** The check's second instance bound the shared parameter to its own dense table.
 
-**Fix.** `ModuleState` records the last user of each layer and parameter. Before a pass, a runner rebinds the parameters and restores the training mode if another instance has used them.
+**Fix.** Each instance restores its own tensors, mode and attributes of a shared layer before it uses the
+module, and the factory sees such layers in their initial state. Rebinding only the parameters was not enough:
+a factory that initialized the layer overwrote the weights of another instance, and the `eval` method of a
+serving copy changed the layer for training. A deep copy would not reach a forward pass that names the variable.
 
-**Test.** `test_module_level_layer_with_a_parameter_trains` and `test_module_level_layer_gives_the_weights_of_a_local_layer` in `tests/export/test_caller_modules.py`.
+**Test.** `tests/models/test_shared_layers.py`, and `test_module_level_layer_*` in `tests/export/test_caller_modules.py`.
 
-**Notes.** A model that shares a parameter and overrides `eval` is still refused: its serving copy could change the layer during training. The fix costs one dictionary lookup per layer and parameter in each pass.
+**Cost.** One more call of the factory if instances share a layer. Each instance keeps a copy of its initial
+buffers, and shallow copies of its layers' containers.
+
+**Notes.** Other objects that a shared layer holds, such as NumPy arrays, stay shared like any module variable. If
+`eval` changes one, the model's `train` method must undo that.

@@ -75,14 +75,16 @@ class ExportedModel:
     @property
     def dense_module(self) -> "torch.nn.Module":
         """The dense model with its trained tensors, in evaluation mode."""
-        with self._lock:
-            return self._dense_model.runner.module
+        return self.dense_runner.module
 
     @property
     def dense_runner(self) -> "DenseRunner":
         """The runner of `dense_module`. It must not be used during another call."""
         with self._lock:
-            return self._dense_model.runner
+            runner = self._dense_model.runner
+            with self._activate_modules():
+                runner.state.restore_shared_layers()
+            return runner
 
     @property
     def raw_labels(self) -> tuple[str, ...]:
@@ -244,8 +246,8 @@ class ExportedModel:
         stored_tensors = {tensor.name: tensor for tensor in self._dense_layout.tensors}
         for tensor in runner.layout.tensors:
             tensor.write(values, stored_tensors[tensor.name].read(self._dense_values))
-        runner.bind_values(values)
         with self._activate_modules(), isolate_torch_state():
+            runner.bind_values(values)
             runner.enter_serving_mode()
         return DenseModel(runner, raw_labels, interleaves_predictions)
 

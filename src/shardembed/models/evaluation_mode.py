@@ -24,6 +24,7 @@ class ServingCopy:
         """Return the runner as a load of the current weights of `trained` would create it."""
         values_hash = xxhash.xxh3_64_intdigest(trained.bound_values.reshape(-1).data)
         if values_hash != self._values_hash:
+            self._runner.state.restore_shared_layers()
             with report_model_errors("the model's train method"):
                 self._runner.module.train()
             for layer, attributes in self._attributes:

@@ -1,6 +1,7 @@
 """Construction of a job's dense module."""
 
 import functools
+from collections.abc import Callable
 from typing import Any
 
 import torch
@@ -13,6 +14,7 @@ from shardembed.config.model_arguments import decode_arguments
 from shardembed.errors import InvalidJobError
 from shardembed.models.builtin import BUILTIN_MODELS
 from shardembed.models.inspection import model_layers
+from shardembed.models.shared_layers import call_isolated_factory
 from shardembed.models.size_limit import limit_parameter_count
 from shardembed.models.specification import ModelSpec
 from shardembed.models.user_code import import_function, prepend_search_path, report_model_errors
@@ -26,13 +28,17 @@ def build_module(job: Job, spec: ModelSpec) -> nn.Module:
             with report_model_errors("allocating the layers of [model]"):
                 return BUILTIN_MODELS[job.model.name or "deepfm"](spec, job.model)
         factory = import_function("model.factory", job.model.factory, job.base_directory)
-        # The import can draw random numbers, and runs only once in a process.
-        torch.default_generator.manual_seed(job.seed % 2**64)
-        with (
-            report_model_errors(f'model.factory = "{job.model.factory}"'),
-            prepend_search_path(job.base_directory),
-        ):
-            module = factory(spec, **decode_arguments(job.model.kwargs))
+        return call_isolated_factory(functools.partial(call_factory, factory, job, spec))
+
+
+def call_factory(factory: Callable[..., object], job: Job, spec: ModelSpec) -> nn.Module:
+    # The import can draw random numbers, and runs only once in a process.
+    torch.default_generator.manual_seed(job.seed % 2**64)
+    with (
+        report_model_errors(f'model.factory = "{job.model.factory}"'),
+        prepend_search_path(job.base_directory),
+    ):
+        module = factory(spec, **decode_arguments(job.model.kwargs))
     if not isinstance(module, nn.Module):
         raise InvalidJobError(
             f'model.factory = "{job.model.factory}" returned {type(module).__name__}, expected a '

@@ -15,13 +15,11 @@ from torch.nn.modules.batchnorm import _NormBase
 from shardembed.config.tables import DENSE_ROW_WIDTH
 from shardembed.errors import InvalidJobError
 from shardembed.models.layout import DenseLayout, DenseTensor, count_rows, count_stored_values
+from shardembed.models.shared_layers import InstanceLayers
 from shardembed.models.vectors import ALIGNMENT_BYTES, allocate_floats
 
 TRAINED, BUFFER, CONSTANT = range(3)
 UNSUPPORTED_DTYPES = (torch.bfloat16, torch.complex64, torch.complex128)
-
-# The last user of each layer and parameter, by its ID. Instances share those built at module level.
-last_users: weakref.WeakValueDictionary[int, "ModuleState"] = weakref.WeakValueDictionary()
 
 
 class NamedTensor(NamedTuple):
@@ -145,8 +143,7 @@ class ModuleState:
 
     def __init__(self, module: nn.Module) -> None:
         self._module = module
-        self._layers = list(module.modules())
-        self.acquire_layers()
+        self.layers = InstanceLayers()
         self._tensors = collect_tensors(module)
         self._overlaps = check_separate_memory(self._tensors)
         self._overlapping_copies: dict[str, Tensor] = {}
@@ -182,6 +179,7 @@ class ModuleState:
         shape = (self.layout.row_count, DENSE_ROW_WIDTH)
         if values.shape != shape or values.dtype != np.float32:
             raise ValueError(f"values is {values.dtype}{values.shape}, expected float32{shape}")
+        self.restore_shared_layers()
         self.values = self._aligned_values = values
         self._kept_copies = {}
         is_aligned = values.ctypes.data % ALIGNMENT_BYTES == 0
@@ -192,25 +190,17 @@ class ModuleState:
             if named.is_view:
                 array = entry.get_stored_values(self._aligned_values).reshape(entry.shape)
                 named.tensor.data = torch.from_numpy(array)
-                last_users[id(named.tensor)] = self
                 self.parameter_arrays.append(array)
         self._views = [named for named in self._tensors if named.is_view]
         self._view_states = [get_view_state(named.tensor) for named in self._views]
         self.load_copies()
 
-    def acquire_layers(self) -> bool:
-        """Become the last user of all layers. Return whether another instance has used one."""
-        shared = {id(each): self for each in self._layers if last_users.get(id(each)) is not self}
-        last_users.update(shared)
-        return bool(shared)
-
-    def rebind_shared_parameters(self) -> None:
-        """Bind the parameters that another instance has bound to its own dense table."""
-        for index, named in enumerate(self._views):
-            if last_users.get(id(named.tensor)) is not self:
-                named.tensor.data = torch.from_numpy(self.parameter_arrays[index])
-                self._view_states[index] = get_view_state(named.tensor)
-                last_users[id(named.tensor)] = self
+    def restore_shared_layers(self) -> None:
+        """Call this before any use of the module, since another instance may share its layers."""
+        if restored_ids := self.layers.restore_state():
+            for index, named in enumerate(self._views):
+                if id(named.tensor) in restored_ids:  # Its version counts the writes of all.
+                    self._view_states[index] = get_view_state(named.tensor)
 
     def record_first_ties(self) -> None:
         """Call this after each pass. The first, on fixed samples, may tie existing parameters."""
@@ -261,6 +251,7 @@ class ModuleState:
 
     def load_copies(self) -> None:
         """Reset every tensor that is not a view of `values`."""
+        self.restore_shared_layers()
         if self._aligned_values is not self.values:
             self._aligned_values[:] = self.values
         for entry, tensor in self._copied:

@@ -17,6 +17,7 @@ def predict_with_loss(
 ) -> NDArray[np.float32]:
     """Return the logits of one micro-batch. With `model.loss`, its values are one more column."""
     runner = select_serving_runner(runner)
+    runner.state.restore_shared_layers()
     # An `eval` method may write to parameters, and has therefore run on a copy of the dense table.
     is_shared = bool(runner.job.model.factory) and not runner.overrides_eval
     with runner.state.detect_parameter_writes(is_shared):

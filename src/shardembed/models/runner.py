@@ -70,6 +70,8 @@ class DenseRunner:
         self.uses_autograd = self._compiled is None or self.loss_function is not None
         self.uses_user_code = bool(job.model.factory or job.model.loss)
         self.state = ModuleState(self.module)
+        if job.model.factory:
+            self.state.layers.register_module(self.module)
         self.layout = self.state.layout
         self._initial_values = self.state.values
         self._gradient_buffer, self._pooling_buffer = ReusableBuffer(), ReusableBuffer()
@@ -313,20 +315,14 @@ class DenseRunner:
                 logit_gradients = leaf.grad.numpy()
             return loss_sum, model.run_backward(pooled, logit_gradients)
 
-    def _restore_shared_layers(self) -> None:
-        """Restore the parameters and the mode of the layers that another instance has used."""
-        if not self.overrides_eval:  # The `eval` of a serving copy would affect training.
-            self.state.rebind_shared_parameters()
-        if self.state.acquire_layers() and not (self.overrides_eval and self.is_serving):
-            with report_model_errors("the model's train method"):
-                self.module.train(self.module.training)
-
     def _prepare_module(self, is_training: bool, random_stream: str) -> None:
-        if self.job.model.factory:
-            self._restore_shared_layers()
+        self.state.restore_shared_layers()
         repeats_hooks = self._has_mode_hooks and not (self.is_serving and self.overrides_eval)
-        if repeats_hooks and not self.module.training:
+        if repeats_hooks and (
+            not self.module.training or self.state.layers.has_shared_components()
+        ):
             # They may clear a cache of the weights. A worker can miss all steps of an interval.
+            # Another instance may have changed an object that a shared layer holds.
             self.module.train()
         if self.is_serving:  # The hooks may fill a buffer from the weights.
             self.state.load_copies()
