@@ -25,6 +25,8 @@ class Model(torch.nn.Module):
         super().__init__()
         self.normalization = torch.nn.BatchNorm1d(8, track_running_stats=False)
         self.register_buffer("step", torch.tensor(0))
+        self.register_buffer("decay", torch.zeros(4), persistent=False)
+        self.cached_length = 0
         self.output = torch.nn.Linear(8, 1)
 
     def forward(self, dense, embeddings):
@@ -100,6 +102,24 @@ def test_buffer_that_changes_in_evaluation_is_reset_for_each_request(tmp_path, u
     write_serving_export(tmp_path / "model", tmp_path / "serving")
     served, expected = ServingModel(tmp_path / "serving"), load_model(tmp_path / "model")
     for _ in range(20):
+        np.testing.assert_allclose(served.predict(samples), expected.predict(samples), atol=1e-6)
+
+
+@pytest.mark.parametrize(
+    ("update", "max_length"),
+    [("self.decay.copy_(decay)", 4), ("self.decay = decay", 6), ("self.decay = decay", None)],
+)
+def test_buffer_that_the_first_call_fills_is_served(tmp_path, update, max_length):
+    statements = f"""
+if history.shape[1] > self.cached_length:
+    self.cached_length = history.shape[1]
+    decay = 100 / (1 + torch.arange(history.shape[1]))
+    {update}
+hidden = hidden + (history * self.decay[: history.shape[1], None]).sum(1)"""
+    samples = train_model(tmp_path, statements, max_length)
+    write_serving_export(tmp_path / "model", tmp_path / "serving")
+    served, expected = ServingModel(tmp_path / "serving"), load_model(tmp_path / "model")
+    for _ in range(2):
         np.testing.assert_allclose(served.predict(samples), expected.predict(samples), atol=1e-6)
 
 

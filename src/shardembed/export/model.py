@@ -208,6 +208,9 @@ class ExportedModel:
 
     @cached_property
     def _dense_model(self) -> DenseModel:
+        return self.create_dense_model()
+
+    def create_dense_model(self) -> DenseModel:
         from shardembed.models.constants import (
             check_constants,
             record_initial_variables,

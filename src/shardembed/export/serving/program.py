@@ -110,8 +110,12 @@ def choose_batch_size(runner: DenseRunner) -> int:
     return max(MIN_BATCH_SIZE, min(MAX_INPUT_VALUE_COUNT // width, MAX_BATCH_SIZE))
 
 
-def export_program(runner: DenseRunner) -> DenseProgram:
-    """Raise InvalidJobError unless the saved program computes what `runner` does."""
+def export_program(runner: DenseRunner, probe_module: nn.Module) -> DenseProgram:
+    """Raise InvalidJobError unless the saved program computes what `runner` does.
+
+    `probe_module` is another instance of `runner.module`. It is unusable afterwards, because its
+    attributes can refer to changes of buffers that were discarded.
+    """
     spec, size, auto = runner.spec, choose_batch_size(runner), torch.export.Dim.AUTO
     features = [feature for feature in spec.features if feature.pooling == "none"]
     sequences = tuple(
@@ -130,8 +134,8 @@ def export_program(runner: DenseRunner) -> DenseProgram:
         torch.no_grad(),
         disable_attention_fast_path(),
     ):
-        model = TensorModel(runner.module, spec)
-        model.changing_buffer_names = model.find_changing_buffers(*inputs, sequences)
+        model, probe = TensorModel(runner.module, spec), TensorModel(probe_module, spec)
+        model.changing_buffer_names = probe.find_changing_buffers(*inputs, sequences)
         program = torch.export.export(
             model,
             (*inputs, sequences),

@@ -55,7 +55,7 @@ def write_serving_export(
             "in evaluation mode, so a serving export would not reproduce `predict`."
         )
     job, source = model.job, TrainedTables(model, dtype)
-    program = export_program(model.dense_runner)
+    program = export_program(model.dense_runner, model.create_dense_model().runner.module)
     index = ServingIndex(
         format=select_format(job),
         model_id=source.model_id,
