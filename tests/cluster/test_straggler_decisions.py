@@ -18,7 +18,12 @@ from shardembed.cluster.coordinator.observation import (
     Policy,
 )
 from shardembed.cluster.coordinator.rules.action import decide_action
-from shardembed.cluster.coordinator.straggler_detection import HostLoad, Suspicion, find_suspects
+from shardembed.cluster.coordinator.straggler_detection import (
+    HostLoad,
+    Suspicion,
+    find_slow_links,
+    find_suspects,
+)
 from shardembed.cluster.coordinator.straggler_monitor import StragglerMonitor
 from shardembed.cluster.coordinator.straggler_tracker import MIN_PENALTY_SECONDS, StragglerTracker
 from shardembed.config.progress import TrainingProgress
@@ -58,6 +63,11 @@ def build_load(**usage):
 def test_the_degraded_resource_is_named(load, resource, slowdown):
     suspects = find_suspects([build_load(), load, build_load(), build_load()])
     assert suspects == {1: (resource, pytest.approx(slowdown))}
+
+
+def test_host_without_a_usage_sample_makes_neither_link_of_two_hosts_slow():
+    peer = build_load(connection_count=1, slowest_peer=0, slowest_fraction=0.9)
+    assert find_slow_links([HostLoad(ResourceUsage()), peer]) == {}
 
 
 def test_a_host_that_only_receives_slowly_is_named_instead_of_its_peers():

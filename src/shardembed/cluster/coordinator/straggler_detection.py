@@ -130,7 +130,8 @@ def find_slow_links(hosts: Sequence[HostLoad]) -> dict[int, float]:
                 compute_ratio(usage.median_bytes_per_second, usage.slowest_bytes_per_second)
                 for usage in senders
             )
-    reference = select_reference(incoming_slowdowns)
+    # A host reports rates of 0 until its first sample.
+    reference = max(select_reference(incoming_slowdowns), 1.0)
     for index, slowdown in enumerate(incoming_slowdowns):
         slowdowns[index] = max(slowdowns.get(index, 0.0), slowdown / reference)
     # Small messages take one round trip at any bandwidth, so their rate is low on a healthy link.
