@@ -19,7 +19,7 @@ from shardembed.metadata.etcd import EtcdStore
 from shardembed.telemetry.monitoring import MonitoringServer
 from shardembed.telemetry.status import JobStatus, read_latest_status, write_status
 from tests.cluster.test_storage_outages import wait_for_outage_report
-from tests.support.clusters import JOB_ID, wait_until
+from tests.support.clusters import JOB_ID, TOKEN, wait_until
 from tests.support.etcd import reserve_addresses
 from tests.support.s3 import start_s3
 from tests.support.s3_outage import start_outage_proxy
@@ -70,11 +70,10 @@ def test_metrics_and_etcd_answer_during_an_outage_at_the_launch(harness, etcd, t
             command = harness.start_train(1, *options)
         wait_for_outage_report(command)
         with httpx.Client(base_url=f"http://{address}", trust_env=False, timeout=60) as client:
-            assert client.get("/healthz").status_code == 503
+            assert client.get("/healthz").status_code == (200 if program == "agent" else 503)
             assert 'phase="waiting"} 1.0' in client.get("/metrics").text
-            if program == "agent":
-                wait_until(JobMetadata(store, JOB_ID).list_startup_waits, "the agent's record")
-                status = fetch_status(store, JOB_ID, None)
+            if program == "agent":  # It has joined the job, and is its coordinator.
+                status = fetch_status(store, JOB_ID, TOKEN)
                 assert status.phase == "waiting" and url in status.waiting_for
             outage.clear()
             harness.wait_for_fault("barrier")
@@ -82,6 +81,20 @@ def test_metrics_and_etcd_answer_during_an_outage_at_the_launch(harness, etcd, t
         assert JobMetadata(store, JOB_ID).list_startup_waits() == []
         harness.faults.release("barrier")
         assert command.get_summary()["model_digest"] == harness.reference[0]["model_digest"]
+
+
+def test_metrics_and_etcd_answer_during_an_outage_of_the_job_file(harness, etcd):
+    harness.write_job(8)
+    [address] = reserve_addresses(1)
+    with contextlib.closing(EtcdStore(etcd.urls)) as store:
+        with harness.fail_job_file_reads():
+            command = harness.start_agent("a", etcd, 1, "--metrics-address", address)
+            wait_until(JobMetadata(store, JOB_ID).list_startup_waits, "the agent's record")
+            assert httpx.get(f"http://{address}/healthz", trust_env=False).status_code == 503
+            status = fetch_status(store, JOB_ID, None)
+            assert status.phase == "waiting" and str(harness.job_path) in status.waiting_for
+        harness.check_result(command)
+        assert JobMetadata(store, JOB_ID).list_startup_waits() == []
 
 
 def test_record_of_a_wait_is_redacted_and_outlives_an_expired_lease(etcd):

@@ -99,6 +99,14 @@ class JobHarness:
         }
         self.job_path = write_job(self.directory / "job", **defaults | options)
 
+    @contextlib.contextmanager
+    def fail_job_file_reads(self):
+        """Reads of `job_path` fail with EIO, since no process has mapped its address 0."""
+        saved_path = self.job_path.rename(self.job_path.with_suffix(".saved"))
+        self.job_path.symlink_to("/proc/self/mem")
+        yield
+        saved_path.replace(self.job_path)
+
     def start_command(self, *arguments, environment=None, command_prefix=()):
         environment = (
             self.faults.get_environment() | {"SHARDEMBED_TOKEN": TOKEN} | (environment or {})

@@ -116,9 +116,7 @@ def run_agent(
         publish_startup_waits(open_store, job_id) as publish_wait,
     ):
         job = retry_during_outage(
-            lambda: expand_dense_vectors(load_job(job_path, overrides or ())),
-            wait_timeout,
-            report_outage,
+            lambda: load_job(job_path, overrides or ()), wait_timeout, report_outage
         )
     settings = AgentSettings(
         job_id=job_id,
@@ -137,7 +135,7 @@ def run_agent(
         ),
     )
     with ProgressDisplay() as display:
-        outcome = main.run_agent(job, settings, open_store, display.update)
+        outcome = main.run_agent(job, settings, open_store, display.update, expand_dense_vectors)
     try:
         exit_status = report_outcome(outcome, RESUME_ADVICE)
     except ShardembedError as error:

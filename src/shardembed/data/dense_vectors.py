@@ -1,7 +1,7 @@
 """Expansion of dense features that are list columns to one dense feature per element."""
 
 import os
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -22,10 +22,10 @@ def load_expanded_job(path: str | os.PathLike[str], overrides: Sequence[str] = (
     return expand_dense_vectors(load_job(path, overrides))
 
 
-def expand_dense_vectors(job: Job) -> Job:
+def expand_dense_vectors(job: Job, on_progress: Callable[[], None] = lambda: None) -> Job:
     """Replace a dense feature `x` by `x[0]`, `x[1]`, ... if the training data has lists in `x`."""
     try:
-        widths = find_vector_widths(job) if job.data.dense_features else {}
+        widths = find_vector_widths(job, on_progress) if job.data.dense_features else {}
     except InvalidInputError:  # The listing diagnoses missing and unreadable files.
         return job
     names = []
@@ -39,12 +39,12 @@ def expand_dense_vectors(job: Job) -> Job:
     return replace(job, data=replace(job.data, dense_features=tuple(names)))
 
 
-def find_vector_widths(job: Job) -> dict[str, int]:
+def find_vector_widths(job: Job, on_progress: Callable[[], None]) -> dict[str, int]:
     """Return the length of the first non-empty list of each vector in the training files."""
     widths: dict[str, int] = {}
     for pattern in (job.data.train,) if isinstance(job.data.train, str) else job.data.train:
         directory = split_pattern(pattern, job.base_directory)[0]
-        for file in find_files(job, pattern, lambda: None):
+        for file in find_files(job, pattern, on_progress):
             url = join_url(directory, file.name)
             if file.size and (
                 get_file_format(job.data, url) != "parquet"

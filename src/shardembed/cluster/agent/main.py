@@ -11,16 +11,14 @@ from shardembed.cluster.agent.state_directory import (
     load_disk_id,
     lock_directory,
 )
+from shardembed.cluster.agent.worker_launcher import JobExpander, WorkerLauncher
 from shardembed.cluster.common.heap_memory import limit_malloc_arenas
-from shardembed.cluster.common.prefaulting import start_prefaulting
 from shardembed.cluster.common.settings import AgentSettings
 from shardembed.cluster.common.size_limits import check_min_host_count, check_process_memory
-from shardembed.cluster.common.workers import Workers
 from shardembed.config.job import Job
 from shardembed.errors import ShardembedError
 from shardembed.faults import FAULT_HANDLER_VARIABLE, load_environment_handlers
 from shardembed.metadata.store import MetadataStore
-from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME
 from shardembed.system.garbage_collection import defer_garbage_collection
 from shardembed.system.linux import raise_open_file_limit
 from shardembed.telemetry.events import (
@@ -39,6 +37,7 @@ def run_agent(
     settings: AgentSettings,
     open_store: Callable[[], MetadataStore],
     on_status: Callable[[JobStatus], None] = lambda _: None,
+    expand_job: JobExpander = lambda job, _: job,
 ) -> Outcome:
     """Take part in `job` until it ends, or until this host leaves or is refused."""
     check_min_host_count(settings.min_host_count)
@@ -56,13 +55,10 @@ def run_agent(
         if load_environment_handlers():
             events.append(FaultHandlerLoadedEvent(handler=os.environ[FAULT_HANDLER_VARIABLE]))
         try:
-            workers = None
+            launcher = None
             if settings.worker_count:
-                workers = Workers(job, settings.worker_count, events)
-                stack.callback(workers.pool.close)
-                # A hypervisor still backs the pages that the previous agent has just freed.
-                if any(directory.glob(f"{COMMIT_DIRECTORY_NAME}/*")):
-                    start_prefaulting(workers.prefaulted, job, settings)
+                launcher = WorkerLauncher(job, settings, events, expand_job)
+                stack.callback(launcher.close)
 
             with defer_garbage_collection():
                 from shardembed.cluster.agent.cached_files import verify_before_exit
@@ -73,7 +69,7 @@ def run_agent(
             store = stack.enter_context(contextlib.closing(open_store()))
             metadata = JobMetadata(store, settings.job_id)
             host = stack.enter_context(contextlib.closing(Host(job, settings, disk_id, events)))
-            supervisor = Supervisor(host, workers, metadata, leave_requested, on_status)
+            supervisor = Supervisor(host, launcher, metadata, leave_requested, on_status)
             if settings.metrics_address:
                 from shardembed.telemetry.monitoring import MonitoringServer
 

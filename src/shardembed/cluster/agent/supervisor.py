@@ -20,7 +20,8 @@ from shardembed.cluster.agent.status_reporter import StatusReporter
 from shardembed.cluster.agent.stopped_job import DeferredRefusal
 from shardembed.cluster.agent.superseded_records import load_nonces, store_nonces
 from shardembed.cluster.agent.watchdog import Watchdog
-from shardembed.cluster.common.host import Host
+from shardembed.cluster.agent.worker_launcher import WorkerLauncher
+from shardembed.cluster.common.host import Host, PreparedJob
 from shardembed.cluster.common.job_metadata import (
     RETRY_SECONDS,
     JobMetadata,
@@ -42,7 +43,6 @@ from shardembed.cluster.common.messages import (
 )
 from shardembed.cluster.common.resume import hash_warm_start
 from shardembed.cluster.common.summary import build_summary
-from shardembed.cluster.common.workers import Workers
 from shardembed.cluster.coordinator.control_loop import Coordinator
 from shardembed.cluster.coordinator.planning import Planning
 from shardembed.errors import RESUMABLE_EXIT_STATUS, PeerError
@@ -61,17 +61,17 @@ class Supervisor:
     def __init__(
         self,
         host: Host,
-        workers: Workers | None,
+        launcher: WorkerLauncher | None,
         metadata: JobMetadata,
         leave_requested: threading.Event,
         on_status: Callable[[JobStatus], None],
     ) -> None:
         self._host = host
-        self._workers = workers
+        self._launcher = launcher
         self._metadata = metadata
         self._leave_requested = leave_requested
         self._reporter = StatusReporter(host, on_status)
-        # A coordinator's `host.job` later takes over settings from the commit.
+        # `host.job` later gets its expanded dense features, and settings from the commit.
         self._settings_hash = hash_settings(host.job, host.settings.output)
         self._previous_outcome: Outcome | None = None  # Until a later run trains.
         self._initial_head: CommitHead | None = None  # Reported before this agent started.
@@ -90,7 +90,7 @@ class Supervisor:
             self._set_coordinator,
             self._set_outcome,
         )
-        self._membership.fingerprints = None if workers else ()
+        self._membership.fingerprints = None if launcher else ()
         self._heartbeat_client = HeartbeatClient(
             host, self._membership, self._set_outcome, self._reporter.describe_blocked_disk
         )
@@ -98,9 +98,7 @@ class Supervisor:
         self._membership.is_outcome_refuted = self._departure.is_outcome_refuted
         self._peer_hand_over = PeerHandOver(host, self._heartbeat_client)
         self._refusal = DeferredRefusal(host, metadata)
-        self._watchdog = (
-            Watchdog(host, workers, self._heartbeat_client.is_peer_heard) if workers else None
-        )
+        self._watchdog: Watchdog | None = None
         self._checks: dict[str, Future[None]] = {}
         commit = load_reported_commit(host)
         host.checkpointer.on_archived = self._handle_archive
@@ -199,7 +197,7 @@ class Supervisor:
         """A leaving agent needs a coordinator too, but stands for election after the others."""
         seconds = self._host.clock.get_time() - self._heartbeat_client.contact_time
         is_overdue = seconds > self._host.timeouts.host_seconds / 2
-        is_able = self._workers is not None and not self._reporter.is_disk_blocked
+        is_able = self._launcher is not None and not self._reporter.is_disk_blocked
         return is_able and (is_overdue or not self._leave_requested.is_set())
 
     def _is_coordinating(self) -> bool:
@@ -220,11 +218,19 @@ class Supervisor:
                 if self._ended.wait(RETRY_SECONDS):
                     raise
 
-    def _join_job(self) -> None:
+    def _prepare_job(self, launcher: WorkerLauncher) -> PreparedJob:
         host = self._host
-        preparation = (
-            start_thread("prepare", host.prepare_job, self._workers) if self._workers else None
+        host.startup_wait_reason = "reading the schema of data.train"
+        host.job, workers = host.retry_storage(
+            lambda: launcher.start_workers(host.listing_provider.record_activity)
         )
+        host.listing_provider.set_job(host.job)
+        self._watchdog = Watchdog(host, workers, self._heartbeat_client.is_peer_heard)
+        return host.prepare_job(workers)
+
+    def _join_job(self) -> None:
+        host, launcher = self._host, self._launcher
+        preparation = start_thread("prepare", self._prepare_job, launcher) if launcher else None
         if preparation:
             preparation.add_done_callback(self._check_task)
         self._metadata.superseded_nonces = load_nonces(host.directory)

@@ -64,13 +64,12 @@ class ListingProvider:
         events: EventLog,
         on_progress: Callable[[str], None],
     ) -> None:
-        self._job = job
         self._member = member
         self._control_rpc = control_rpc
         self._events = events
         self._on_progress = on_progress
         self._cache = ListingCache(directory)
-        self._describer = FileDescriber(job, hashes_content=True, on_progress=self.record_activity)
+        self.set_job(job)
         self._queue: ListingQueue | None = None
         self._opened_file_count = 0
         self._min_poll_seconds = MIN_POLL_SECONDS
@@ -80,6 +79,10 @@ class ListingProvider:
         self.activity_counter = 0
         self._attempt_start_counter = self._listed_file_count = 0
         control_rpc.register_method("listing", GroupRequest, self._handle_request)
+
+    def set_job(self, job: Job) -> None:
+        self._job = job
+        self._describer = FileDescriber(job, hashes_content=True, on_progress=self.record_activity)
 
     def load_listings(self, timeouts: Timeouts, host_count: int = 1) -> Listings:
         job, start_time = self._job, time.monotonic()

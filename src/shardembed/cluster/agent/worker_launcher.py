@@ -1,0 +1,63 @@
+"""Starts the workers once the input's schema has determined the job's dense features."""
+
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future, wait
+from pathlib import Path
+
+from shardembed.cluster.common.prefaulting import start_prefaulting
+from shardembed.cluster.common.settings import AgentSettings
+from shardembed.cluster.common.workers import Workers
+from shardembed.config.job import Job
+from shardembed.errors import AbortedError
+from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME
+from shardembed.system.threads import start_thread
+from shardembed.telemetry.events import EventLog
+
+# The agent's imports wait this long for the first attempt, so that the workers start first.
+MAX_LAUNCH_WAIT_SECONDS = 2.0
+
+# Takes a job and a progress callback, like `expand_dense_vectors`.
+JobExpander = Callable[[Job, Callable[[], None]], Job]
+
+
+class WorkerLauncher:
+    """The agent joins the job meanwhile, so an input outage does not prevent a hand-over."""
+
+    def __init__(
+        self, job: Job, settings: AgentSettings, events: EventLog, expand_job: JobExpander
+    ) -> None:
+        self._job = job
+        self._settings = settings
+        self._events = events
+        self._expand_job = expand_job
+        self._on_progress: Callable[[], None] = lambda: None
+        self._lock = threading.Lock()
+        self._is_closed = False
+        self._workers: Workers | None = None
+        attempt = start_thread("launch", self._run_attempt)
+        self._first_attempt: Future[tuple[Job, Workers]] | None = attempt
+        wait([attempt], MAX_LAUNCH_WAIT_SECONDS)
+
+    def start_workers(self, on_progress: Callable[[], None]) -> tuple[Job, Workers]:
+        """Return the expanded job and its workers. Call it again after an error."""
+        self._on_progress = on_progress
+        attempt, self._first_attempt = self._first_attempt, None
+        return attempt.result() if attempt else self._run_attempt()
+
+    def close(self) -> None:
+        with self._lock:
+            self._is_closed = True
+        if self._workers:
+            self._workers.pool.close()
+
+    def _run_attempt(self) -> tuple[Job, Workers]:
+        job, settings = self._expand_job(self._job, lambda: self._on_progress()), self._settings
+        with self._lock:
+            if self._is_closed:
+                raise AbortedError("the agent has ended before the start of its workers")
+            self._workers = workers = Workers(job, settings.worker_count, self._events)
+        # A hypervisor still backs the pages that the previous agent has just freed.
+        if any(Path(settings.state_directory).glob(f"{COMMIT_DIRECTORY_NAME}/*")):
+            start_prefaulting(workers.prefaulted, job, settings)
+        return job, workers
