@@ -3,6 +3,7 @@
 import os
 
 import psutil
+import pyarrow.parquet as pq
 import pytest
 from pyarrow import fs
 
@@ -95,3 +96,17 @@ def test_agents_that_start_during_an_input_outage_hand_over_the_commit(harness, 
     outage.clear()
     harness.check_result(agents["c"])
     assert harness.read_events("training_started", host="c")[0]["step"] == 4
+
+
+def test_agents_train_with_the_expanded_dense_features(harness, etcd):
+    harness.write_job(8)
+    for path in harness.job_path.parent.glob("*/*.parquet"):
+        table = pq.read_table(path)
+        vectors = [[value, -value, 1.0] for value in table["dense_0"].to_pylist()]
+        pq.write_table(table.drop_columns("dense_0").append_column("dense_0", [vectors]), path)
+    for agent in [harness.start_agent(name, etcd, 2) for name in "ab"]:
+        digest = agent.get_summary()["model_digest"]
+    expected = harness.start_command("reference", harness.job_path).get_summary()
+    assert digest == expected["model_digest"]
+    server = harness.start_agent("server", etcd, 2, "--workers=0", "--wait-timeout=10")
+    assert server.get_summary()["model_digest"] == digest
