@@ -144,7 +144,7 @@ def test_export_with_a_cache_in_a_variable_scores(tmp_path, definitions, forward
 
 def test_start_time_in_a_container_is_ignored_and_its_other_numbers_are_not(tmp_path):
     constructor = "self.config = types.SimpleNamespace(cap=read_setting(), start=time.time_ns())"
-    forward = "dense = dense.clamp(max=self.config.cap)"
+    forward = "dense = dense.clamp(max=(self.config or None).cap)"
     job = create_model_job(tmp_path, constructor, forward, "import time", setting=TRAINED_CAP)
     run_reference(job, tmp_path / "model")
     rows, (layout, identity) = pq.read_table(tmp_path / "eval"), describe_host(job)
@@ -186,7 +186,7 @@ LIMITS = {'cap': read_setting(), 'process': (os.getpid(), int(time.time()))}"""
 
 def test_numbers_of_a_process_are_ignored_and_those_beside_them_are_not(tmp_path):
     constructor = "self.config, self.start = CONFIG, CONFIG.start / 1e9"
-    forward = "dense = dense.clamp(max=min(self.config.cap, LIMITS['cap']))"
+    forward = "dense = dense.clamp(max=min((self.config or None).cap, dict(LIMITS)['cap']))"
     job = create_model_job(tmp_path, constructor, forward, PROCESS_DEFINITIONS, setting=TRAINED_CAP)
     run_reference(job, tmp_path / "model")
     rows, (layout, identity) = pq.read_table(tmp_path / "eval"), describe_host(job)

@@ -131,13 +131,11 @@ def test_ordinary_object_trains_and_scores_as_a_literal(tmp_path, name):
     np.testing.assert_array_equal(predict_rows(tmp_path), predict_rows(tmp_path / "literal"))
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidJobError, reason="Every NumPy attribute is compared")
 def test_hosts_accept_an_unused_array_attribute_that_differs_in_each_build(tmp_path):
     job = create_model_job(tmp_path, "self.noise = np.random.rand(5)")
     check_same_identity(describe_host(job)[1], describe_host(job)[1])
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidJobError, reason="One import shows no random number")
 def test_export_with_an_unused_random_number_of_the_import_scores(tmp_path):
     job = create_model_job(tmp_path, "", "extra = len(RUN)", "RUN = {'id': np.random.rand()}")
     run_reference(job, tmp_path / "model")
@@ -160,7 +158,8 @@ def test_import_time_with_an_effect_is_refused_in_a_read_only_object(tmp_path, v
 
 def test_many_numbers_beside_a_time_are_compared_without_a_new_process(tmp_path, monkeypatch):
     definitions = "import time\nVALUE = {'priors': [read_setting()] * 2000, 'load': time.time()}"
-    job = create_model_job(tmp_path, "", "extra = len(VALUE)", definitions, setting=1 / 3)
+    forward = "extra = dict(VALUE)['priors'][0]"
+    job = create_model_job(tmp_path, "", forward, definitions, setting=1 / 3)
     commands = []
     monkeypatch.setattr("subprocess.run", lambda command, **_: commands.append(command))
     run_reference(job, tmp_path / "model")

@@ -80,7 +80,9 @@ def has_same_constants(layout: DenseLayout, stored: DenseLayout) -> bool:
         return False
     paths, stored_paths = get_paths(constants), get_paths(stored_constants)
     if len(stored_constants.probe_logits) == LEGACY_PROBE_COUNT:
-        paths &= stored_paths
+        # That release also recorded the arrays that the code does not read.
+        unread = tuple(key.partition(" ")[2] or key for key in constants.varying_numbers)
+        paths = {path for path in stored_paths if path in paths or path.startswith(unread)}
     return paths == stored_paths and stored_constants.find_difference(constants) is None
 
 

@@ -53,7 +53,15 @@ def iterate_definitions(value: object) -> Iterator[type | FunctionType]:
 
 
 def collect_globals(module: nn.Module, functions: Iterable[Callable] = ()) -> dict[str, object]:
-    """Return the module and class variables that a call of `module` or `functions` can read.
+    """Return the module and class variables that a call of `module` or `functions` can read."""
+    values = collect_reachable(module, functions)[0]
+    return {path: value for path, value in values.items() if not is_definition(value)}
+
+
+def collect_reachable(
+    module: nn.Module, functions: Iterable[Callable]
+) -> tuple[dict[str, object], list[FunctionType]]:
+    """Return the variables and the user's functions that `module` or `functions` can reach.
 
     Constructors are omitted, since what they read may be only an initial value. So are the
     methods that nothing else names.
@@ -63,6 +71,7 @@ def collect_globals(module: nn.Module, functions: Iterable[Callable] = ()) -> di
     pending += [vars(layer).get(name) for layer in module.modules() for name in HOOK_ATTRIBUTES]
     values, members = dict[str, object](), dict[str, object]()
     names, visited_ids = set[str](), set[int]()
+    reachable_functions = []
     while pending:
         variables: dict[str, object] = {}
         for definition in (each for value in pending for each in iterate_definitions(value)):
@@ -77,6 +86,7 @@ def collect_globals(module: nn.Module, functions: Iterable[Callable] = ()) -> di
             elif definition.__globals__.get("__name__") in imported_sources:
                 names.update(iterate_names(definition.__code__))
                 variables |= list_variables(definition)
+                reachable_functions.append(definition)
         for path, value in members.items():
             name = path.rpartition(".")[2]
             if name in names or name.startswith("__") or names & REFLECTION_NAMES:
@@ -84,7 +94,7 @@ def collect_globals(module: nn.Module, functions: Iterable[Callable] = ()) -> di
         variables = {path: value for path, value in variables.items() if path not in values}
         values |= variables
         pending = list(variables.values())
-    return {path: value for path, value in values.items() if not is_definition(value)}
+    return values, reachable_functions
 
 
 def find_variable_owner(path: str) -> tuple[object, str] | None:

@@ -44,6 +44,7 @@ from shardembed.models.layout import (
 )
 from shardembed.models.replaced_numbers import affects_result, list_variable_bindings
 from shardembed.models.runner import DenseRunner
+from shardembed.models.unread_values import find_unread_paths, remove_unread_values
 from shardembed.models.varying_numbers import (
     classify_varying_numbers,
     collect_loss_variables,
@@ -293,9 +294,11 @@ def record_constants(runner: DenseRunner) -> tuple[ModelConstants | None, dict[s
 
     `runner` is new: a forward pass may fill caches, which a loaded module does not have.
     """
+    unread_paths = find_unread_paths(runner)
     if not runner.job.model.factory:
         ignored_paths = find_ignored_numbers(runner, {}, ())
-        return None, hash_values(remove_numbers(collect_unchanged_variables(runner), ignored_paths))
+        variables = remove_unread_values(collect_unchanged_variables(runner), unread_paths)
+        return None, hash_values(remove_numbers(variables, ignored_paths))
     numbers = {
         path: value if isinstance(value, int) else float(value)
         for path, layer, name, value in iterate_attributes(runner.module)
@@ -306,13 +309,14 @@ def record_constants(runner: DenseRunner) -> tuple[ModelConstants | None, dict[s
     ignored_paths |= find_uninitialized_arrays(runner, attributes)
     varying_numbers = {path: numbers.pop(path) for path in sorted(ignored_paths & numbers.keys())}
     varying_numbers |= dict.fromkeys(sorted(ignored_paths - attributes.keys()), 0)
-    values = remove_numbers(attributes, ignored_paths)
+    varying_numbers |= dict.fromkeys(sorted(unread_paths), 0)
+    values = remove_numbers(remove_unread_values(attributes, unread_paths), ignored_paths)
     hashes, arrays, byte_count = hash_values(values), {}, 0
     for path, array in sorted(collect_arrays(values).items(), key=lambda item: item[1].nbytes):
         byte_count += array.nbytes * (path in attributes)
         arrays[path] = describe_array(array, path in attributes and byte_count <= MAX_STORED_BYTES)
     nested = hash_numbers({path: values[path] for path in values if path not in numbers})
-    variables = collect_unchanged_variables(runner)
+    variables = remove_unread_values(collect_unchanged_variables(runner), unread_paths)
     hashes |= hash_values(remove_numbers(variables, ignored_paths))
     variables = {key: variables[key] for key in collect_globals(runner.module) if key in variables}
     variables = remove_numbers(variables, ignored_paths)
@@ -353,6 +357,7 @@ def check_constants(runner: DenseRunner, constants: ModelConstants) -> None:
     """
     attributes = collect_values(runner.module)
     values = attributes | select_unchanged_variables(collect_globals(runner.module))
+    values = remove_unread_values(values, constants.varying_numbers)
     values = remove_numbers(values, set(constants.varying_numbers))
     arrays = {
         path: describe_array(array)

@@ -14,6 +14,8 @@ CONSTANT_TOLERANCE = 1e-5
 LOGIT_TOLERANCE = 1e-4
 # The key of the probes' logits among constants. No attribute path has a space.
 PROBE_KEY = "outputs on fixed samples"
+# Before the path of a value that the code does not read, or of which it reads only the length.
+UNREAD_PREFIX, LENGTH_PREFIX = "unread ", "length "
 
 # The bag lengths of the fixed micro-batches. The first pattern that the model accepts is used.
 LengthPattern = Literal["independent", "aligned", "full"]
@@ -92,6 +94,7 @@ class ModelConstants(Struct, frozen=True, omit_defaults=True):
     nested: dict[str, str] = {}
     # Like `numbers`, but different in each process. They are restored, and never compared.
     # For an element of a container, only the path counts: `nested` omits it.
+    # The same holds for a path after UNREAD_PREFIX or LENGTH_PREFIX.
     varying_numbers: dict[str, bool | int | float] = {}
 
     def find_difference(self, other: "ModelConstants") -> str | None:
