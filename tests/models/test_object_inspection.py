@@ -301,7 +301,6 @@ def test_module_that_cannot_be_imported_again_is_reused_while_it_is_current(tmp_
         predict_rows(tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidJobError, reason="All keys are compared")
 def test_export_scores_after_a_change_of_an_unread_config_key(tmp_path, monkeypatch):
     definition = "import os\nCONFIG = {'bias': 1, 'date': os.environ['RUN_DATE']}"
     monkeypatch.setenv("RUN_DATE", "2027-01-01")

@@ -81,8 +81,7 @@ def has_same_constants(layout: DenseLayout, stored: DenseLayout) -> bool:
     paths, stored_paths = get_paths(constants), get_paths(stored_constants)
     if len(stored_constants.probe_logits) == LEGACY_PROBE_COUNT:
         # That release also recorded the arrays that the code does not read.
-        unread = tuple(key.partition(" ")[2] or key for key in constants.varying_numbers)
-        paths = {path for path in stored_paths if path in paths or path.startswith(unread)}
+        paths = {path for path in stored_paths if path in paths or constants.is_unread(path)}
     return paths == stored_paths and stored_constants.find_difference(constants) is None
 
 

@@ -1,65 +1,60 @@
-"""Finds expressions such as `self.config["scale"]` in bytecode, without running it."""
+"""Finds expressions such as `self.config["scale"]` in a syntax tree.
 
-import dis
-from collections.abc import Iterator
-from types import CodeType
+Unlike bytecode, the tree gives the same result under each Python version.
+"""
 
-# The path suffixes of an expression, such as (".self", ".config", "['scale']").
-AccessChain = tuple[str, ...]
+import ast
+from collections.abc import Collection, Iterator
+from typing import NamedTuple
 
-LENGTH_SUFFIX = "len()"  # Ends a chain that is the argument of `len`.
-ATTRIBUTE_OPERATIONS = ("LOAD_ATTR", "LOAD_METHOD")
-SKIPPED_OPERATIONS = ("EXTENDED_ARG", "PRECALL", "NOP")
+LENGTH_SUFFIX = "len()"  # Ends a chain that is the argument of the built-in `len`.
 
 
-def read_suffixes(instructions: list[dis.Instruction], index: int) -> tuple[AccessChain, int]:
-    """Return the attributes and literal keys from `index` on, and the index after them."""
-    suffixes: list[str] = []
-    while index + 2 < len(instructions):
-        first, second, third = instructions[index : index + 3]
-        if first.opname in ATTRIBUTE_OPERATIONS:
-            if first.argval == "get" and is_string_literal(second):
-                has_default = third.opname in ("LOAD_CONST", "LOAD_SMALL_INT")
-                if is_call(instructions[index + 2 + has_default], 1 + has_default):
-                    return (*suffixes, f"[{second.argval!r}]"), index
-            suffixes.append(f".{first.argval}")
-            index += 1
-        elif is_string_literal(first) and (
-            second.opname == "BINARY_SUBSCR" or second.argrepr == "[]"
-        ):
-            suffixes.append(f"[{first.argval!r}]")
-            index += 2
-        else:
-            break
-    if index + 2 == len(instructions) and instructions[index].opname == "LOAD_ATTR":
-        suffixes.append(f".{instructions[index].argval}")
-    return tuple(suffixes), index
+class AccessChain(NamedTuple):
+    """A use of a variable or an attribute. Any part of the value after `suffixes` may be read."""
+
+    name: str
+    suffixes: tuple[str, ...]  # As in the path of a constant, such as (".limits", "['cap']").
+    node: ast.Name | ast.Attribute
 
 
-def is_string_literal(instruction: dis.Instruction) -> bool:
-    return instruction.opname == "LOAD_CONST" and type(instruction.argval) is str
+def get_identifier(node: ast.AST) -> str | None:
+    """Return the name of a variable or an attribute, or None for another node."""
+    match node:
+        case ast.Name(id=name) | ast.Attribute(attr=name):
+            return name
+    return None
 
 
-def is_call(instruction: dis.Instruction, argument_count: int) -> bool:
-    return instruction.opname == "CALL" and instruction.arg == argument_count
+def collect_identifiers(tree: ast.AST, context: type[ast.expr_context]) -> set[str]:
+    return {
+        name
+        for node in ast.walk(tree)
+        if isinstance(getattr(node, "ctx", None), context) and (name := get_identifier(node))
+    }
 
 
-def iterate_access_chains(code: CodeType) -> Iterator[AccessChain]:
-    """Yield the chain that starts at each load of a variable or an attribute in `code`."""
-    instructions = [x for x in dis.get_instructions(code) if x.opname not in SKIPPED_OPERATIONS]
-    for index, instruction in enumerate(instructions):
-        if "LOAD_" not in instruction.opname or instruction.opname == "LOAD_CONST":
-            continue
-        # Since Python 3.13, one instruction can load two local variables.
-        names = instruction.argval if type(instruction.argval) is tuple else (instruction.argval,)
-        yield from ((f".{name}",) for name in names[:-1])
-        suffixes, stop = read_suffixes(instructions, index + 1)
-        start = index
-        while instructions[start].opname in ATTRIBUTE_OPERATIONS:
-            start -= 1
-        function = instructions[start - 1]
-        is_length = (function.opname, function.argval) == ("LOAD_GLOBAL", "len")
-        if is_length and is_call(instructions[stop], 1):
-            suffixes += (LENGTH_SUFFIX,)
-        if instruction.opname != "LOAD_CLOSURE":  # The nested code has its own chains.
-            yield (f".{names[-1]}", *suffixes)
+def iterate_access_chains(tree: ast.AST, bound_names: Collection[str]) -> Iterator[AccessChain]:
+    """Yield a chain for each variable and attribute in `tree`. `bound_names` shadow built-ins."""
+    pending: list[tuple[ast.AST, tuple[str, ...]]] = [(tree, ())]
+    while pending:
+        node, suffixes = pending.pop()
+        match node:
+            case ast.Name(id=name):
+                yield AccessChain(name, suffixes, node)
+            case ast.Attribute(value, name):
+                yield AccessChain(name, suffixes, node)
+                pending.append((value, (f".{name}", *suffixes)))
+            case ast.Subscript(value, ast.Constant(str(key))):
+                pending.append((value, (f"[{key!r}]", *suffixes)))
+            case ast.Call(ast.Attribute(value, "get"), [ast.Constant(str(key)), *defaults], []):
+                pending.append((value, (f"[{key!r}]", *suffixes)))
+                pending += [(default, ()) for default in defaults]
+            case ast.Call(ast.Name("len"), [value], []) if "len" not in bound_names:
+                pending.append((value, (LENGTH_SUFFIX,)))
+            case ast.Call(ast.Name("super")) | ast.arg():  # `arg` has only an annotation.
+                pass
+            case _:
+                annotations = [getattr(node, field, None) for field in ("annotation", "returns")]
+                children = ast.iter_child_nodes(node)
+                pending += [(child, ()) for child in children if child not in annotations]

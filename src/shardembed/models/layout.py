@@ -97,6 +97,12 @@ class ModelConstants(Struct, frozen=True, omit_defaults=True):
     # The same holds for a path after UNREAD_PREFIX or LENGTH_PREFIX.
     varying_numbers: dict[str, bool | int | float] = {}
 
+    def is_unread(self, path: str) -> bool:
+        """Return whether the code reads neither the value at `path` nor a container of it."""
+        parents = [path[:index] for index, character in enumerate(f"{path}.") if character in ".["]
+        keys = (prefix + parent for prefix in (UNREAD_PREFIX, LENGTH_PREFIX) for parent in parents)
+        return any(key in self.varying_numbers for key in keys)
+
     def find_difference(self, other: "ModelConstants") -> str | None:
         """Return a path or PROBE_KEY that differs beyond rounding, among those that both have."""
         for own, others in ((self.numbers, other.numbers), (self.nested, other.nested)):

@@ -4,48 +4,43 @@ A container that the code uses other than through a literal key, a stored attrib
 as read in full. So does everything, if the code can reach values that it does not name.
 """
 
-import dis
+import ast
 from collections import OrderedDict, defaultdict
 from collections.abc import Collection, Iterator
+from pathlib import Path
 from types import FunctionType, MemberDescriptorType, ModuleType, SimpleNamespace
 
+import numpy as np
 from torch import nn
 
-from shardembed.models.access_chains import LENGTH_SUFFIX, AccessChain, iterate_access_chains
-from shardembed.models.attributes import (
-    CONSTRUCTOR_NAMES,
-    REFLECTION_NAMES,
-    collect_reachable,
-    find_variable_owner,
-    iterate_attributes,
-)
+from shardembed.config.job import Job
+from shardembed.models.access_chains import LENGTH_SUFFIX
+from shardembed.models.attributes import collect_reachable, find_variable_owner, iterate_attributes
 from shardembed.models.inspection import (
     format_key,
+    is_inspectable,
     is_user_definition,
+    iterate_nodes,
     list_children,
     list_fields,
     list_items,
 )
 from shardembed.models.layout import LENGTH_PREFIX, UNREAD_PREFIX
+from shardembed.models.program_slice import KNOWN_PACKAGES, ProgramSlice
 from shardembed.models.runner import DenseRunner
-from shardembed.models.user_code import iterate_code
+from shardembed.models.sources import (
+    find_sources,
+    get_entry_modules,
+    get_top_level_name,
+    parse_source,
+)
+from shardembed.models.user_code import imported_sources
 
-DYNAMIC_NAMES = REFLECTION_NAMES | {"globals", "locals", "eval", "exec", "__getattribute__"}
-DYNAMIC_NAMES |= {"import_module", "buffers", "named_buffers", "get_buffer", "_buffers"}
 DICTIONARY_TYPES = (dict, OrderedDict)
+MAX_UNREAD_PATH_COUNT = 1024  # Of one variable or attribute. Every manifest contains them.
 
-
-def has_dynamic_access(function: FunctionType) -> bool:
-    return any(
-        DYNAMIC_NAMES.intersection(code.co_names)
-        or any(each.opname == "IMPORT_NAME" for each in dis.get_instructions(code))
-        for code in iterate_code(function.__code__)
-    )
-
-
-def has_user_constructor(value: object) -> bool:
-    bases = filter(is_user_definition, value.__mro__) if isinstance(value, type) else ()
-    return any(CONSTRUCTOR_NAMES.intersection(vars(base)) for base in bases)
+# The suffixes that follow a value in each expression that uses it.
+Accesses = set[tuple[str, ...]]
 
 
 def has_only_user_methods(owner: object) -> bool:
@@ -54,59 +49,114 @@ def has_only_user_methods(owner: object) -> bool:
     return all(is_user_definition(x) or x in (nn.Module, ModuleType, object) for x in bases)
 
 
-def iterate_unread_paths(path: str, value: object, chains: set[AccessChain]) -> Iterator[str]:
-    """`chains` has the suffixes that follow `value` in each expression that loads it."""
-    if () in chains or callable(value):
+def holds_unknown_callable(module: nn.Module, variables: dict[str, object]) -> bool:
+    """A layer, hook or function of another library may read any attribute of a layer."""
+    values = [*variables.values(), *module.modules(), *map(vars, module.modules())]
+    return not all(
+        is_user_definition(each) or get_top_level_name(each.__module__ or "") in KNOWN_PACKAGES
+        for value in values
+        for _, node, _ in iterate_nodes("", value, skips_scalars=True)
+        if callable(node)
+        for each in ([node] if isinstance(node, FunctionType) else type(node).__mro__)
+    )
+
+
+def selects_stored_children(value: object, suffixes: set[str]) -> bool:
+    """Return whether each of `suffixes` reads one child of `value`, and runs none of its code."""
+    if (items := list_items(value)) is not None:
+        return (
+            type(value) in DICTIONARY_TYPES
+            and all(suffix.startswith("[") for suffix in suffixes)
+            # A key of another type, such as a StrEnum, can equal a string literal.
+            and all(type(key) is str for key, _ in items)
+        )
+    computed_names = {
+        name
+        for base in type(value).__mro__
+        for name, member in vars(base).items()
+        if hasattr(type(member), "__get__") and type(member) is not MemberDescriptorType
+    }
+    return suffixes <= {f".{name}" for name in (list_fields(value) or {}).keys() - computed_names}
+
+
+def iterate_unread_paths(path: str, value: object, accesses: Accesses) -> Iterator[str]:
+    if () in accesses or callable(value):
         return
-    if not chains:
+    suffixes = {access[0] for access in accesses}
+    if not suffixes:
         yield UNREAD_PREFIX + path
-        return
-    suffixes, children = {chain[0] for chain in chains}, dict(list_children(value) or ())
-    if suffixes == {LENGTH_SUFFIX} and type(value) in (*DICTIONARY_TYPES, list, tuple):
+    elif suffixes == {LENGTH_SUFFIX} and type(value) in (*DICTIONARY_TYPES, list, tuple):
         yield LENGTH_PREFIX + path
-        return
-    if type(value) in DICTIONARY_TYPES:
-        is_direct = all(suffix.startswith("[") for suffix in suffixes)
-    else:
-        computed_suffixes = {
-            f".{name}"
-            for base in type(value).__mro__
-            for name, member in vars(base).items()
-            if hasattr(type(member), "__get__") and type(member) is not MemberDescriptorType
-        }
-        is_object = list_items(value) is None and not isinstance(value, set | frozenset)
-        is_direct = is_object and suffixes <= children.keys() - computed_suffixes
-    for suffix, child in children.items() if is_direct else ():
-        child_chains = {chain[1:] for chain in chains if chain[0] == suffix}
-        # A key of another type, such as a StrEnum, can equal a string literal.
-        if suffix.startswith((".", "['")):
-            yield from iterate_unread_paths(path + suffix, child, child_chains)
+    elif selects_stored_children(value, suffixes):
+        for suffix, child in list_children(value) or ():
+            child_accesses = {access[1:] for access in accesses if access[0] == suffix}
+            yield from iterate_unread_paths(path + suffix, child, child_accesses)
+
+
+def build_program_slice(job: Job, functions: list[FunctionType]) -> ProgramSlice:
+    module_names = [*get_entry_modules(job), *(each.__globals__["__name__"] for each in functions)]
+    sources = find_sources(module_names, job.base_directory)
+    trees = {name: parse_source(Path(each.path).read_bytes()) for name, each in sources.items()}
+    entry_names = {function.__code__.co_name for function in functions} | set(vars(nn.Module))
+    entry_names.add((job.model.loss or "").partition(":")[2])
+    return ProgramSlice(trees, entry_names, (job.model.factory or "").partition(":")[2])
+
+
+def collect_accesses(program: ProgramSlice) -> tuple[dict[str, Accesses], dict[str, Accesses]]:
+    """Return the accesses by name: those of a variable, and those of a layer's attribute."""
+    variables, attributes = defaultdict[str, Accesses](set), defaultdict[str, Accesses](set)
+    aliases = defaultdict[str, set[str]](set)
+    for name, variable in program.list_attribute_sources():
+        aliases[variable.id].add(name)
+    # Another layer that receives the same config has its own attribute, which is compared.
+    transferred = program.collect_transferred_nodes() - {x.node for x in program.runtime_chains}
+    for name, suffixes, node in program.runtime_chains + program.setup_chains:
+        variables[name].add(suffixes)
+        if isinstance(node, ast.Attribute):
+            attributes[name].add(suffixes)
+        for alias in () if node in transferred else aliases[name]:
+            attributes[alias].add(suffixes)
+    return variables, attributes
 
 
 def find_unread_paths(runner: DenseRunner) -> set[str]:
     """Return the paths of the unread values, each after UNREAD_PREFIX or LENGTH_PREFIX."""
     loss = runner.loss_function if runner.job.model.loss else None
-    variables, functions = collect_reachable(runner.module, [] if loss is None else [loss])
-    if any(map(has_dynamic_access, functions)) or any(
-        map(has_user_constructor, variables.values())
-    ):
+    if not is_inspectable(loss):
         return set()
-    chains = defaultdict[str, set[AccessChain]](set)
-    for code in (each for function in functions for each in iterate_code(function.__code__)):
-        for chain in iterate_access_chains(code):
-            chains[chain[0][1:]].add(chain[1:])
-    # A library's function that receives the layer may read any of its attributes.
-    bindings: list[tuple[str, object, str, object]] = []
-    bindings += [] if () in chains["self"] else iterate_attributes(runner.module)
+    variables, functions = collect_reachable(runner.module, [] if loss is None else [loss])
+    program = build_program_slice(runner.job, functions)
+    # A function that receives a layer, a class or a module may read any of its attributes.
+    passed_names = {chain.name for chain in program.runtime_chains if not chain.suffixes}
+    passes_module = any(
+        type(value) is ModuleType and value.__name__ in imported_sources
+        for path, value in variables.items()
+        if path.partition(":")[2] in passed_names
+    )
+    if passes_module or program.has_dynamic_access():
+        return set()
+    passes_layer = "self" in passed_names or program.calls_unknown_library()
+    passes_layer |= holds_unknown_callable(runner.module, variables)
+    variable_accesses, attribute_accesses = collect_accesses(program)
+    candidates: list[tuple[str, object, object, Accesses]] = [
+        (path, layer, value, attribute_accesses.get(name, set()))
+        for path, layer, name, value in iterate_attributes(runner.module)
+        # PyTorch reads tensors by computed names, and single numbers are restored.
+        if isinstance(value, np.ndarray) or list_children(value) is not None
+    ]
     for path, value in variables.items():
-        if (found := find_variable_owner(path)) and chains[found[1]]:
-            bindings.append((path, *found, value))
-    return {
-        unread_path
-        for path, owner, name, value in bindings
-        if has_only_user_methods(owner)
-        for unread_path in iterate_unread_paths(path, value, chains[name])
-    }
+        if (found := find_variable_owner(path)) and found[1] in variable_accesses:
+            candidates.append((path, found[0], value, variable_accesses[found[1]]))
+    unread_paths = set[str]()
+    for path, owner, value, accesses in candidates:
+        if has_only_user_methods(owner) and (type(owner) is ModuleType or not passes_layer):
+            paths = list(iterate_unread_paths(path, value, accesses))
+            unread_paths.update(paths if len(paths) <= MAX_UNREAD_PATH_COUNT else ())
+    # The constructor of a config may derive one of its attributes from another.
+    own_suffixes = tuple(
+        x.suffixes[0] for x in program.setup_chains if x.name == "self" and x.suffixes
+    )
+    return {path for path in unread_paths if not path.endswith(own_suffixes)}
 
 
 def remove_unread_children(path: str, value: object, unread_paths: Collection[str]) -> object:

@@ -1,0 +1,231 @@
+"""Selects the parts of the user's source code on which a call of the model or its loss depends.
+
+Names are matched without their scopes, which can only select too much.
+"""
+
+import ast
+import builtins
+from collections.abc import Callable, Iterable
+from typing import TypeVar
+
+from shardembed.models.access_chains import (
+    AccessChain,
+    collect_identifiers,
+    get_identifier,
+    iterate_access_chains,
+)
+from shardembed.models.attributes import CONSTRUCTOR_NAMES, REFLECTION_NAMES
+from shardembed.models.sources import LIBRARY_PACKAGES, get_top_level_name
+
+# These create code or accessors, which a call of the model may run without naming them.
+GENERATOR_NAMES = {"eval", "exec", "attrgetter", "methodcaller"}
+DYNAMIC_NAMES = REFLECTION_NAMES | {"globals", "locals", "getmembers", "import_module"}
+DYNAMIC_NAMES |= {"getattr_static", "f_globals", "f_locals"}
+HARMLESS_SPECIAL_NAMES = {"__name__", "__qualname__", "__file__", "__version__", "__call__"}
+# These do not store the decorated definition elsewhere.
+PLAIN_DECORATORS = {"dataclass", "property", "classmethod", "staticmethod", "no_grad"}
+# Given a layer, these read only its tensors and the attributes of their own classes.
+KNOWN_PACKAGES = LIBRARY_PACKAGES - {"__main__"} | {"numpy"}
+
+Node = TypeVar("Node", bound=ast.AST)
+
+
+class ProgramSlice:
+    """`runtime_chains` are those that a call can evaluate, from `entry_names` on.
+
+    `setup_chains` are those with which the import, the factory and the constructors compute what
+    such a call uses. The result may be a value that is not compared, such as a string.
+    """
+
+    def __init__(
+        self, trees: dict[str, ast.Module], entry_names: set[str], factory_name: str
+    ) -> None:
+        self._nodes = [node for tree in trees.values() for node in ast.walk(tree)]
+        self._functions = self._select_nodes(ast.FunctionDef)
+        self._classes = self._select_nodes(ast.ClassDef)
+        self._class_names = {node.name for node in self._classes}
+        self._packages = KNOWN_PACKAGES | set(map(get_top_level_name, trees))
+        self._imported_names = set(map(get_imported_name, self._select_nodes(ast.alias)))
+        self._bound_names = self._imported_names.union(
+            self._class_names,
+            (node.name for node in self._functions),
+            (node.arg for node in self._select_nodes(ast.arg)),
+            (node.id for node in self._select_nodes(ast.Name) if type(node.ctx) is ast.Store),
+        )
+        self._escaping_names = self._collect_escaping_names(trees.values())
+        runtime_nodes, self._runtime_names = self._select_runtime_nodes(entry_names)
+        self._has_hidden_names = any(
+            isinstance(node, ast.alias | ast.MatchClass)
+            for tree in runtime_nodes
+            for node in ast.walk(tree)
+        )
+        self.runtime_chains = self._list_chains(runtime_nodes)
+        self.setup_chains = [
+            chain
+            for chain in self._list_chains(self._select_setup_nodes(factory_name))
+            if chain.suffixes != (".update",) or "update" in self._bound_names  # It only writes.
+        ]
+
+    def has_dynamic_access(self) -> bool:
+        """Return whether a call may read a value that `runtime_chains` lacks."""
+        names, variables = self._runtime_names, {node.id for node in self._select_nodes(ast.Name)}
+        special_names = {name for name in names if "__" in name} - HARMLESS_SPECIAL_NAMES
+        attributes = {node.attr for node in self._select_nodes(ast.Attribute)}
+        imports = {node.name for node in self._select_nodes(ast.alias)}
+        return bool(
+            self._has_hidden_names
+            or special_names
+            or names & DYNAMIC_NAMES
+            or self._escaping_names & {"getattr", "vars", "globals"}
+            or GENERATOR_NAMES & (variables | imports | attributes.difference(vars(builtins)))
+            or self._may_call_constructor()
+        )
+
+    def calls_unknown_library(self) -> bool:
+        return bool(self._runtime_names & self._collect_library_names())
+
+    def list_attribute_sources(self) -> list[tuple[str, ast.Name]]:
+        """Return the attribute's name and the variable of each statement `owner.name = value`."""
+        return [
+            (target.attr, node.value)
+            for node in self._nodes
+            if isinstance(node, ast.Assign | ast.AnnAssign) and isinstance(node.value, ast.Name)
+            for target in (node.targets if isinstance(node, ast.Assign) else [node.target])
+            if isinstance(target, ast.Attribute)
+        ]
+
+    def collect_transferred_nodes(self) -> set[ast.AST]:
+        """Return what is stored in an attribute, returned, or passed to a class of the user."""
+        nodes: set[ast.AST] = {variable for _, variable in self.list_attribute_sources()}
+        nodes.update(node.value for node in self._select_nodes(ast.Return) if node.value)
+        for call in self._select_nodes(ast.Call):
+            if get_identifier(call.func) in self._class_names:
+                nodes.update(call.args, (keyword.value for keyword in call.keywords))
+        return nodes
+
+    def _select_nodes(self, node_type: type[Node]) -> list[Node]:
+        return [node for node in self._nodes if isinstance(node, node_type)]
+
+    def _list_chains(self, trees: Iterable[ast.AST]) -> list[AccessChain]:
+        return [each for tree in trees for each in iterate_access_chains(tree, self._bound_names)]
+
+    def _collect_escaping_names(self, trees: Iterable[ast.AST]) -> set[str]:
+        """Return the names of the definitions that may be called under another name."""
+        direct_uses = {node.func for node in self._select_nodes(ast.Call)}
+        direct_uses.update(base for node in self._classes for base in node.bases)
+        chains = self._list_chains(trees)
+        names = {each.name for each in chains if not each.suffixes and each.node not in direct_uses}
+        names.update(node.name for node in self._select_nodes(ast.alias) if node.asname)
+        for node in self._functions + self._classes:
+            decorators = {get_identifier(getattr(x, "func", x)) for x in node.decorator_list}
+            if not decorators <= PLAIN_DECORATORS:
+                names.add(node.name)
+        return names
+
+    def _collect_library_names(self) -> set[str]:
+        """Return the names that are imported from packages whose behavior is unknown."""
+        return {
+            get_imported_name(alias)
+            for node in self._nodes
+            if isinstance(node, ast.Import | ast.ImportFrom) and not getattr(node, "level", 0)
+            for alias in node.names
+            if get_top_level_name(getattr(node, "module", alias.name)) not in self._packages
+        }
+
+    def _may_call_constructor(self) -> bool:
+        chains = [chain for chain in self.runtime_chains if not chain.suffixes]
+        names = self._escaping_names.union(chain.name for chain in chains)
+        variables = {chain.name for chain in chains if isinstance(chain.node, ast.Name)}
+        for node in self._classes:
+            methods = collect_method_names(node)
+            has_user_base = any(get_identifier(base) in self._class_names for base in node.bases)
+            if node.name in names and (has_user_base or methods & CONSTRUCTOR_NAMES):
+                return True
+            if "__post_init__" in methods and "replace" in self._runtime_names:
+                return True
+        return bool(variables & {"type", "cls"})
+
+    def _select_runtime_nodes(self, entry_names: set[str]) -> tuple[list[ast.AST], set[str]]:
+        names = entry_names | self._escaping_names
+        names.update(node.name for node in self._functions if node.name.startswith("__"))
+        for node in self._classes:
+            # A library may call any method of an object that is neither a layer nor a dataclass.
+            is_dataclass = any("dataclass" in ast.unparse(each) for each in node.decorator_list)
+            if not is_dataclass and "forward" not in (methods := collect_method_names(node)):
+                names |= methods
+        names -= CONSTRUCTOR_NAMES
+        roots: list[ast.AST] = [node for node in self._functions if node.name in names]
+        roots += [x for x in self._nodes if isinstance(x, ast.Lambda | ast.AsyncFunctionDef)]
+        definitions = {node: {node.name} for node in self._functions if node.name not in names}
+        return select_dependencies(roots, set(), definitions, lambda node: [node])
+
+    def _select_setup_nodes(self, factory_name: str) -> list[ast.AST]:
+        outputs = {
+            node: collect_identifiers(node, ast.Store) for node in self._select_nodes(ast.stmt)
+        }
+        side_effects: dict[str | None, set[str]] = {}
+        for function in self._functions:
+            for node in ast.walk(function):
+                if isinstance(node, ast.Global | ast.Nonlocal):
+                    side_effects.setdefault(function.name, set()).update(node.names)
+                elif isinstance(node, ast.Attribute) and type(node.ctx) is ast.Store:
+                    side_effects.setdefault(function.name, set()).add(node.attr)
+                elif isinstance(node, ast.stmt) and has_result(node):
+                    outputs[node].add(function.name)
+            outputs[function] = {function.name}  # For its default arguments and decorators.
+        for statement, names in outputs.items():
+            match statement:
+                case ast.Expr(ast.Call(target)) | ast.Assign([ast.Subscript(target)]):
+                    names |= collect_identifiers(target, ast.Load) - self._imported_names
+                    names |= side_effects.get(get_identifier(target), set())
+                    names.discard("print")
+                case ast.ImportFrom(names=aliases):
+                    names.update(alias.asname for alias in aliases if alias.asname)
+        required_names = self._runtime_names | {factory_name, "self", "setattr", "__init__"}
+        return select_dependencies([], required_names, outputs, list_inputs)[0]
+
+
+def get_imported_name(alias: ast.alias) -> str:
+    return alias.asname or get_top_level_name(alias.name)
+
+
+def collect_method_names(definition: ast.ClassDef) -> set[str]:
+    return {node.name for node in ast.walk(definition) if isinstance(node, ast.FunctionDef)}
+
+
+def has_result(statement: ast.stmt) -> bool:
+    return any(isinstance(x, ast.Return | ast.Yield | ast.YieldFrom) for x in ast.walk(statement))
+
+
+def list_inputs(statement: ast.stmt) -> list[ast.AST]:
+    """Return the expressions that `statement` reads, without those of its nested statements."""
+    match statement:
+        case ast.ImportFrom(names=aliases):
+            return [ast.Name(alias.name, ast.Load()) for alias in aliases if alias.asname]
+    return [
+        node
+        for node in ast.iter_child_nodes(statement)
+        if isinstance(node, ast.expr | ast.withitem | ast.match_case)
+        and not isinstance(getattr(node, "ctx", None), ast.Store)
+    ]
+
+
+def select_dependencies(
+    roots: list[ast.AST],
+    required_names: set[str],
+    outputs: dict[Node, set[str]],
+    get_inputs: Callable[[Node], list[ast.AST]],
+) -> tuple[list[ast.AST], set[str]]:
+    """Return `roots` and the inputs of each node with a required output, and all that they name.
+
+    A name that one of the returned nodes uses is required too.
+    """
+    selected, names, remaining, added = [], set(required_names), dict(outputs), roots
+    while True:
+        selected += added
+        names.update(*(collect_identifiers(node, ast.expr_context) for node in added))
+        if not (nodes := [node for node, each in remaining.items() if each & names]):
+            return selected, names
+        added = [each for node in nodes for each in get_inputs(node)]
+        for node in nodes:
+            del remaining[node]
