@@ -242,3 +242,10 @@ def test_constant_whose_file_has_changed_since_the_import_is_still_compared(tmp_
     DenseRunner(job)
     write_setting(tmp_path, 7654321)
     assert "stateful_ranking:CAPS" in describe_host(job)[0].code.constants.nested
+
+
+def test_model_that_exits_on_extreme_inputs_trains_and_scores(tmp_path):
+    forward = "if dense.abs().max() > 1e5: sys.exit('dense is out of range')"
+    run_reference(create_model_job(tmp_path, "", forward, "import sys"), tmp_path / "model")
+    scores = shardembed.load_model(tmp_path / "model").predict(pq.read_table(tmp_path / "eval"))
+    assert np.isfinite(scores).all()

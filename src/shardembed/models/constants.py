@@ -115,7 +115,7 @@ def compute_probe_logits(runner: DenseRunner, input_factor: float = 1.0) -> list
         scaled = batch._replace(dense=batch.dense * np.float32(scale * input_factor))
         try:
             results.append(runner.predict_logits(scaled, vectors).ravel())
-        except InvalidJobError:  # The model does not accept these values.
+        except (InvalidJobError, SystemExit):  # The model does not accept these values.
             results.append(np.empty(0, np.float32))
     return results
 
