@@ -49,6 +49,7 @@ def count_instructions(expected: InstructionCounts | None = None) -> Iterator[In
         if event == "call":
             if frame.f_globals.get("__name__") not in imported_sources:
                 return None
+            frame.f_trace = trace_frame  # Since Python 3.13, `f_trace_opcodes` requires it.
             frame.f_trace_opcodes = True
         elif event == "opcode":
             counts[key := (frame.f_code, frame.f_lasti)] += 1
@@ -60,6 +61,8 @@ def count_instructions(expected: InstructionCounts | None = None) -> Iterator[In
         if "torch._dynamo" in sys.modules:  # Other numbers would replace the compiled code.
             stack.enter_context(torch.compiler.set_stance("force_eager"))
         stack.callback(sys.settrace, sys.gettrace())
+        # Python 3.12 reports opcodes only if a frame has requested them before `settrace`.
+        sys._getframe().f_trace_opcodes = True
         sys.settrace(trace_frame)
         yield counts
 
