@@ -1,7 +1,28 @@
-# An unread key of a config refuses loads and resumes (open)
+# An unread key of a config refused loads and resumes
 
-- **Found by** an independent model-run test of the clients.
-- **Showed as** refusals after a change of a date, a run ID or the order of a set, which 0.4.0 accepts.
-- **Cause.** All of a container that the forward pass names is compared. A draft that compares only the keys in its bytecode is not reviewed or merged.
-- **Not fixed,** for lack of time.
-- **Test.** `test_export_scores_after_a_change_of_an_unread_config_key`, which is expected to fail.
+**Found by** an independent model-run test of the clients. 0.4.0 ran these programs.
+
+**Symptom.** The forward pass read one key of a config. Another key held a date, a run ID, or indices in the order of a set
+of strings. A load or a resume in another process was refused. So was an unused NumPy attribute with arbitrary values.
+
+**Cause.** A variable was compared in full once the code named it, and every attribute of a layer was compared.
+
+**Fix.** `program_slice.py` selects the functions that a call may run, and the statements of the import and the constructors
+that compute their inputs. `access_chains.py` lists their attributes and literal keys, and `unread_values.py` omits the others.
+Any other use of a container compares all of it. The record stores the omitted paths, so a load does not repeat the analysis.
+
+**Test.** `tests/models/test_unread_values.py`, and three former expected failures in `test_object_inspection.py`.
+They pass under Python 3.11 to 3.14.
+
+**Rejected.** A second import, to find random values: it repeats side effects, and gives the same date and run ID. Replacing
+values and comparing probes: it misses thresholds. Reading the bytecode of the reachable function objects: a review found 19
+programs whose changed threshold it accepted, such as `CAP = CONFIG["cap"]`, a bound `CONFIG.get`, and a function behind
+`singledispatch`. They are now tests.
+
+**Still open.** A config that is passed on or assigned is compared in full (an expected failure shows it), and so is an array
+from `numpy.empty` that the forward pass overwrites. Nothing shows that it is written before it is read, and NumPy has no mode
+that marks uninitialized memory.
+
+**Cost.** The slice matches names, and is no proof for all Python programs. A key whose value reaches the model by a route that
+it does not follow, such as a library's global state or a string that another layer's constructor derives, is compared only
+through the outputs on fixed samples. The same holds for any config that the forward pass does not name.

@@ -244,3 +244,16 @@ The review also added these checks, which no other review has read:
 | The two tests that depend on time | They first wait until the other hosts have marked the next step's rows, and until the update has reached its lock. The second fails if that lock ignores readers |
 
 The bounds on pings, the retry and the repair, and the workload of the replanning test, are unchanged.
+
+## Unread keys of a config
+
+A model-run review by another author read three changes for [unread keys](bug-unread-config-key-refuses-model.md).
+No assertion changed, and the changed tests also pass on the code before the fix.
+
+| Change | As strict? | Reason |
+|---|---|---|
+| Two tests of start times in `models/test_constant_identity.py` | Yes | They use the whole container, so the time must still be recognized. With a literal key, it would be omitted as unread |
+| `test_many_numbers_beside_a_time_are_compared_without_a_new_process` | For the new rule | It required a refusal for values of which only `len` was read, which was the bug. It now reads them, and requires the same refusal |
+
+The review changed one test itself, which no other review has read. `test_export_scores_after_a_change_of_an_unread_config_key`
+had its date in a string, which is never compared, so it passed without the fix. The date is now an integer.

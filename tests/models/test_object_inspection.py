@@ -302,10 +302,10 @@ def test_module_that_cannot_be_imported_again_is_reused_while_it_is_current(tmp_
 
 
 def test_export_scores_after_a_change_of_an_unread_config_key(tmp_path, monkeypatch):
-    definition = "import os\nCONFIG = {'bias': 1, 'date': os.environ['RUN_DATE']}"
-    monkeypatch.setenv("RUN_DATE", "2027-01-01")
+    definition = "import os\nCONFIG = {'bias': 1, 'date': int(os.environ['RUN_DATE'])}"
+    monkeypatch.setenv("RUN_DATE", "20270101")
     job = create_model_job(tmp_path, "", "extra = CONFIG['bias']", definition)
     run_reference(job, tmp_path / "model")
-    monkeypatch.setenv("RUN_DATE", "2027-01-02")
+    monkeypatch.setenv("RUN_DATE", "20270102")
     change_setting(tmp_path, 0)
     assert np.isfinite(predict_rows(tmp_path)).all()

@@ -72,6 +72,12 @@ COMPARES_ARGUMENT = pytest.mark.xfail(
             "CONFIG['scale'] * self.width",
         ),
         pytest.param(DICTIONARY, "", "(lambda x: x['scale'])(CONFIG)", marks=COMPARES_ARGUMENT),
+        pytest.param(
+            "",
+            "self.scratch = np.empty(1)\nself.scratch[0] = read_setting()",
+            "float(np.add(1, 1, out=self.scratch)[0])",
+            marks=COMPARES_ARGUMENT,
+        ),
     ],
 )
 def test_unread_value_may_change(tmp_path, definitions, constructor, expression):
