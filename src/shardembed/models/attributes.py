@@ -16,8 +16,8 @@ from shardembed.models.inspection import (
 from shardembed.models.user_code import imported_sources, iterate_code
 
 CONSTRUCTOR_NAMES = frozenset({"__init__", "__new__", "__post_init__", "__init_subclass__"})
-# Python 3.14 generates these functions. Their closure has all variables of the class.
-ANNOTATION_NAMES = frozenset({"__annotate__", "__annotate_func__"})
+# Members that Python 3.13 adds to an enumeration, and 3.14 to a class with annotations.
+GENERATED_NAMES = frozenset({"_hashable_values_", "__annotate__", "__annotate_func__"})
 # Code with one of these names can reach a member that it does not name.
 REFLECTION_NAMES = frozenset({"getattr", "vars", "dir", "attrgetter", "methodcaller", "__dict__"})
 HOOK_ATTRIBUTES = ("_forward_pre_hooks", "_forward_hooks", "_backward_pre_hooks", "_backward_hooks")
@@ -122,7 +122,7 @@ def list_members(definition: type) -> dict[str, object]:
         f"{owner.__module__}:{owner.__qualname__}.{name}": value
         for owner in filter(is_user_definition, definition.__mro__)
         for name, value in vars(owner).items()
-        if is_inspectable(value) and name not in CONSTRUCTOR_NAMES | ANNOTATION_NAMES
+        if is_inspectable(value) and name not in CONSTRUCTOR_NAMES | GENERATED_NAMES
         if isinstance(value, FunctionType) or not name.startswith("__")
     }
 
