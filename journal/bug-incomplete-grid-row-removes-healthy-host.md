@@ -19,6 +19,21 @@ is stalled.
 host was still removed: on a busy machine, 3% of these segments are sent again without any loss. A lossy
 link still shows in the connections that carry vectors.
 
-**Still open.** Reruns on a busy machine removed the host at times. Four peers send it segments of 400 to 520 bytes,
-which the filter sometimes keeps. `test_link_in_an_incomplete_grid_row_is_suspect_only_if_it_is_busy_longer` has the
-expected failures. Limiting that row's slowdown by `compute_busy_ratio` passed 3 of 3 runs, but is not reviewed or merged.
+## The connections to the host
+
+**Symptom.** Reruns of the reproduction still removed host 16 of 17 at times, as 4.0 and 4.6 times slower.
+
+**Cause.** A trace of all connections showed that the host's own rates were normal. Hosts 7, 8 and 9, its relays for the
+missing columns, send it segments of about 500 bytes, and host 15 of about 400. That is at the limit of the filter above,
+so it kept these connections at times. They had about 100 kB/s against their senders' medians of 300 to 600, and were
+busy for a third of the time like all others. The host has three rated connections, so two such senders are a majority.
+
+**Fix.** If a table uses the grid, `compute_busy_ratio` limits the slowdown of the hosts of an incomplete row, as for
+[hosts with few samples](bug-healthy-host-removed-as-slow-link.md). Another segment limit would fail for other jobs.
+
+**Test.** `test_link_in_an_incomplete_grid_row_is_suspect_only_if_it_is_busy_longer` in
+`tests/cluster/test_straggler_decisions.py`. The reproduction passed 3 of 3 runs. With its traffic limited to 400 kbit/s,
+host 16 was named after 12 s and penalized after 23 s (one run).
+
+**Cost.** A slow or lossy link in that row is named only if it is busy three times as long as the others. Packet loss
+and 65 hosts were not run.

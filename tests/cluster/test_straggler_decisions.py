@@ -196,16 +196,11 @@ def observe_usages(usages, get_step, route="host"):
     return [(each.name, each.resource) for each in tracker.list_stragglers()]
 
 
-RATES_SMALL_MESSAGES = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="small messages to the host have a low rate"
-)
-
-
 @pytest.mark.parametrize(
     ("route", "host_index", "slow_direction", "is_straggler"),
     [
-        pytest.param("grid", 15, None, False, marks=RATES_SMALL_MESSAGES),
-        pytest.param("grid", 16, None, False, marks=RATES_SMALL_MESSAGES),
+        ("grid", 15, None, False),
+        ("grid", 16, None, False),
         ("grid", 16, "incoming", True),
         ("grid", 16, "outgoing", True),
         ("grid", 14, None, True),

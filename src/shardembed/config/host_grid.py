@@ -15,6 +15,9 @@ class HostGrid:
         """Return the destinations of the second hop from `host_index`, itself included."""
         return range(host_index % self.width, self.host_count, self.width)
 
+    def get_incomplete_row_hosts(self) -> range:
+        return range(self._full_row_count * self.width, self.host_count)
+
     def get_relay(self, source: int, destination: int) -> int:
         """Return the host of the destination's column that `source` reaches with its first hop."""
         (row, source_column), column = divmod(source, self.width), destination % self.width

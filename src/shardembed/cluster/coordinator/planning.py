@@ -269,6 +269,11 @@ class Planning:
         assert self._placement
         return self._placement.cluster.hosts
 
+    def get_plan(self) -> Plan:
+        """Return the plan of the latest placement."""
+        assert self._placement
+        return self._placement.result.plan
+
     def needs_all_pairs(self) -> bool:
         """Return whether the latest plan connects more hosts than the peers of its grid."""
         plan = placement.result.plan if (placement := self._placement) else None

@@ -40,6 +40,8 @@ class HostLoad(NamedTuple):
     core_count: float = 1.0
     read_fraction: float = 0.0  # The part of recent steps that waited for this host's reader.
     is_committing: bool = False
+    # Of the grid. Some of its peers then exchange only small messages with the host.
+    is_in_incomplete_row: bool = False
 
 
 class Suspicion(NamedTuple):
@@ -135,7 +137,8 @@ def find_slow_links(hosts: Sequence[HostLoad]) -> dict[int, float]:
     for index, slowdown in enumerate(incoming_slowdowns):
         slowdowns[index] = max(slowdowns.get(index, 0.0), slowdown / reference)
     # Small messages take one round trip at any bandwidth, so their rate is low on a healthy link.
-    for index in find_hosts_with_few_samples(hosts):
+    incomplete_row = [index for index, host in enumerate(hosts) if host.is_in_incomplete_row]
+    for index in {*find_hosts_with_few_samples(hosts), *incomplete_row}:
         if slowdowns[index] >= MIN_LINK_SLOWDOWN:
             slowdowns[index] = min(slowdowns[index], compute_busy_ratio(usages, index))
     is_committing = any(host.is_committing or host.usage.has_transfers for host in hosts)

@@ -10,6 +10,7 @@ from shardembed.cluster.common.messages import Heartbeat
 from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor
 from shardembed.cluster.coordinator.straggler_detection import HostLoad, Suspicion, find_suspects
 from shardembed.cluster.coordinator.straggler_tracker import StragglerTracker
+from shardembed.config.host_grid import HostGrid
 from shardembed.planner.cost.estimate import HostEstimate
 from shardembed.telemetry.events import EventLog, StragglerFoundEvent
 
@@ -61,7 +62,11 @@ class StragglerMonitor:
                 heartbeats, [*map(self._tracker.get_speed_factor, agent_ids)]
             )
         assert monitor.state.estimate
-        suspects = find_suspects([*map(build_host_load, heartbeats, monitor.state.estimate.hosts)])
+        loads = [*map(build_host_load, heartbeats, monitor.state.estimate.hosts)]
+        if any(table.route == "grid" for table in monitor.planning.get_plan().embedding_tables):
+            for index in HostGrid(len(loads)).get_incomplete_row_hosts():
+                loads[index] = loads[index]._replace(is_in_incomplete_row=True)
+        suspects = find_suspects(loads)
         if not has_advanced:
             # While hosts wait, their loads show nothing. But they may be waiting for a disk.
             suspects = {index: each for index, each in suspects.items() if each.resource == "disk"}
