@@ -34,16 +34,21 @@ class Model(torch.nn.Module):
         hidden = embeddings["item"] + history.sum(1)
 {statements}
         return self.output(hidden)
+
+def build_parallel_model(spec):
+    return torch.nn.DataParallel(Model(spec))
 """
 
 
-def train_model(directory, statements, max_length=None, **sections):
+def train_model(directory, statements, max_length=None, factory="Model", **sections):
     name = f"ranker_{directory.name}"
     source = MODEL_TEMPLATE.format(statements=textwrap.indent(statements, " " * 8))
     (directory / f"{name}.py").write_text(source)
     user, item, _ = DEFAULT_TABLES
     item = item | {"features": {"history": {"pooling": "none", "max_length": max_length}}}
-    job = create_job(directory, tables=[user, item], model={"factory": f"{name}:Model"}, **sections)
+    job = create_job(
+        directory, tables=[user, item], model={"factory": f"{name}:{factory}"}, **sections
+    )
     run_reference(job, directory / "model")
     return draw_samples(job, 20, np.random.default_rng(0))
 
@@ -120,6 +125,16 @@ hidden = hidden + (history * self.decay[: history.shape[1], None]).sum(1)"""
     write_serving_export(tmp_path / "model", tmp_path / "serving")
     served, expected = ServingModel(tmp_path / "serving"), load_model(tmp_path / "model")
     for _ in range(2):
+        np.testing.assert_allclose(served.predict(samples), expected.predict(samples), atol=1e-6)
+
+
+@pytest.mark.parametrize("update", ["pass", "self.step += 1"])
+def test_data_parallel_wrapper_is_served(tmp_path, update):
+    statements = f"{update}\nhidden = hidden + self.step / 10000"
+    samples = train_model(tmp_path, statements, factory="build_parallel_model")
+    write_serving_export(tmp_path / "model", tmp_path / "serving")
+    served, expected = ServingModel(tmp_path / "serving"), load_model(tmp_path / "model")
+    for _ in range(20):
         np.testing.assert_allclose(served.predict(samples), expected.predict(samples), atol=1e-6)
 
 

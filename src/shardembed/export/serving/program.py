@@ -75,7 +75,9 @@ class TensorEmbeddingBatch(EmbeddingBatch):
 class TensorModel(nn.Module):
     def __init__(self, model: nn.Module, spec: ModelSpec) -> None:
         super().__init__()
-        self.model, self.spec = model, spec
+        # `functional_call` refuses this wrapper, which only calls its module on a CPU.
+        self.model = model.module if isinstance(model, nn.DataParallel) else model
+        self.spec = spec
         self.changing_buffer_names: list[str] = []
 
     def forward(
