@@ -4,6 +4,13 @@ import numpy as np
 import pytest
 
 from tests.export.test_gate_comparability import compute_served_loss
+from tests.export.test_gate_inputs import (
+    HASHED_ITEMS,
+    compute_text_loss,
+    get_baseline_loss,
+    insert_evaluation_rows,
+    write_text_job,
+)
 from tests.support.nights import ITEM_COUNT, ITEM_TABLE, Nights
 
 
@@ -31,3 +38,14 @@ def test_killed_scoring_process_does_not_change_the_verdict(harness, nights):
     summary = command.get_summary(3)
     assert summary["warm_start_metrics"]["label"]["log_loss"] == compute_served_loss(nights)
     assert harness.faults.has_fired("fault") and "rose from" in command.stderr
+
+
+@pytest.mark.parametrize("row_count", [1, 30])
+def test_hosts_compare_text_formats_on_their_common_rows(harness, row_count):
+    nights = Nights(harness.directory, tables=[HASHED_ITEMS])
+    nights.run_job(write_text_job(nights, "{},{}".format))
+    names = ["label", "item", "price", "city"]
+    harness.job_path = write_text_job(nights, "{},{}".format, column_names=names)
+    insert_evaluation_rows(nights, "0,inf,1,1", row_count)
+    summary = harness.start_train(2).get_summary(3)
+    assert get_baseline_loss(summary) == compute_text_loss(nights, "{}")

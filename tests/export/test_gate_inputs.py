@@ -8,9 +8,16 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
+from shardembed.config.loader import load_job
+from shardembed.data.listing import list_dataset
 from shardembed.errors import QualityGateError, WorkerError
 from shardembed.export import verdict
-from shardembed.export.baseline_scoring import load_with_objective
+from shardembed.export.baseline_scoring import (
+    ScoringShare,
+    load_with_objective,
+    merge_shares,
+    run_share,
+)
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.model import load_model
 from tests.export.test_gate_comparability import (
@@ -236,7 +243,6 @@ def test_killed_scoring_process_leaves_no_download(tmp_path, monkeypatch):
     assert not list(temporary_directory.rglob("download*"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fewest invalid rows decide")
 @pytest.mark.parametrize("max_invalid_rows", [0, 10])
 def test_one_invalid_row_does_not_select_the_wrong_format(tmp_path, max_invalid_rows):
     nights = Nights(tmp_path, tables=[HASHED_ITEMS], data={"max_invalid_rows": max_invalid_rows})
@@ -250,6 +256,80 @@ def test_one_invalid_row_does_not_select_the_wrong_format(tmp_path, max_invalid_
     assert get_baseline_loss(summary) == pytest.approx(expected, rel=0.01)
 
 
+def insert_evaluation_rows(nights, row, row_count):
+    """Distribute `row_count` copies of `row` evenly over the evaluation file of night 1."""
+    path = nights.directory / "night-1-eval.csv"
+    parts = np.array_split(path.read_text().splitlines(keepends=True), row_count)
+    path.write_text("".join(f"{row}\n" + "".join(part) for part in parts))
+
+
+@pytest.mark.parametrize(("max_invalid_rows", "row_count"), [(0, 30), (600, 600)])
+def test_rows_that_only_a_wrong_format_accepts_do_not_select_it(
+    tmp_path, max_invalid_rows, row_count
+):
+    nights = Nights(tmp_path, tables=[HASHED_ITEMS], data={"max_invalid_rows": max_invalid_rows})
+    nights.run_job(write_text_job(nights, "{},{}".format))
+    job_path = write_text_job(
+        nights, "{},{}".format, column_names=["label", "item", "price", "city"]
+    )
+    insert_evaluation_rows(nights, "0,inf,1,1", row_count)
+    with pytest.raises(QualityGateError, match="rose from") as refusal:
+        nights.run_job(job_path)
+    assert get_baseline_loss(refusal.value.summary) == compute_text_loss(nights, "{}")
+
+
+@pytest.mark.parametrize("row_count", [1, 600])
+def test_rows_that_only_the_old_format_accepts_do_not_select_it(tmp_path, row_count):
+    nights = Nights(tmp_path, tables=[HASHED_ITEMS], data={"max_invalid_rows": 600})
+    nights.run_job(write_text_job(nights, "{},{}".format))
+    job_path = write_text_job(
+        nights, "{},{}".format, column_names=["label", "item", "price", "city"]
+    )
+    for path in tmp_path.glob("night-1-*.csv"):
+        rows = (line.split(",") for line in path.read_text().splitlines())
+        path.write_text("".join("{0},{2},{1},{3}\n".format(*row) for row in rows))
+    insert_evaluation_rows(nights, "0,1,inf,1", row_count)
+    expected = compute_text_loss(nights, "{}")
+    assert get_baseline_loss(nights.run_job(job_path)) == expected
+
+
+def test_format_is_not_selected_for_omitting_rows_with_a_high_loss(tmp_path):
+    nights = Nights(tmp_path, tables=[HASHED_ITEMS, CITY_TABLE], data={"max_invalid_rows": 3000})
+    nights.run_job(write_text_job(nights, "{},0|0".format, list_separator="|"))
+    job_path = write_text_job(nights, "{},0".format, list_separator=";")
+    insert_evaluation_rows(nights, "1,30,1,0;0", 20)
+    summary = nights.run_job(job_path, "training.max_steps=0", "export.max_data_shift=off")
+    assert get_baseline_loss(summary) == pytest.approx(summary["eval_log_loss"], rel=1e-5)
+
+
+def test_export_is_not_scored_on_rows_that_the_job_skips(tmp_path):
+    nights = Nights(tmp_path, tables=[HASHED_ITEMS], data={"max_invalid_rows": 100})
+    nights.run_job(write_text_job(nights))
+    job_path = write_text_job(nights, dense_features=["price", "city"])
+    insert_evaluation_rows(nights, "1,30,id1,inf", 100)
+    expected = compute_text_loss(nights, "id\\{}")
+    assert get_baseline_loss(nights.run_job(job_path, "export.max_data_shift=off")) == expected
+
+
+@pytest.mark.parametrize(("row_count", "is_scored"), [(10, True), (12, False)])
+def test_invalid_row_limit_applies_to_all_shares_together(tmp_path, row_count, is_scored):
+    nights = Nights(tmp_path, tables=[HASHED_ITEMS], data={"max_invalid_rows": 10})
+    nights.run_job(write_text_job(nights))
+    job = load_job(write_text_job(nights, dense_features=[]))
+    insert_evaluation_rows(nights, "0,inf,id1,1", row_count)
+    index, listing = (
+        ExportDirectory(nights.output_directory).read_index(),
+        list_dataset(job, "eval"),
+    )
+    for host_count in (1, 2):
+        shares = (
+            ScoringShare(job, listing, index.export_id, host_index, host_count)
+            for host_index in range(host_count)
+        )
+        result = merge_shares(index, list(map(run_share, shares)))
+        assert result.sample_count == 3000 if is_scored else "'price'" in result
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="any change of features is exempt")
 def test_removed_table_changes_a_penalty_of_the_embeddings(tmp_path, monkeypatch):
     nights, baselines = Nights(tmp_path, **MASKED), []
@@ -257,5 +337,5 @@ def test_removed_table_changes_a_penalty_of_the_embeddings(tmp_path, monkeypatch
     (tmp_path / "nightly_model.py").write_text(source)
     nights.run_night(tables=[ITEM_TABLE, CITY_TABLE])
     monkeypatch.setattr(verdict, "find_gate_failure", lambda *args: baselines.append(args[2]))
-    nights.run_night(tables=[CITY_TABLE])
+    nights.run_night(tables=[ITEM_TABLE])
     assert baselines[0].has_changed_loss

@@ -7,6 +7,7 @@ because the job's model code may have the same module names.
 import contextlib
 import errno
 import logging
+import math
 import os
 import shutil
 import signal
@@ -20,10 +21,12 @@ import numpy as np
 import psutil
 from msgspec import Struct
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from shardembed.config.job import FORMAT_KEYS, DataConfig, Job
+from shardembed.data.batch import SampleBatch, concatenate_batches, permute_batch, slice_batch
 from shardembed.data.files import InputUnavailableError
-from shardembed.data.invalid_rows import SkippedSampleQueue
+from shardembed.data.invalid_rows import SkippedSampleQueue, create_limit_error, create_placeholder
 from shardembed.data.listing import Listing
 from shardembed.data.reader import iterate_batches
 from shardembed.errors import (
@@ -36,11 +39,12 @@ from shardembed.errors import (
 from shardembed.export.baseline import list_input_formats
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import ExportIndex, InvalidExportError
-from shardembed.export.loss_statistics import get_loss_value, get_objective
+from shardembed.export.loss_statistics import MeanLoss, get_objective, sum_label_losses
 from shardembed.export.model import ExportedModel, download_weights
 from shardembed.faults import reach_fault_point
 from shardembed.models.environment import get_worker_environment
 from shardembed.models.metrics import EvaluationResult, MetricAccumulator
+from shardembed.models.skipped_samples import find_placeholders
 from shardembed.models.sources import verify_sources
 from shardembed.outages import RESOURCE_ERROR_NUMBERS, is_outage, iterate_causes
 from shardembed.system.linux import exit_with_parent
@@ -51,11 +55,17 @@ SAMPLE_KEYS = ("train", "eval", "eval_fraction", "sample_weight", "max_invalid_r
 MAX_DOWNLOAD_BYTES = 32 << 30
 # The child process has 210 to 270 MiB of private memory, while the buffers of training are empty.
 SCORING_PROCESS_BYTES = 256 << 20
+# Of the evaluation rows. This many invalid rows do not show that an input format is wrong.
+INVALID_ROW_TOLERANCE = 0.01
+# A format with more invalid rows must lower the loss by this many standard errors.
+FORMAT_CRITICAL_VALUE = 3
 POLL_SECONDS = 0.25
 MAX_ERROR_LENGTH = 300
 MAX_ATTEMPT_COUNT = 3
 # These describe the state of the host, not the export.
 HOST_ERROR_NUMBERS = (*RESOURCE_ERROR_NUMBERS, errno.ENOMEM, errno.EMFILE)
+
+RowIndices = NDArray[np.int64]  # In ascending order.
 
 logger = logging.getLogger(__name__)
 
@@ -76,6 +86,11 @@ class ShareResult(Struct, frozen=True):
     is_transient: bool = False
     # The results with the other entries of `list_input_formats`.
     alternatives: tuple["ShareResult", ...] = ()
+    # By index of another format, the metrics without its invalid rows, if it has additional ones.
+    common_row_metrics: dict[int, bytes] = {}
+    invalid_row_count: int = 0
+    max_invalid_rows: int = 0  # For all shares together.
+    first_row_error: str = ""
 
 
 def select_code_directory(job: Job, index: ExportIndex) -> str:
@@ -157,11 +172,15 @@ def score_export(share: ScoringShare, source: ExportDirectory, index: ExportInde
         source if source.is_local else download_export(source, index, share.download_directory)
     )
     model = load_with_objective(directory, index, job)
-    result, *alternatives = (
-        score_listing(model, build_reading_job(job, index, data), listing, position)
-        for data in list_input_formats(job, index)
-    )
-    return replace(result, alternatives=tuple(alternatives))
+    formats = list_input_formats(job, index)
+    max_invalid_rows = job.data.max_invalid_rows
+    if len(formats) > 1:
+        max_invalid_rows += math.ceil(INVALID_ROW_TOLERANCE * share.listing.sample_count)
+    reading_jobs = [
+        build_reading_job(job, index, replace(data, max_invalid_rows=max_invalid_rows))
+        for data in formats
+    ]
+    return score_formats(model, reading_jobs, listing, position, find_skipped_rows(job, listing))
 
 
 def build_reading_job(job: Job, index: ExportIndex, data: DataConfig) -> Job:
@@ -175,22 +194,85 @@ def build_reading_job(job: Job, index: ExportIndex, data: DataConfig) -> Job:
     )
 
 
-def score_listing(model: ExportedModel, job: Job, listing: Listing, position: int) -> ShareResult:
-    """`position` is that of the first sample of `listing` in the evaluation data."""
-    metrics, skipped = (
-        MetricAccumulator(model.label_names, model.raw_labels),
-        SkippedSampleQueue(job),
+def find_skipped_rows(job: Job, listing: Listing) -> RowIndices:
+    """Return the rows that the evaluations of `job` skip. Step 0 has checked their number."""
+    if not job.data.max_invalid_rows:
+        return np.empty(0, np.int64)
+    job = replace(job, data=replace(job.data, max_invalid_rows=listing.sample_count))
+    return np.concatenate(
+        [
+            step * job.training.batch_size + np.flatnonzero(find_placeholders(batch))
+            for step, batch in enumerate(iterate_batches(job, listing, "eval"))
+        ]
     )
+
+
+def score_formats(
+    model: ExportedModel,
+    reading_jobs: Sequence[Job],
+    listing: Listing,
+    position: int,
+    excluded_rows: RowIndices,
+) -> ShareResult:
+    """Score each format on its valid rows, and on those that it shares with each other format."""
+    scores = [score_listing(model, job, listing, position, excluded_rows) for job in reading_jobs]
+    results = []
+    for job, (result, skipped_rows) in zip(reading_jobs, scores, strict=True):
+        common_row_metrics = {
+            other_index: score_listing(model, job, listing, position, other_rows)[0].encoded_metrics
+            for other_index, (_, other_rows) in enumerate(scores)
+            if not result.error and not np.isin(other_rows, skipped_rows).all()
+        }
+        results.append(replace(result, common_row_metrics=common_row_metrics))
+    return replace(results[0], alternatives=tuple(results[1:]))
+
+
+def replace_with_placeholders(job: Job, batch: SampleBatch, indices: RowIndices) -> SampleBatch:
+    if not len(indices):
+        return batch
+    extended = concatenate_batches([batch, *[create_placeholder(job)] * len(indices)])
+    order = np.append(np.arange(batch.sample_count), indices)
+    order[indices] = np.arange(batch.sample_count, extended.sample_count)
+    return slice_batch(permute_batch(extended, order), 0, batch.sample_count)
+
+
+def score_listing(
+    model: ExportedModel, job: Job, listing: Listing, position: int, excluded_rows: RowIndices
+) -> tuple[ShareResult, RowIndices]:
+    """Return the result and the rows that it omits: `excluded_rows` and the invalid ones.
+
+    `position` is that of the first sample of `listing` in the evaluation data.
+    """
+    metrics = MetricAccumulator(model.label_names, model.raw_labels)
+    skipped, skipped_rows, first_row_error = SkippedSampleQueue(job), [], ""
     try:
-        for batch in iterate_batches(job, listing, "eval", skipped_samples=skipped):
-            positions = position + metrics.sample_count + np.arange(batch.sample_count)
-            metrics.add_outputs(model.predict_logits(batch, includes_loss=True), batch, positions)
+        for decoded in iterate_batches(job, listing, "eval", skipped_samples=skipped):
+            rows = metrics.sample_count + np.arange(decoded.sample_count)
+            start, stop = np.searchsorted(excluded_rows, (rows[0], rows[-1] + 1))
+            batch = replace_with_placeholders(job, decoded, excluded_rows[start:stop] - rows[0])
+            outputs = model.predict_logits(batch, includes_loss=True)
+            metrics.add_outputs(outputs, batch, position + rows)
+            skipped_rows.append(rows[find_placeholders(batch)])
+            if (samples := skipped.take_samples()) and not first_row_error:
+                first_row_error = str(samples[0].message)
     except InvalidInputError as error:  # Another input format may fit the data.
-        if (result := describe_failure(error)).is_transient:
+        if describe_failure(error).is_transient:
             raise
-        return result
-    metrics.sample_count -= skipped.row_count
-    return ShareResult(metrics.encode())
+        # The suffix names the `max_invalid_rows` of `job`, which may exceed that of the job file.
+        message = str(error).removesuffix(str(create_limit_error(job, "")))
+        return ShareResult(error=shorten_error(message)), np.empty(0, np.int64)
+    metrics.sample_count -= sum(map(len, skipped_rows))
+    result = ShareResult(
+        metrics.encode(),
+        invalid_row_count=skipped.row_count,
+        max_invalid_rows=job.data.max_invalid_rows,
+        first_row_error=shorten_error(first_row_error),
+    )
+    return result, np.concatenate(skipped_rows)
+
+
+def shorten_error(message: str) -> str:
+    return message[:MAX_ERROR_LENGTH].rstrip(".")
 
 
 def describe_failure(error: ShardembedError | OSError) -> ShareResult:
@@ -198,7 +280,7 @@ def describe_failure(error: ShardembedError | OSError) -> ShareResult:
     if any(getattr(cause, "errno", None) in HOST_ERROR_NUMBERS for cause in iterate_causes(error)):
         raise error
     is_transient = isinstance(error, RecoverableError) or is_outage(error)
-    return ShareResult(error=str(error)[:MAX_ERROR_LENGTH].rstrip("."), is_transient=is_transient)
+    return ShareResult(error=shorten_error(str(error)), is_transient=is_transient)
 
 
 def run_share(share: ScoringShare, on_poll: Callable[[bool], None] = lambda _: None) -> ShareResult:
@@ -269,25 +351,61 @@ def merge_shares(index: ExportIndex, results: Sequence[ShareResult]) -> Evaluati
     count = max(len(result.alternatives) for result in results)
     # A host without samples, or one that cannot load the export, has a single result.
     rows = [(result, *(result.alternatives or [result] * count)) for result in results]
-    candidates = [merge_results(index, shares) for shares in zip(*rows, strict=True)]
-    scored = [each for each in candidates if not isinstance(each, str)]
-    return min(scored, key=get_result_rank) if scored else candidates[0]
+    formats = list(zip(*rows, strict=True))
+    errors = list(map(find_scoring_error, formats))
+    candidates = {
+        format_index: merge_metrics(index, shares)
+        for format_index, shares in enumerate(formats)
+        if not errors[format_index]
+    }
+    if not candidates:
+        return errors[0]
+    best_index, *other_indices = sorted(candidates, key=lambda key: -candidates[key].sample_count)
+    max_row_count = candidates[best_index].sample_count
+    for other_index in other_indices:
+        result = merge_metrics(index, formats[other_index], best_index)
+        best_result = merge_metrics(index, formats[best_index], other_index)
+        if has_lower_loss(result, best_result, max_row_count):
+            best_index = other_index
+    return candidates[best_index]
 
 
-def get_result_rank(result: EvaluationResult) -> tuple[int, float]:
-    """Prefer the result with the fewest invalid rows, and then that with the lowest loss."""
-    objective = get_objective(result, has_custom_loss=True)
-    losses = (get_loss_value(metrics) or 0 for metrics in result.labels.values())
-    return -result.sample_count, objective.value if objective else sum(losses)
+def has_lower_loss(result: EvaluationResult, other: EvaluationResult, max_row_count: int) -> bool:
+    """Compare the results of two formats on their common rows, out of `max_row_count`.
+
+    A baseline that omits many rows is biased, so sampling error alone must not select it.
+    """
+    loss, other_loss = get_total_loss(result), get_total_loss(other)
+    if not (loss and other_loss) or 2 * result.sample_count <= max_row_count:
+        return False
+    margin = 0.0
+    if max_row_count - result.sample_count > math.ceil(INVALID_ROW_TOLERANCE * max_row_count):
+        margin = FORMAT_CRITICAL_VALUE * loss.compute_standard_error(other_loss)
+    return loss.value + margin < other_loss.value
 
 
-def merge_results(index: ExportIndex, results: Sequence[ShareResult]) -> EvaluationResult | str:
+def get_total_loss(result: EvaluationResult) -> MeanLoss | None:
+    return get_objective(result, has_custom_loss=True) or sum_label_losses(result)
+
+
+def find_scoring_error(results: Sequence[ShareResult]) -> str:
+    """Return why the shares of one format give no result, or an empty string."""
+    if error := next((result.error for result in results if result.error), ""):
+        return error
+    invalid_row_count = sum(result.invalid_row_count for result in results)
+    if invalid_row_count <= max(result.max_invalid_rows for result in results):
+        return ""
+    return next(result.first_row_error for result in results if result.invalid_row_count)
+
+
+def merge_metrics(
+    index: ExportIndex, results: Sequence[ShareResult], other_format_index: int = -1
+) -> EvaluationResult:
+    """With `other_format_index`, omit the rows that are invalid in that format too."""
     metrics = MetricAccumulator(index.job.data.label_names, index.dense_layout.raw_labels)
     for result in results:
-        if result.error:
-            return result.error
-        if result.encoded_metrics:
-            metrics.merge(result.encoded_metrics)
+        if encoded := result.common_row_metrics.get(other_format_index, result.encoded_metrics):
+            metrics.merge(encoded)
     return metrics.get_result()
 
 

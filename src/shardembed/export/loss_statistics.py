@@ -54,6 +54,12 @@ def get_loss_value(metrics: LabelMetrics) -> float | None:
     return metrics.log_loss if metrics.rmse is None else metrics.rmse**2
 
 
+def sum_label_losses(result: EvaluationResult) -> MeanLoss | None:
+    if not (losses := result.losses):
+        return None
+    return compute_mean_loss(np.sum(list(losses.labels.values()), 0), losses.weights)
+
+
 def get_objective(result: EvaluationResult, has_custom_loss: bool) -> MeanLoss | None:
     """Return the mean of the loss that training minimizes, if it is known and finite."""
     if not (losses := result.losses):
@@ -61,7 +67,7 @@ def get_objective(result: EvaluationResult, has_custom_loss: bool) -> MeanLoss |
     if not has_custom_loss:
         if any(metrics.rmse is not None for metrics in result.labels.values()):
             return None
-        return compute_mean_loss(np.sum(list(losses.labels.values()), 0), losses.weights)
+        return sum_label_losses(result)
     return compute_mean_loss(losses.custom, losses.weights) if losses.custom else None
 
 
