@@ -26,7 +26,7 @@ from tests.export.test_gate_comparability import (
     compute_served_loss,
     inject_scorer_fault,
 )
-from tests.export.test_quality_gate import MASKED, check_withheld
+from tests.export.test_quality_gate import MASKED, check_withheld, shuffle
 from tests.support.nights import CITY_TABLE, ITEM_TABLE, MODEL_SOURCE, Nights
 
 HASHED_ITEMS = ITEM_TABLE | {"num_embeddings": 10007, "hash": True}
@@ -47,6 +47,9 @@ def compute_loss(outputs, labels):
     loss = torch.nn.BCEWithLogitsLoss(reduction="none")(outputs["label"], labels["label"])
     return loss + outputs["penalty"]
 """
+MEAN_PENALTY_SOURCE = PENALTY_SOURCE.replace(
+    "(1 + 1e-3 * logits.square())", "embeddings.get_padded().abs().mean(1)"
+)
 
 
 def join_items(separator):
@@ -330,7 +333,6 @@ def test_invalid_row_limit_applies_to_all_shares_together(tmp_path, row_count, i
         assert result.sample_count == 3000 if is_scored else "'price'" in result
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any change of features is exempt")
 def test_removed_table_changes_a_penalty_of_the_embeddings(tmp_path, monkeypatch):
     nights, baselines = Nights(tmp_path, **MASKED), []
     source = MODEL_SOURCE.replace("logits.square()", "embeddings.get_padded().square()")
@@ -339,3 +341,31 @@ def test_removed_table_changes_a_penalty_of_the_embeddings(tmp_path, monkeypatch
     monkeypatch.setattr(verdict, "find_gate_failure", lambda *args: baselines.append(args[2]))
     nights.run_night(tables=[ITEM_TABLE])
     assert baselines[0].has_changed_loss
+
+
+@pytest.mark.parametrize(
+    "sections",
+    [
+        {"tables": [CITY_TABLE, ITEM_TABLE]},
+        {"tables": [ITEM_TABLE | {"feature_names": ["city"]}]},
+        {"data": {"dense_features": ["seconds"]}},
+    ],
+    ids=["inserted table", "renamed sparse feature", "renamed dense feature"],
+)
+def test_moved_or_renamed_input_is_not_a_removed_one(tmp_path, monkeypatch, sections):
+    nights, baselines = Nights(tmp_path, **MASKED), []
+    nights.run_night()
+    monkeypatch.setattr(verdict, "find_gate_failure", lambda *args: baselines.append(args[2]))
+    nights.run_night(warm_start={"dense_tensors": "load"}, **sections)
+    assert baselines[0].export_result and not baselines[0].has_changed_loss
+
+
+def test_new_table_that_lowers_a_mean_penalty_does_not_hide_a_worse_model(tmp_path):
+    (tmp_path / "penalized.py").write_text(MEAN_PENALTY_SOURCE)
+    model = {"factory": "penalized:Model", "loss": "penalized:compute_loss"}
+    nights = Nights(tmp_path, model=model | {"kwargs": {"penalty": 0.6, "scale": 1.0}})
+    tables = [ITEM_TABLE | {"initializer": "normal", "initializer_scale": 1.0}, CITY_TABLE]
+    nights.run_night(tables=tables[:1], sample_count=30000)
+    message = "log loss of label 'label' rose"
+    check_withheld(nights, message, {"item": shuffle}, False, tables=tables)
+    check_published(nights, tables=tables)

@@ -1,6 +1,7 @@
 """What the quality gate knows about the export from which a job started."""
 
 import itertools
+from collections import Counter
 from collections.abc import Callable
 
 import msgspec
@@ -8,7 +9,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from shardembed.config.identity import describe_arithmetic
-from shardembed.config.job import FORMAT_KEYS, DataConfig, Job
+from shardembed.config.job import FORMAT_KEYS, DataConfig, Feature, Job
 from shardembed.errors import InvalidJobError
 from shardembed.export.index import ExportIndex
 from shardembed.export.loss_statistics import has_constant_labels
@@ -52,6 +53,8 @@ class Baseline(Struct, frozen=True):
     has_changed_loss: bool = False
     # Whether `model.loss` reads the labels, and the export is not known to have had constant ones.
     requires_varied_labels: bool = False
+    # Whether the model has new inputs and additional outputs, such as a mean over those inputs.
+    may_rescale_penalty: bool = False
 
     @property
     def served_result(self) -> EvaluationResult:
@@ -164,15 +167,39 @@ def remove_sizes(layout: DenseLayout) -> DenseLayout:
     return replace(layout, code=replace(layout.code, constants=constants))
 
 
+def has_same_inputs(job: Job, stored_job: Job) -> bool:
+    inputs, stored_inputs = (
+        (each.features, each.data.dense_features) for each in (job, stored_job)
+    )
+    return inputs == stored_inputs
+
+
+def has_removed_input(job: Job, stored_job: Job) -> bool:
+    """An input remains if it has moved, or if either its column or its table has a new name."""
+
+    def count_by_column(each: Job) -> Counter[Feature]:
+        return Counter(replace(feature, table_index=0) for feature in each.features)
+
+    def count_by_table(each: Job) -> Counter[Feature]:
+        return Counter(
+            replace(feature, name=each.tables[feature.table_index].name, table_index=0)
+            for feature in each.features
+        )
+
+    return len(job.data.dense_features) < len(stored_job.data.dense_features) or all(
+        count(stored_job) - count(job) for count in (count_by_column, count_by_table)
+    )
+
+
 def has_same_module(job: Job, layout: DenseLayout, index: ExportIndex) -> bool:
-    """Return whether `model.factory` differs from that of the export at most in its inputs."""
+    """Return whether `model.factory` differs from that of the export at most by new inputs."""
     model, stored_model, layouts = job.model, index.job.model, (layout, index.dense_layout)
-    inputs, stored_inputs = ((each.features, each.data.dense_features) for each in (job, index.job))
     return (
         (model.factory, model.kwargs) == (stored_model.factory, stored_model.kwargs)
+        and not has_removed_input(job, index.job)
         and has_same_code(*layouts)
         and has_same_constants(
-            *(layouts if inputs == stored_inputs else map(remove_sizes, layouts))
+            *(layouts if has_same_inputs(job, index.job) else map(remove_sizes, layouts))
         )
     )
 
@@ -228,6 +255,8 @@ def build_baseline(
         return baseline
     if loss_probe.has_additional_outputs and not has_same_module(job, layout, index):
         baseline = replace(baseline, has_changed_loss=True)  # It may compute another penalty.
+    elif loss_probe.has_additional_outputs and not has_same_inputs(job, index.job):
+        baseline = replace(baseline, may_rescale_penalty=True)
     result: EvaluationResult | str = "it has none of the labels of the job"
     if job.export.max_log_loss_increase == "off":
         result = "the gate was off at step 0"

@@ -150,6 +150,22 @@ def find_label_regression(
     return next(filter(None, findings), None)
 
 
+def find_regression_despite_objective(
+    job: Job, result: EvaluationResult, served: EvaluationResult
+) -> str | None:
+    """Require a higher loss and a lower AUC, because either varies for an untrained output."""
+    min_decrease = MIN_AUC_SHIFT if len(result.labels) > 1 else 0  # A task may be masked.
+    for name, metrics in result.labels.items():
+        old = served.labels[name]
+        if has_constant_labels({name: metrics}) or not is_comparable(job, metrics, old):
+            continue
+        if metrics.auc and old.auc and old.auc - metrics.auc <= min_decrease:
+            continue
+        if increase := find_loss_increase(job, result, served, name):
+            return increase
+    return None
+
+
 def find_regression(job: Job, result: EvaluationResult, baseline: Baseline) -> str | None:
     has_custom_loss = job.model.loss is not None
     objective, initial_objective, served_objective = (
@@ -168,6 +184,8 @@ def find_regression(job: Job, result: EvaluationResult, baseline: Baseline) -> s
         increase = find_increase(job, subject, objective, old_objective)
     # A new loss may have a bug, which its own value does not show.
     if has_custom_loss and has_objective and (increase or not baseline.has_changed_loss):
+        if baseline.may_rescale_penalty and not increase:
+            return find_regression_despite_objective(job, result, baseline.served_result)
         return increase
     return find_label_regression(job, result, baseline, has_objective) or increase
 
