@@ -10,4 +10,4 @@
 
 **Test.** `test_resume_with_other_inferred_output_types_is_refused` in `tests/cluster/test_rerun_publication.py`.
 
-**Cost.** A job whose type 0.4.0 inferred wrongly needs the setting to resume. Warm starts are not compared.
+**Cost.** A job whose type 0.4.0 inferred wrongly needs the setting to resume. So does [a warm start](bug-warm-start-changes-output-type.md).

@@ -138,11 +138,15 @@ def has_same_code(layout: DenseLayout, stored: DenseLayout) -> bool:
 
 
 def has_same_loss(job: Job, layout: DenseLayout, probe: LossProbe, index: ExportIndex) -> bool:
+    if job.model.loss and index.provenance and probe.differs_from(index.provenance.loss_values):
+        return False  # It may have read another constant from a file or the environment.
+    return has_same_loss_code(job, layout, index)
+
+
+def has_same_loss_code(job: Job, layout: DenseLayout, index: ExportIndex) -> bool:
     """Only the modules of the loss count, not the other ones of the model."""
     if job.model.loss is None or job.model.loss != index.job.model.loss:
         return job.model.loss == index.job.model.loss
-    if index.provenance and probe.differs_from(index.provenance.loss_values):
-        return False  # It has read another constant from a file or the environment.
     code, stored = layout.code, index.dense_layout.code
     if code is None or stored is None:
         return False

@@ -145,6 +145,11 @@ def find_label_regression(
             # The AUC of a masked task varies from night to night, so the objective has priority.
             min_decrease = MIN_AUC_SHIFT if has_objective else 0
             findings.append(find_auc_decrease(job, result, old, name, min_decrease))
+        elif (old.r_squared or 0) > 0 and metrics.rmse is None:
+            findings.append(
+                f"the output for label {name!r} is a logit, but its values are outside [0, 1] and "
+                "the warm start predicts them as a raw output (model.raw_outputs)"
+            )
     if not (findings or has_objective):
         return "the quality gate cannot judge it, because the warm start has no comparable metric"
     return next(filter(None, findings), None)

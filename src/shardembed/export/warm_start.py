@@ -13,7 +13,7 @@ from shardembed.config.job import Job, TableConfig
 from shardembed.config.redaction import redact_text
 from shardembed.config.tables import TableLayout
 from shardembed.errors import InvalidJobError
-from shardembed.export.baseline import has_same_code
+from shardembed.export.baseline import has_same_code, has_same_loss_code
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import ExportIndex, InvalidExportError
 from shardembed.export.input_mapping import InputMapping, find_input_mapping
@@ -153,6 +153,24 @@ def may_end_unrecorded_tie(job: Job, layout: DenseLayout, index: ExportIndex) ->
     )
 
 
+def check_output_types(job: Job, layout: DenseLayout, index: ExportIndex) -> None:
+    """Only `model.raw_outputs` or another loss may change the type of a label's output."""
+    shared_names = set(job.data.label_names) & set(index.job.data.label_names)
+    inferred = [name for name in job.data.label_names if name in layout.raw_labels]
+    stored = [
+        name
+        for name in job.data.label_names
+        if name in (index.dense_layout if name in shared_names else layout).raw_labels
+    ]
+    is_implicit_change = job.model.raw_outputs is None and inferred != stored
+    if is_implicit_change and has_same_loss_code(job, layout, index):
+        raise InvalidJobError(
+            f"warm_start: the export has the raw outputs {list(index.dense_layout.raw_labels)}, "
+            f"but {inferred} are inferred from the same model.loss. Set model.raw_outputs = "
+            f"{stored} to keep the output types, or {inferred} to change them."
+        )
+
+
 def read_warm_start_index(job: Job) -> ExportIndex:
     assert job.warm_start is not None
     directory = ExportDirectory(job.warm_start.path)
@@ -201,6 +219,7 @@ class WarmStart:
             raise InvalidJobError(
                 f"warm_start.path: no table or tensor of {self._directory.url} matches the job"
             )
+        check_output_types(job, dense_layout, self._index)
         self.export_id = self._index.export_id
         self.report = WarmStartReport(redact_text(self.url), self.export_id, tuple(entries))
 
