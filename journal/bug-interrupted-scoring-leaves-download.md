@@ -10,5 +10,5 @@
 
 **Test.** `test_killed_scoring_process_leaves_no_download` in `tests/export/test_gate_inputs.py`.
 
-**Not fixed.** SIGKILL of the agent during the scoring still leaves the directory: its name is random, so no later run knows
-whether another job uses it. No fix was tried. `tests/cluster/test_killed_download.py` is an expected failure.
+**SIGKILL** of the agent still left the directory, since no later run knew whether another job used it. The owner now holds a lock
+on a file in it, and the gate's next download deletes each such directory whose lock is free. See `tests/cluster/test_killed_download.py`.

@@ -1,11 +1,11 @@
 """The quality gate's download after SIGKILL of the agent that owns it."""
 
-import pytest
+from pathlib import Path
 
+from shardembed.system.temporary_directories import create_locked_directory
 from tests.support.nights import Nights
 
 
-@pytest.mark.xfail(strict=True, raises=FileExistsError, reason="No later run knows the directory")
 def test_resume_deletes_the_download_of_a_killed_agent(harness, tmp_path_factory, monkeypatch):
     nights = Nights(harness.directory)
     nights.run_night()
@@ -21,3 +21,10 @@ def test_resume_deletes_the_download_of_a_killed_agent(harness, tmp_path_factory
     command.kill()
     harness.start_train(1).wait_for_exit()
     download_directory.mkdir()  # Raises FileExistsError unless the directory was deleted.
+
+
+def test_only_orphaned_downloads_are_deleted(tmp_path):
+    (unrelated_directory := tmp_path / "shardembed-state").mkdir()
+    with create_locked_directory(str(tmp_path)) as first, create_locked_directory(str(tmp_path)):
+        assert Path(first).is_dir()
+    assert list(tmp_path.iterdir()) == [unrelated_directory]

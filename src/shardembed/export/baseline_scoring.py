@@ -48,6 +48,7 @@ from shardembed.models.skipped_samples import find_placeholders
 from shardembed.models.sources import verify_sources
 from shardembed.outages import RESOURCE_ERROR_NUMBERS, is_outage, iterate_causes
 from shardembed.system.linux import exit_with_parent
+from shardembed.system.temporary_directories import create_locked_directory
 
 # The keys of [data] that select and weight the samples. The others are part of the model.
 SAMPLE_KEYS = ("train", "eval", "eval_fraction", "sample_weight", "max_invalid_rows", *FORMAT_KEYS)
@@ -329,7 +330,7 @@ def create_download_directory(share: ScoringShare) -> contextlib.AbstractContext
     assert share.job.warm_start
     if "://" in share.job.warm_start.path:
         with contextlib.suppress(FileNotFoundError):  # The child reports it if it needs one.
-            return tempfile.TemporaryDirectory(prefix="shardembed-")
+            return create_locked_directory(tempfile.gettempdir())
     return contextlib.nullcontext()
 
 
