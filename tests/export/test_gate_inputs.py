@@ -369,3 +369,10 @@ def test_new_table_that_lowers_a_mean_penalty_does_not_hide_a_worse_model(tmp_pa
     message = "log loss of label 'label' rose"
     check_withheld(nights, message, {"item": shuffle}, False, tables=tables)
     check_published(nights, tables=tables)
+
+
+def test_export_is_scored_by_a_python_without_memfd_create(tmp_path, monkeypatch):
+    nights = Nights(tmp_path)
+    nights.run_night()
+    monkeypatch.delattr("os.memfd_create", raising=False)
+    check_withheld(nights, "rose from", data={"dense_features": []})

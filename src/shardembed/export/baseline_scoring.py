@@ -47,7 +47,7 @@ from shardembed.models.metrics import EvaluationResult, MetricAccumulator
 from shardembed.models.skipped_samples import find_placeholders
 from shardembed.models.sources import verify_sources
 from shardembed.outages import RESOURCE_ERROR_NUMBERS, is_outage, iterate_causes
-from shardembed.system.linux import exit_with_parent
+from shardembed.system.linux import create_memfd, exit_with_parent
 from shardembed.system.temporary_directories import create_locked_directory
 
 # The keys of [data] that select and weight the samples. The others are part of the model.
@@ -309,7 +309,7 @@ def run_share(share: ScoringShare, on_poll: Callable[[bool], None] = lambda _: N
 def run_process(share: ScoringShare, on_poll: Callable[[bool], None]) -> tuple[int, bytes]:
     command = [sys.executable, "-P", "-m", __name__, str(os.getpid())]
     with create_download_directory(share) as download_directory:
-        with os.fdopen(os.memfd_create("scoring request"), "w+b") as request:
+        with os.fdopen(create_memfd("scoring request"), "w+b") as request:
             request.write(
                 msgspec.msgpack.encode(replace(share, download_directory=download_directory))
             )
