@@ -374,6 +374,8 @@ def test_other_inferred_outputs_do_not_undo_a_rollback(tmp_path, warm_start, mon
     path = nights.write_job(sample_count=256, warm_start=warm_start)
     with monkeypatch.context() as patch:  # Another release infers other types from this loss.
         patch.setattr(code_description, "find_raw_labels", lambda runner: ("purchase",))
+        # Release 0.4.0 does not compare them with those of the warm start.
+        patch.setattr("shardembed.export.warm_start.check_output_types", lambda *_: None)
         nights.run_job(path)
     assert read_index(nights.output_directory).dense_layout.raw_labels == ("purchase",)
     restore_previous_export(nights.output_directory)
