@@ -8,13 +8,14 @@ A new table did the same to a penalty that is a mean: 0.506 to 0.561.
 **Cause.** `has_same_module` exempted every change of features, so only the mean of `model.loss` was judged.
 
 **Fix.** A removed or changed input makes it a changed loss. A moved or renamed one does not. After any other change of the inputs,
-a label also fails if its loss rose and its AUC fell. The full check would
+the model is also compared with step 0, which has the new penalty, and a label fails if its loss rose and its AUC fell. The full check would
 [withhold good models](bug-gate-withholds-better-model-with-penalty.md) with a masked task.
 
 **Test.** `test_removed_table_changes_a_penalty_of_the_embeddings` and the two tests after it in `tests/export/test_gate_inputs.py`.
 
-**Notes.** The gate sees only the total of `model.loss`. A penalty that a new feature lowers can therefore still offset a worse
-calibration, or with several labels an AUC that falls by less than 0.05, as can a penalty that training lowers.
+**Not fixed.** If step 0 is poor because dense tensors are initialized, a penalty that a new feature lowers can still offset a worse
+calibration, or with several labels an AUC that falls by less than 0.05. The gate sees only the total of `model.loss`, and
+cannot tell that from the variation of a masked or ranking output. One case of the last test is an expected failure.
 
 **Cost.** A night that removes a feature from a model with additional outputs is judged like one with a new loss, and may need a
 higher limit if a task is masked.

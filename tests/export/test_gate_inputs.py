@@ -49,7 +49,7 @@ def compute_loss(outputs, labels):
 """
 MEAN_PENALTY_SOURCE = PENALTY_SOURCE.replace(
     "(1 + 1e-3 * logits.square())", "embeddings.get_padded().abs().mean(1)"
-)
+).replace("torch.zeros", "3 * torch.ones")  # The initial bias makes step 0 worse than the export.
 
 
 def join_items(separator):
@@ -360,15 +360,35 @@ def test_moved_or_renamed_input_is_not_a_removed_one(tmp_path, monkeypatch, sect
     assert baselines[0].export_result and not baselines[0].has_changed_loss
 
 
-def test_new_table_that_lowers_a_mean_penalty_does_not_hide_a_worse_model(tmp_path):
+HIDES_CALIBRATION = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="step 0 is worse, and the AUC is unchanged"
+)
+FEWER_POSITIVES = {"label": lambda values: values * (np.arange(len(values)) % 3 > 0)}
+
+
+@pytest.mark.parametrize(
+    ("corrupt", "is_frozen", "dense_tensors", "message"),
+    [
+        ({"item": shuffle}, False, "initialize", "log loss of label 'label' rose"),
+        (FEWER_POSITIVES, True, "auto", r"mean of model\.loss rose"),
+        pytest.param(FEWER_POSITIVES, True, "initialize", "rose from", marks=HIDES_CALIBRATION),
+    ],
+)
+def test_new_table_that_lowers_a_mean_penalty_does_not_hide_a_worse_model(
+    tmp_path, corrupt, is_frozen, dense_tensors, message
+):
     (tmp_path / "penalized.py").write_text(MEAN_PENALTY_SOURCE)
     model = {"factory": "penalized:Model", "loss": "penalized:compute_loss"}
     nights = Nights(tmp_path, model=model | {"kwargs": {"penalty": 0.6, "scale": 1.0}})
-    tables = [ITEM_TABLE | {"initializer": "normal", "initializer_scale": 1.0}, CITY_TABLE]
-    nights.run_night(tables=tables[:1], sample_count=30000)
-    message = "log loss of label 'label' rose"
-    check_withheld(nights, message, {"item": shuffle}, False, tables=tables)
-    check_published(nights, tables=tables)
+    table = ITEM_TABLE | {"initializer": "normal", "initializer_scale": 1.0}
+    nights.run_night(tables=[table], sample_count=20000)
+    nights.sections |= {
+        "tables": [each | {"frozen": is_frozen} for each in (table, CITY_TABLE)],
+        "warm_start": {"dense_tensors": dense_tensors},
+        "optimizer": {"dense": {"name": "adam", "lr": 0.1}},
+    }
+    check_withheld(nights, message, corrupt, False)
+    check_published(nights)
 
 
 def test_export_is_scored_by_a_python_without_memfd_create(tmp_path, monkeypatch):

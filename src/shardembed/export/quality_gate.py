@@ -187,6 +187,8 @@ def find_regression(job: Job, result: EvaluationResult, baseline: Baseline) -> s
     increase = None
     if objective and old_objective:
         increase = find_increase(job, subject, objective, old_objective)
+    if baseline.may_rescale_penalty and objective and initial_objective:  # It has the new scale.
+        increase = increase or find_increase(job, subject, objective, initial_objective)
     # A new loss may have a bug, which its own value does not show.
     if has_custom_loss and has_objective and (increase or not baseline.has_changed_loss):
         if baseline.may_rescale_penalty and not increase:
