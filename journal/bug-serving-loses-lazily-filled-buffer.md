@@ -12,3 +12,6 @@ attribute that recorded the call stayed. The trace and the check both used that 
 **Test.** `test_buffer_that_the_first_call_fills_is_served` in `tests/export/test_serving_purity.py`.
 
 **Rejected.** An ordinary call before the search. A cache that grows with the sequence would then be traced at one length.
+
+**Regression.** The next independent model-run test found that the two instances share a layer built at module level.
+The traced one now restores its own state first: `test_buffer_that_a_module_level_layer_fills_is_served`.

@@ -37,6 +37,15 @@ class Model(torch.nn.Module):
 
 def build_parallel_model(spec):
     return torch.nn.DataParallel(Model(spec))
+
+SHARED_LAYER = torch.nn.Module()
+SHARED_LAYER.register_buffer("scale", torch.zeros(8), persistent=False)
+SHARED_LAYER.is_filled = False
+
+def build_sharing_model(spec):
+    model = Model(spec)
+    model.shared = SHARED_LAYER
+    return model
 """
 
 
@@ -136,6 +145,19 @@ def test_data_parallel_wrapper_is_served(tmp_path, update):
     served, expected = ServingModel(tmp_path / "serving"), load_model(tmp_path / "model")
     for _ in range(20):
         np.testing.assert_allclose(served.predict(samples), expected.predict(samples), atol=1e-6)
+
+
+@pytest.mark.parametrize("update", ["scale = torch.ones(8)", "scale.fill_(1)"])
+def test_buffer_that_a_module_level_layer_fills_is_served(tmp_path, update):
+    statements = f"""
+if not self.shared.is_filled:
+    self.shared.{update}
+    self.shared.is_filled = True
+hidden = hidden + self.shared.scale"""
+    samples = train_model(tmp_path, statements, factory="build_sharing_model")
+    write_serving_export(tmp_path / "model", tmp_path / "serving")
+    served, expected = ServingModel(tmp_path / "serving"), load_model(tmp_path / "model")
+    np.testing.assert_allclose(served.predict(samples), expected.predict(samples), atol=1e-6)
 
 
 def test_no_flipped_bit_changes_an_accepted_index(tmp_path):

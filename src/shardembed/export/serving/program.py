@@ -138,6 +138,7 @@ def export_program(runner: DenseRunner, probe_module: nn.Module) -> DenseProgram
     ):
         model, probe = TensorModel(runner.module, spec), TensorModel(probe_module, spec)
         model.changing_buffer_names = probe.find_changing_buffers(*inputs, sequences)
+        runner.state.restore_shared_layers()
         program = torch.export.export(
             model,
             (*inputs, sequences),
