@@ -8,10 +8,7 @@ changed by 5.6e-4.
 **Cause.** To accept [harmless rounding](bug-import-rounds-wide-buffers.md), the import compared logits on probes. One
 probe gave every dense feature the buffer's value. Its logits were so large that the relative tolerance hid the change.
 
-**Fix.** The probes are removed: no fixed samples show that the scores of all inputs stay. A change of more than 1e-6
-is refused.
+**Fix.** The probes are removed: no fixed samples show that the scores of all inputs stay. A buffer that would change by
+more than 1e-6 is [stored exactly](bug-import-rounds-wide-buffers.md).
 
 **Test.** `test_time_origin_beside_another_dense_feature_is_not_rounded` in `tests/export/test_torchrec.py`.
-
-**Cost.** A float64 mean of 1234.5678, which 0.4.0 imported rightly, is refused until it is rounded in the checkpoint.
-Two cases of `test_float64_statistics_are_rounded_if_the_scores_stay` are expected failures.

@@ -7,12 +7,16 @@ other buckets.
 
 **Cause.** The factory's values decide whether a buffer is stored as float32, and they were zeros.
 
-**Fix.** The import reads each tensor back, and is refused with the remedy if an integer has changed, or a float by
-more than 1e-6. That includes an ordinary float64 mean of 1234.5678: [the attempt to accept
-it](bug-import-rounds-time-origin.md) failed.
+**Fix.** If float32 would change an integer, or a float by more than 1e-6, the import stores the tensor as 16-bit words.
+A load builds its runner with the export's words, so `predict` and serving exports are exact. An earlier fix refused these
+imports, including an ordinary float64 mean of 1234.5678 that 0.4.0 accepted.
 
-**Test.** `test_buffer_that_float32_would_change_is_refused` and
-`test_float64_statistics_are_rounded_if_the_scores_stay` in `tests/export/test_torchrec.py`.
+A warm start had the same mistake: it rounded an export's words if the job's factory needed none. It is now refused.
 
-**Notes.** Storing it exactly is not possible here: every later load derives the layout from the factory
-again.
+**Test.** `test_wide_buffer_is_imported_exactly_and_never_rounded` and `test_float64_statistics_keep_their_scores` in
+`tests/export/test_torchrec.py`.
+
+**Cost.** That warm start is also refused if the rounding is harmless: [the attempt to detect
+this](bug-import-rounds-time-origin.md) failed. Training cannot use the export's words: hosts derive the layout of commits
+from the factory, a resume does not read the warm start's layout, and words cannot accumulate a buffer's changes.
+`test_float64_statistics_are_a_valid_warm_start` has the remedy and an expected failure.

@@ -9,11 +9,15 @@ import pytest
 import safetensors.torch
 import torch
 import torch.distributed.checkpoint as distributed_checkpoint
+from msgspec.structs import replace
 
+from shardembed.config.job import WarmStartConfig
 from shardembed.config.loader import load_job
 from shardembed.errors import InvalidInputError, InvalidJobError
 from shardembed.export.inspection import verify_export
 from shardembed.export.model import load_model
+from shardembed.export.serving.serving_model import ServingModel
+from shardembed.export.serving.writer import write_serving_export
 from shardembed.export.torchrec import flatten_tensors, import_checkpoint
 from shardembed.models.runner import DenseRunner
 from shardembed.reference.trainer import ReferenceTrainer
@@ -114,6 +118,10 @@ def import_state(directory, state, job=None, prefix="model.dense"):
     return {(entry.kind, entry.name): entry.action for entry in entries if entry.action != "loaded"}
 
 
+def start_from_import(directory, job):
+    return ReferenceTrainer(replace(job, warm_start=WarmStartConfig(path=str(directory / "model"))))
+
+
 def test_dense_tensor_that_the_model_lacks_is_reported(tmp_path):
     state = draw_checkpoint()
     state["model"] |= {"dense.norm.weight": torch.ones(32), "dense_teacher.bias": torch.ones(1)}
@@ -142,7 +150,7 @@ def test_moments_of_other_optimizers_are_no_adagrad_state(tmp_path, sign, has_se
         ("float64", 0.1, False),
     ],
 )
-def test_buffer_that_float32_would_change_is_refused(tmp_path, dtype, value, is_refused):
+def test_wide_buffer_is_imported_exactly_and_never_rounded(tmp_path, dtype, value, is_refused):
     name = f"buffered_{dtype}_{is_refused}"
     (tmp_path / f"{name}.py").write_text(BUFFERED_MODEL.format(dtype=dtype))
     job = create_job(tmp_path, model={"factory": f"{name}:Model"})
@@ -151,12 +159,17 @@ def test_buffer_that_float32_would_change_is_refused(tmp_path, dtype, value, is_
         "scale": torch.tensor([value], dtype=getattr(torch, dtype)),
         "weight": torch.ones(1),
     }
+    assert "dense tensor" not in {kind for kind, _ in import_state(tmp_path, state, job, "")}
+    verify_export(tmp_path / "model")
+    module = load_model(tmp_path / "model").dense_module
+    assert module.weight.item() == 1
     if is_refused:
+        assert module.scale.item() == value
         with pytest.raises(InvalidJobError, match=r"'scale'.*float32"):
-            import_state(tmp_path, state, job, "")
+            start_from_import(tmp_path, job)
     else:
-        assert "dense tensor" not in {kind for kind, _ in import_state(tmp_path, state, job, "")}
-        assert load_model(tmp_path / "model").dense_module.scale.item() == pytest.approx(value)
+        assert module.scale.item() == pytest.approx(value)
+        start_from_import(tmp_path, job)
 
 
 def test_time_origin_beside_another_dense_feature_is_not_rounded(tmp_path):
@@ -166,8 +179,22 @@ def test_time_origin_beside_another_dense_feature_is_not_rounded(tmp_path):
     state = {"embedding_bags.user.weight": torch.zeros(50, 8)}
     state |= DenseRunner(job).module.state_dict()
     state["origin"] = torch.tensor([1.7e9 + 60], dtype=torch.float64)
+    import_state(tmp_path, state, job, "")
+    assert load_model(tmp_path / "model").dense_module.origin.item() == 1.7e9 + 60
     with pytest.raises(InvalidJobError, match=r"'origin'.*float32"):
-        import_state(tmp_path, state, job, "")
+        start_from_import(tmp_path, job)
+
+
+def import_statistics(directory, mean, deviation, initial_mean=0.0):
+    """Return the job of the import."""
+    values = f"torch.full([2], {initial_mean}, dtype=torch.float64)"
+    forward = f"return ((dense - self.mean) / {deviation}).float().sum(1)"
+    job = create_model_job(directory, f"self.register_buffer('mean', {values})", forward)
+    state = {"embedding_bags.user.weight": torch.zeros(50, 8)}
+    state |= DenseRunner(job).module.state_dict()
+    state["mean"] = torch.full([2], mean, dtype=torch.float64)
+    import_state(directory, state, job, "")
+    return job
 
 
 REFUSES_ROUNDING = pytest.mark.xfail(
@@ -175,35 +202,23 @@ REFUSES_ROUNDING = pytest.mark.xfail(
 )
 
 
+@pytest.mark.parametrize("initial_mean", [1234.5678, pytest.param(0.0, marks=REFUSES_ROUNDING)])
+def test_float64_statistics_are_a_valid_warm_start(tmp_path, initial_mean):
+    start_from_import(tmp_path, import_statistics(tmp_path, 1234.5678, 100, initial_mean))
+
+
 @pytest.mark.parametrize(
-    ("mean", "deviation", "is_refused"),
-    [
-        (1234.5, 100, False),
-        pytest.param(1234.5678, 100, False, marks=REFUSES_ROUNDING),
-        pytest.param(1.7e9 + 60, 3e7, False, marks=REFUSES_ROUNDING),
-        (1.7e9 + 60, 1000, True),
-    ],
+    ("mean", "deviation"), [(1234.5, 100), (1234.5678, 100), (1.7e9 + 60, 3e7), (1.7e9 + 60, 1000)]
 )
-def test_float64_statistics_are_rounded_if_the_scores_stay(tmp_path, mean, deviation, is_refused):
-    constructor = "self.register_buffer('mean', torch.zeros(2, dtype=torch.float64))"
-    forward = f"return ((dense - self.mean) / {deviation}).float().sum(1)"
-    job = create_model_job(tmp_path, constructor, forward)
-    state = {"embedding_bags.user.weight": torch.zeros(50, 8)} | DenseRunner(
-        job
-    ).module.state_dict()
-    state["mean"] = torch.full([2], mean, dtype=torch.float64)
-    if is_refused:
-        with pytest.raises(InvalidJobError, match=r"'mean'.*float32"):
-            import_state(tmp_path, state, job, "")
-        return
-    import_state(tmp_path, state, job, "")
+def test_float64_statistics_keep_their_scores(tmp_path, mean, deviation):
+    import_statistics(tmp_path, mean, deviation)
+    write_serving_export(tmp_path / "model", tmp_path / "serving")
     columns = pq.read_table(tmp_path / "eval").slice(0, 3).to_pydict()
     values = np.float32(mean + deviation * np.array([-1, 0, 0.5])).tolist()
-    scores = load_model(tmp_path / "model").predict(
-        columns | {"dense_0": values, "dense_1": values}
-    )
+    columns |= {"dense_0": values, "dense_1": values}
     expected = torch.sigmoid(2 * (torch.tensor(values, dtype=torch.float64) - mean) / deviation)
-    np.testing.assert_allclose(scores.ravel(), expected, atol=1e-5)
+    for model in (load_model(tmp_path / "model"), ServingModel(tmp_path / "serving")):
+        np.testing.assert_allclose(model.predict(columns).ravel(), expected, rtol=0, atol=1e-6)
 
 
 @pytest.mark.filterwarnings("ignore:torch.distributed is")

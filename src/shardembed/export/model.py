@@ -225,8 +225,8 @@ class ExportedModel:
 
         code = self._dense_layout.code
 
-        def create_runner() -> DenseRunner:
-            runner = DenseRunner(self.job)
+        def create_runner(exact_names: tuple[str, ...] = ()) -> DenseRunner:
+            runner = DenseRunner(self.job, exact_names)
             check_same_tensors(self._dense_layout, runner.layout)
             if code and code.constants:
                 restore_constants(runner, code.constants)
@@ -244,7 +244,10 @@ class ExportedModel:
                 runner.spec, partial(should_interleave_predictions, runner)
             )
             if self.job.model.factory:  # The module may have cached the weights of these checks.
-                runner = create_runner()
+                tensors = self._dense_layout.tensors
+                runner = create_runner(
+                    tuple(each.name for each in tensors if each.is_stored_as_words)
+                )
         values = allocate_dense_values(runner.layout.row_count)
         stored_tensors = {tensor.name: tensor for tensor in self._dense_layout.tensors}
         for tensor in runner.layout.tensors:

@@ -12,6 +12,17 @@ from shardembed.numerics.codec import get_magnitude_bits, load_floats, prefetch_
 from shardembed.numerics.rows import initialize_rows
 
 PREFETCH_ROW_COUNT = 8
+# By how much the dense table, which holds float32, may change a wider buffer.
+MAX_ROUNDING_ERROR = 1e-6
+
+
+def fits_float32(array: NDArray) -> bool:
+    """Return whether a conversion to float32 changes no value by more than MAX_ROUNDING_ERROR."""
+    with np.errstate(all="ignore"):
+        rounded = array.astype(np.float32).astype(array.dtype)
+    if array.dtype.kind != "f":
+        return np.array_equal(rounded, array)
+    return np.allclose(rounded, array, 0, MAX_ROUNDING_ERROR, equal_nan=True)
 
 
 @inline_kernel

@@ -11,6 +11,8 @@ import numpy as np
 import safetensors.torch
 import torch
 import torch.distributed.checkpoint as distributed_checkpoint
+from msgspec.structs import replace
+from numpy.typing import NDArray
 from torch import Tensor
 
 from shardembed.config.job import Job
@@ -18,7 +20,7 @@ from shardembed.config.progress import TrainingProgress
 from shardembed.config.suggestions import suggest_name
 from shardembed.config.tables import TableLayout, build_table_layouts
 from shardembed.errors import InvalidInputError, InvalidJobError
-from shardembed.export.rounding import round_chunk
+from shardembed.export.rounding import fits_float32, round_chunk
 from shardembed.export.rows import RowChunk, Rows, RowSource, build_array_source, get_table_region
 from shardembed.export.warm_start import WarmStartEntry
 from shardembed.export.writer import (
@@ -39,8 +41,6 @@ TABLE_KEY_PATTERN = re.compile(r"(?:^|\.)(?:embedding_bags|embeddings)\.([^.]+)\
 # The accumulator of the fused Adagrad optimizers.
 STATE_KEY_PATTERN = re.compile(r"(?:embedding_bags|embeddings)\.([^.]+)\.weight\.\1\.momentum1$")
 OPTIMIZER_KEY_PATTERN = re.compile(r"\.momentum[12]$")
-# By how much the dense table, which holds float32, may change a wider buffer.
-MAX_ROUNDING_ERROR = 1e-6
 
 
 class Checkpoint(NamedTuple):
@@ -202,10 +202,12 @@ def list_unused_tensors(checkpoint: Checkpoint, layout: DenseLayout, prefix: str
     return [name for name in names if name not in used_names]
 
 
-def read_dense_values(checkpoint: Checkpoint, runner: DenseRunner, prefix: str | None) -> Rows:
-    values = runner.get_initial_values()
-    for tensor in runner.layout.tensors if prefix is not None else ():
-        key = get_dense_key(prefix or "", tensor.name)
+def read_dense_arrays(
+    checkpoint: Checkpoint, layout: DenseLayout, prefix: str
+) -> dict[str, NDArray]:
+    arrays = {}
+    for tensor in layout.tensors:
+        key = get_dense_key(prefix, tensor.name)
         if key not in checkpoint.shapes:
             hint = suggest_name(key, checkpoint.shapes)
             raise InvalidJobError(f"{checkpoint.path} has no dense tensor {key!r}. {hint}")
@@ -215,18 +217,23 @@ def read_dense_values(checkpoint: Checkpoint, runner: DenseRunner, prefix: str |
                 f"{list(tensor.shape)} in the model"
             )
         stored = checkpoint.read_tensor(key).detach().to(getattr(torch, tensor.dtype))
-        tensor.write(values, stored.numpy())
-        if not np.isfinite(tensor.get_stored_values(values)).all():
+        if not (tensor.is_stored_as_words or stored.isfinite().all()):
             raise InvalidInputError(f"{key!r} in {checkpoint.path} contains NaN or infinity")
-        if not np.allclose(
-            tensor.read(values), stored.numpy(), 0, MAX_ROUNDING_ERROR, equal_nan=True
-        ):
-            raise InvalidJobError(
-                f"{key!r} in {checkpoint.path} has {tensor.dtype} values that float32 cannot hold. "
-                f"Give {tensor.name!r} these values in the model's factory, so that it is stored "
-                "exactly, or round them to float32 in the checkpoint."
-            )
-    return values + np.float32(0)  # The dense table stores no negative zeros.
+        arrays[tensor.name] = stored.numpy()
+    return arrays
+
+
+def build_dense_table(runner: DenseRunner, arrays: dict[str, NDArray]) -> tuple[DenseLayout, Rows]:
+    """Return the layout and values of a table that stores `arrays`, if necessary as words."""
+    layout = build_stored_layout(runner)
+    if exact_names := [name for name, array in arrays.items() if not fits_float32(array)]:
+        runner = DenseRunner(runner.job, exact_names)
+        layout = replace(runner.layout, code=layout.code, late_ties=layout.late_ties)
+    values = runner.get_initial_values()
+    for tensor in layout.tensors:
+        if tensor.name in arrays:
+            tensor.write(values, arrays[tensor.name])
+    return layout, values + np.float32(0)  # The dense table stores no negative zeros.
 
 
 def import_checkpoint(
@@ -239,10 +246,12 @@ def import_checkpoint(
     """
     checkpoint = open_checkpoint(path)
     runner = DenseRunner(job)
-    dense_layout = build_stored_layout(runner)
+    arrays = {}
+    if dense_prefix is not None:
+        arrays = read_dense_arrays(checkpoint, runner.layout, dense_prefix)
+    dense_layout, values = build_dense_table(runner, arrays)
     layouts = build_table_layouts(job, dense_layout.row_count)
     table_keys, entries = match_tables(job, layouts, checkpoint)
-    values = read_dense_values(checkpoint, runner, dense_prefix)
     entries += [
         WarmStartEntry("dense tensor", tensor.name, "loaded")
         if dense_prefix is not None

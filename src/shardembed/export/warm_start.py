@@ -20,7 +20,7 @@ from shardembed.export.input_mapping import InputMapping, find_input_mapping
 from shardembed.export.input_order import check_input_order
 from shardembed.export.model_identity import LEGACY_PROBE_COUNT, has_same_constants
 from shardembed.export.reader import create_table_readers
-from shardembed.export.rounding import round_chunk
+from shardembed.export.rounding import fits_float32, round_chunk
 from shardembed.export.rows import Region, RowChunk
 from shardembed.models.layout import DenseLayout, DenseTensor
 from shardembed.numerics.rows import permute_rows
@@ -220,6 +220,7 @@ class WarmStart:
                 f"warm_start.path: no table or tensor of {self._directory.url} matches the job"
             )
         check_output_types(job, dense_layout, self._index)
+        self._check_tensor_precision()
         self.export_id = self._index.export_id
         self.report = WarmStartReport(redact_text(self.url), self.export_id, tuple(entries))
 
@@ -375,6 +376,19 @@ class WarmStart:
                     "releases before 0.4.1 did not record. First run a warm start with the "
                     "export's model code and training.max_steps = 0. If there was no tie, set "
                     'warm_start.dense_tensors = "load".'
+                )
+
+    def _check_tensor_precision(self) -> None:
+        """Refuse to round a tensor that only the export stores as words."""
+        for tensor in self._loaded_tensors:
+            stored = self._stored_tensors[tensor.name]
+            if tensor.is_stored_as_words or not stored.is_stored_as_words:
+                continue
+            if not fits_float32(stored.read(self._readers[self._layouts[-1].name].read_table())):
+                raise InvalidJobError(
+                    f"warm_start: {stored.name!r} has {stored.dtype} values in the export that "
+                    f"float32 cannot hold. Give {tensor.name!r} these values in model.factory, so "
+                    "that it is stored exactly, or import a checkpoint with float32 values."
                 )
 
     def _has_same_values(self, first: DenseTensor, second: DenseTensor) -> bool:

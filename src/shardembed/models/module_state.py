@@ -2,7 +2,7 @@
 
 import contextlib
 import weakref
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -39,7 +39,7 @@ def allocate_dense_values(row_count: int) -> NDArray[np.float32]:
     return allocate_floats(row_count * DENSE_ROW_WIDTH).reshape(row_count, DENSE_ROW_WIDTH)
 
 
-def classify_tensor(name: str, tensor: object) -> NamedTensor:
+def classify_tensor(name: str, tensor: object, requires_words: bool) -> NamedTensor:
     if not isinstance(tensor, Tensor):
         raise InvalidJobError(
             f"model: state_dict entry {name!r} has type {type(tensor).__name__}; only parameters "
@@ -62,19 +62,20 @@ def classify_tensor(name: str, tensor: object) -> NamedTensor:
         )
     if is_trained and not is_exact:
         raise InvalidJobError(f"model: the initial value of {name!r} contains NaN or infinity")
+    is_exact &= is_trained or not requires_words
     is_buffer = is_exact and not isinstance(tensor, nn.Parameter)
     kind = TRAINED if is_trained else BUFFER if is_buffer else CONSTANT
     return NamedTensor([name], tensor, kind, not is_exact)
 
 
-def collect_tensors(module: nn.Module) -> list[NamedTensor]:
+def collect_tensors(module: nn.Module, exact_names: Collection[str]) -> list[NamedTensor]:
     """Return the distinct tensors of the module's `state_dict`, ordered by kind."""
     tensors: dict[int, NamedTensor] = {}
     for name, tensor in module.state_dict(keep_vars=True).items():
         if id(tensor) in tensors:
             tensors[id(tensor)].names.append(name)
         else:
-            tensors[id(tensor)] = classify_tensor(name, tensor)
+            tensors[id(tensor)] = classify_tensor(name, tensor, name in exact_names)
     return sorted(tensors.values(), key=lambda named: named.kind)
 
 
@@ -141,10 +142,10 @@ def build_parameter_write_error(name: str) -> InvalidJobError:
 class ModuleState:
     """Parameters are views of the dense table. Buffers are copies, reset before each use."""
 
-    def __init__(self, module: nn.Module) -> None:
+    def __init__(self, module: nn.Module, exact_names: Collection[str] = ()) -> None:
         self._module = module
         self.layers = InstanceLayers()
-        self._tensors = collect_tensors(module)
+        self._tensors = collect_tensors(module, exact_names)
         self._overlaps = check_separate_memory(self._tensors)
         self._overlapping_copies: dict[str, Tensor] = {}
         self.layout = build_layout(self._tensors)

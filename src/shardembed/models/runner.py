@@ -2,7 +2,7 @@
 
 import contextlib
 import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -58,7 +58,8 @@ class MicroBatchResult(NamedTuple):
 class DenseRunner:
     """The job's dense model in one process. It limits PyTorch to one thread."""
 
-    def __init__(self, job: Job) -> None:
+    def __init__(self, job: Job, exact_names: Collection[str] = ()) -> None:
+        """The untrained tensors in `exact_names` are stored as words, whatever their values."""
         torch.set_num_threads(1)
         self.job = job
         self.spec = ModelSpec(job)
@@ -69,7 +70,7 @@ class DenseRunner:
             self.loss_function = import_function("model.loss", job.model.loss, job.base_directory)
         self.uses_autograd = self._compiled is None or self.loss_function is not None
         self.uses_user_code = bool(job.model.factory or job.model.loss)
-        self.state = ModuleState(self.module)
+        self.state = ModuleState(self.module, exact_names)
         if job.model.factory:
             self.state.layers.register_module(self.module)
         self.layout = self.state.layout
