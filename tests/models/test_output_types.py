@@ -118,6 +118,8 @@ LOGIT_LOSSES = [
     *(loss + penalty for loss in (BPR, RANKNET, SOFTMAX) for penalty in ("", " + 0.001 * x**2")),
     "bce(x, y) + 0.5 * x**2",
     "(click == 2) * bce(x, y)",
+    "(click == 2) * bce(x, y) + 0.001 * x**2",
+    "(click == 77) * bce(x, y)",
     "bce(x, y) + 0.1 * (x - 2 * click) ** 2",
     "bce(x, y) + 0.1 * (1 - (2 * y - 1) * x).relu()",
     f"bce(x, y) + {SQUARED_MARGIN}",
@@ -129,7 +131,7 @@ LOGIT_LOSSES = [
 ]
 UNCLEAR_LOSSES = [
     LISTNET,  # It fits the differences of the outputs to those of the labels, at any level.
-    "(click == 2) * bce(x, y) + 0.001 * x**2",  # No synthetic sample shows the masked term.
+    "(click == 77) * bce(x, y) + 0.001 * x**2",  # No synthetic sample shows the masked term.
     # Each is a cross-entropy with a penalty, and also an error with a smooth penalty.
     "F.softplus(x) - y * x + 0.2 * x**2",
     "(2 - y) * (F.softplus(x) - y * x + 0.2 * x**2)",
@@ -302,6 +304,75 @@ def test_offsets_and_temperatures_never_invert_the_output_type(loss, expected):
 @pytest.mark.parametrize("loss", ["click * F.softplus(x) - y * x", BPR, SOFTMAX])
 def test_output_type_does_not_depend_on_micro_batch_size(loss):
     assert {infer_is_raw(loss, size) for size in (1, 2, 7, 16, 32, 64)} == {False}
+
+
+@pytest.mark.parametrize("penalty", ["0", "1e-3 * x**2", "1e-3 * x.abs()"])
+@pytest.mark.parametrize(
+    "loss",
+    [
+        "-F.logsigmoid(x - click)",
+        "-F.logsigmoid(x - (click + 1e-3).log())",
+        "-F.logsigmoid(x - 0.3 - y)",
+        "(y > 0) * -F.logsigmoid(x - click)",
+        "F.softplus(x - click) - (y > 0) * (x - click)",
+    ],
+)
+def test_offset_from_a_label_keeps_a_logit(loss, penalty):
+    assert infer_is_raw(f"{loss} + {penalty}", 64) is False
+
+
+@pytest.mark.parametrize(
+    "loss",
+    [
+        "bce(x - click, 0 * y + 0.9)",
+        "-F.logsigmoid(x - click) - F.logsigmoid(click - x)",
+        "F.softplus(click - x) + F.softplus(x.roll(1))",
+        "(F.softplus(x / 4) - y).abs() / click",
+    ],
+)
+def test_conflicting_probes_are_refused(loss):
+    assert infer_is_raw(loss, 64) is None
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "({}) / click",
+        "({}) / click + 0.1 * " + HINGE_MARGIN,
+        "({}) / (1 - click) + 1e-3 * x**2",
+        "(click == 2) * ({}) if (click == 2).any() else 0 * y",
+        "((click == 7) * ({}) if (click == 7).any() else 0) + 1e-3 * x**2",
+    ],
+)
+def test_propensities_and_category_masks_keep_the_output_type(template):
+    expected = dict.fromkeys(["bce(x, y)", "F.softplus(x) - y * x", BPR, SOFTMAX], False)
+    expected |= dict.fromkeys(["(x - y) ** 2", "log_cosh(x - y)", "x.exp() - y * x"], True)
+    assert {each: infer_is_raw(template.format(each), 64) for each in expected} == expected
+
+
+def test_complement_of_a_mask_does_not_make_a_logit():
+    assert infer_is_raw("(1 - click) * log_cosh(x - y)", 64) is not False
+
+
+@pytest.mark.parametrize("term", ["0", "1e-3 * x**2", f"0.1 * {BPR}"])
+@pytest.mark.parametrize(
+    "loss",
+    [
+        "-torch.distributions.Exponential(x.exp()).log_prob(y)",
+        "y * x.exp() - click * (x.exp() + 1e-8).log()",
+        "(x - y.log()) ** 2",
+        "(x - y.logit()) ** 2",
+        "(x - y).abs() / y",
+        "x.exp() / y - x",
+    ],
+)
+def test_losses_of_positive_labels_are_raw(loss, term):
+    assert infer_is_raw(f"{loss} + {term}", 64) is True
+
+
+@pytest.mark.xfail(strict=True, reason="No probe has this category, so the output seems unused.")
+def test_regression_in_a_branch_for_a_large_category_is_no_logit():
+    assert infer_is_raw("(x - y) ** 2 if (click == 77).any() else 0 * y", 64) is not False
 
 
 def test_loss_may_reject_more_samples_than_micro_batch_size():

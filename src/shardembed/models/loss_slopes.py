@@ -58,6 +58,8 @@ class LossTerm:
 
     def is_shift_invariant(self) -> bool:
         """Return whether only differences between the samples' outputs matter, as for a ranking."""
+        if not self.magnitudes[:, MODERATE_COLUMNS].isfinite().any():
+            return False  # It is undefined for the label 0, as `output - label.log()` is.
         return not self.compute_total_slopes()[:, MODERATE_COLUMNS].nan_to_num().any()
 
     def is_penalty(self) -> bool:
@@ -75,6 +77,16 @@ class LossTerm:
         is_constant = torch.allclose(left, right, rtol=ROUNDING_TOLERANCE, atol=0)
         return is_constant and self.kinds == {"other"} and not self.is_shift_invariant()
 
+    def has_constant_slope(self) -> bool:
+        """Return whether the term is linear near the output 0, as `output.exp().log()` is."""
+        left, right = self.compute_total_slopes()[0, CENTER_COLUMN - 1 : CENTER_COLUMN + 1]
+        return bool((left - right).abs() < ROUNDING_TOLERANCE * right.abs())
+
+    def is_monotonic(self) -> bool:
+        """Return whether the slope has one sign for all outputs and all non-negative labels."""
+        slopes = self.slopes[torch.tensor(LABEL_SCALES) > 0]
+        return not ((slopes < 0).any() and (slopes > 0).any())
+
     def is_bounded(self) -> bool:
         """Return whether the slope stops growing where a sigmoid saturates."""
         center, near, far = (
@@ -83,7 +95,7 @@ class LossTerm:
         )
         # The slope of `exp` grows by more than 1e6 up to 15, and may be 0 at 30 because of a clamp.
         grows_exponentially = "exponential" in self.kinds and near > 1e6 * center
-        return bool(far <= 1.5 * max(near, center) and not grows_exponentially)
+        return bool(far <= 1.5 * max(near, center) < torch.inf and not grows_exponentially)
 
     def stops_increase(self) -> bool:
         """For a bounded slope: return whether it stops the rise of the output."""

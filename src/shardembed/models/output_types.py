@@ -2,7 +2,8 @@
 
 The operations between an output and the loss decide, because they do not depend on masks or on the
 range of the labels. Where they leave both types possible, the slopes of the terms that fit the
-label decide, without penalties and ranking terms.
+label decide, without penalties and ranking terms. A job with several labels is probed twice: with
+all labels scaled together, and with the other labels fixed.
 """
 
 import contextlib
@@ -10,11 +11,13 @@ import itertools
 import re
 import sys
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import torch
 from torch import Tensor
 
 from shardembed.errors import InvalidJobError
+from shardembed.models.auxiliary_labels import bind_auxiliary_labels, count_active_terms
 from shardembed.models.determinism import (
     MAX_SYNTHETIC_SAMPLE_COUNT,
     create_synthetic_input,
@@ -40,6 +43,13 @@ from shardembed.models.thread_limit import limit_thread_count
 MIN_SAMPLE_COUNT = 64
 NORMALIZED_SAMPLE_COUNT = 63  # It is odd, so that inverted labels have another sum.
 LAYER_PATTERN = re.compile(r"(Addmm|Mm|Bmm)Backward")
+
+
+class OutputProbe(NamedTuple):
+    is_raw: bool | None  # None if the type is unknown.
+    kinds: set[PathKind]
+    terms: list[LossTerm]  # Empty if `kinds` alone decides.
+    active_term_counts: list[int]
 
 
 def find_raw_labels(runner: DenseRunner, is_strict: bool = True) -> tuple[str, ...]:
@@ -111,15 +121,56 @@ def is_raw_output(
         if "torch._dynamo" in sys.modules:  # A compiled graph hides its terms, and frees buffers.
             stack.enter_context(torch.compiler.set_stance("force_eager"))
         calls = normalize_calls(loss_function, recorded_calls)
-        kinds = set(iterate_path_kinds(name, loss_function, calls))
-        if not kinds:
-            return False if is_unused_output_a_logit(name, loss_function, recorded_calls) else None
-        if kinds <= {"logarithm", "other"}:
-            return True
+        default = probe_output(name, loss_function, calls, recorded_calls)
+        if len(calls[0][1]) == 1:
+            return default.is_raw
+        bound_loss = bind_auxiliary_labels(name, loss_function, calls)
+        return combine_probes(default, probe_output(name, bound_loss, calls, recorded_calls))
+
+
+def probe_output(
+    name: str,
+    loss_function: LossFunction,
+    calls: list[LossArguments],
+    recorded_calls: list[LossArguments],
+) -> OutputProbe:
+    kinds = set(iterate_path_kinds(name, loss_function, calls))
+    terms: list[LossTerm] = []
+    if not kinds:
+        is_raw = False if is_unused_output_a_logit(name, loss_function, recorded_calls) else None
+    elif kinds <= {"logarithm", "other"}:
+        is_raw = True
+    else:
         terms = measure_loss_terms(name, loss_function, calls)
-    if "logistic" in kinds and all(each.is_penalty() for each in terms):
-        return False if kinds == {"logistic"} else None  # A mask selects no synthetic sample.
-    return is_raw_by_terms(*select_terms(terms)) if terms else None
+        if "logistic" in kinds and all(each.is_penalty() for each in terms):
+            is_raw = False if kinds == {"logistic"} else None  # A mask selects no synthetic sample.
+        else:
+            is_raw = is_raw_by_terms(*select_terms(terms)) if terms else None
+    return OutputProbe(is_raw, kinds, terms, count_active_terms(name, loss_function, calls))
+
+
+def combine_probes(default: OutputProbe, fixed: OutputProbe) -> bool | None:
+    """Return the type from the probes with `default` and with `fixed` auxiliary labels."""
+    if not fixed.kinds or fixed.kinds < default.kinds or len(fixed.terms) < len(default.terms):
+        return default.is_raw  # The fixed labels mask a term.
+    # The default labels mask a term, or make its gradient non-finite.
+    is_incomplete = default.active_term_counts < fixed.active_term_counts
+    if fixed.is_raw:
+        return True if is_incomplete or default.is_raw is not False else None
+    if fixed.is_raw is None:
+        # Another label that moves a step is either a regression target or a logit's offset.
+        fitting, _ = select_terms(default.terms)
+        has_moving_step = bool(fitting) and add_terms(fitting).has_moving_step()
+        return None if is_incomplete or has_moving_step else default.is_raw
+    if default.is_raw is False or not fixed.terms:
+        return default.is_raw
+    fitting, _ = select_terms(fixed.terms)
+    if all(each.is_shift_invariant() or not each.uses_label for each in fitting):
+        # Another label may be a regression target, unless `default` lacks a term at the scale 1.
+        return False if default.active_term_counts[0] < fixed.active_term_counts[0] else None
+    # A regression with an offset can resemble a logit near [0, 1], but not at all outputs.
+    fit = add_terms(fitting)
+    return False if fit.kinds == {"logistic"} or fit.is_always_outward() else None
 
 
 def select_terms(terms: list[LossTerm]) -> tuple[list[LossTerm], list[LossTerm]]:
@@ -142,12 +193,15 @@ def select_terms(terms: list[LossTerm]) -> tuple[list[LossTerm], list[LossTerm]]
 def is_raw_by_terms(fitting: list[LossTerm], terms: list[LossTerm]) -> bool | None:
     """Evidence of a cross-entropy takes precedence. If the evidence conflicts, return None."""
     fit, whole = add_terms(fitting), add_terms(terms)
-    if fit.has_moving_step():
+    bounded = [each for each in terms if each.is_bounded()]
+    # A margin also moves the step of `-logsigmoid(output - margin)`, but that loss has no minimum.
+    # In `error - logsigmoid(2 * error)`, which is log-cosh, a second monotonic term gives it one.
+    monotonic = [each for each in bounded if each.is_monotonic() and each not in fitting]
+    if fit.has_moving_step() and not add_terms(fitting + monotonic).is_monotonic():
         return True
     has_classifier = any(map(LossTerm.is_classifier, fitting))
     if fit.kinds == {"logistic"} or (has_classifier and whole.is_outward()):
         return False
-    bounded = [each for each in terms if each.is_bounded()]
     completed = [each for each in fitting if each.uses_label]
     completed += [each for each in bounded if each.has_exponential() and each not in completed]
     if completed and add_terms(completed).has_moving_minimum():
@@ -170,7 +224,8 @@ def is_raw_by_terms(fitting: list[LossTerm], terms: list[LossTerm]) -> bool | No
         return None if is_unbounded else False
     if not fit.has_exponential() or deciding.is_growing() or deciding.has_minimum_near_label():
         return True
-    return None
+    # `label * rate - rate.log()` with `rate = output.exp()` is an exponential survival loss.
+    return True if fit.has_constant_slope() and whole.is_growing() else None
 
 
 def is_unused_output_a_logit(

@@ -1,0 +1,62 @@
+"""Fixed values for the other labels, while `model.loss` is probed for the output of one label.
+
+Such auxiliary labels may be weights, offsets or categories. The default values, multiples of 0 and
+1, can cause a division by zero, imitate a regression target, or select no sample.
+"""
+
+from collections.abc import Iterator
+
+import torch
+from torch import Tensor
+
+from shardembed.models.determinism import draw_values
+from shardembed.models.loss import LossFunction
+from shardembed.models.loss_slopes import LossArguments, compute_term_gradients
+
+# For masks such as `domain == 2` and `seconds > 30`.
+MASK_VALUES = (*range(2, 17), 1000)
+# No error has its minimum here, and no loss on the labels 0 and 1 is symmetric around it.
+PROBE_OUTPUT = 0.37
+
+
+def bind_labels(loss_function: LossFunction, fixed_labels: dict[str, Tensor]) -> LossFunction:
+    def compute_loss(outputs: dict[str, Tensor], labels: dict[str, Tensor]) -> Tensor:
+        copies = {key: values.clone() for key, values in fixed_labels.items()}
+        return loss_function(outputs, labels | copies)
+
+    return compute_loss
+
+
+def iterate_candidate_labels(names: list[str], sample_count: int) -> Iterator[dict[str, Tensor]]:
+    ones = torch.ones(sample_count)
+    for value in (1, 0.5, 0):
+        yield dict.fromkeys(names, value * ones)
+    for name in names:  # One probability beside binary masks.
+        yield dict.fromkeys(names, ones) | {name: 0.5 * ones}
+    draws = torch.tensor(draw_values(len(names) * sample_count, 2)).reshape(-1, sample_count)
+    for value in MASK_VALUES:
+        columns = torch.where(draws < 0.5, value, (draws < 0.75).float())
+        yield dict(zip(names, columns, strict=True))
+
+
+def count_active_terms(
+    name: str, loss_function: LossFunction, calls: list[LossArguments]
+) -> list[int]:
+    """Count the terms with a finite, nonzero gradient for the output `name`, per label scale."""
+    points = [(scale, (PROBE_OUTPUT, PROBE_OUTPUT), False) for scale in (1.0, 1e3)]
+    counts = torch.zeros(len(points), dtype=torch.int64)
+    for gradients in compute_term_gradients(name, loss_function, calls, points)[0].values():
+        counts += gradients.isfinite().all(1) & gradients.any(1)
+    return counts.tolist()
+
+
+def bind_auxiliary_labels(
+    name: str, loss_function: LossFunction, calls: list[LossArguments]
+) -> LossFunction:
+    """Fix all labels but `name` at the first candidate values that give the most active terms."""
+    labels = calls[0][1]
+    candidates = iterate_candidate_labels([key for key in labels if key != name], len(labels[name]))
+    return max(
+        (bind_labels(loss_function, each) for each in candidates),
+        key=lambda each: count_active_terms(name, each, calls),
+    )
