@@ -1,9 +1,16 @@
 """A model's code may share modules with its caller, and may call `sys.exit` on a probe."""
 
+import copy
+import copyreg
+import gc
+import io
 import pickle
+import shutil
 import sys
 
+import pyarrow.parquet as pq
 import pytest
+import torch
 import xxhash
 
 import shardembed
@@ -25,6 +32,108 @@ def compute_guarded_loss(outputs, labels):
     loss = -label * probability.log() - (1 - label) * (1 - probability).log()
     return loss if loss.isfinite().all() else sys.exit("the loss is not finite")
 """
+PICKLED_DEFINITIONS = """
+import enum, typing
+
+class Mode(enum.Enum):
+    SUM = 1
+
+class Limits(typing.NamedTuple):
+    maximum: int
+
+@dataclasses.dataclass(frozen=True)
+class Settings:
+    mode: Mode = Mode.SUM
+    limits: Limits = Limits(3)
+
+class Layer(nn.ReLU):
+    pass
+
+def ignore_arguments(*arguments):
+    pass
+"""
+
+
+def export_with_caller_import(directory, monkeypatch, *statements):
+    """Return the model's module, in the state of one that only the caller has imported."""
+    run_reference(create_model_job(directory, *statements), directory / "model")
+    monkeypatch.delitem(user_code.imported_sources, "stateful_ranking")
+    return sys.modules["stateful_ranking"]
+
+
+def test_two_code_versions_load_beside_the_callers_import(tmp_path, monkeypatch):
+    first, second = tmp_path / "first", tmp_path / "second"
+    run_reference(create_model_job(second, "", "extra = OFFSET", "OFFSET = 2"), second / "model")
+    rows = pq.read_table(second / "eval")
+    expected = shardembed.load_model(second / "model").predict(rows).tolist()
+    module = export_with_caller_import(first, monkeypatch, "", "extra = OFFSET", "OFFSET = 0")
+    models = [shardembed.load_model(each / "model") for each in (first, second)]
+    for _ in range(2):
+        assert [each.predict(rows).tolist() == expected for each in models] == [False, True]
+    assert sys.modules["stateful_ranking"] is module
+    with pytest.raises(pickle.PicklingError):  # Unpickling would give it the first version's code.
+        pickle.dumps(models[1].dense_module)
+
+
+def test_loaded_model_predicts_after_its_code_link_moves(tmp_path, monkeypatch):
+    directory, link = tmp_path / "first", tmp_path / "current"
+    module = export_with_caller_import(directory, monkeypatch, "", "pass")
+    link.symlink_to(directory)
+    module.__file__ = str(link / "stateful_ranking.py")
+    rows = pq.read_table(directory / "eval")
+    model = shardembed.load_model(shutil.move(directory / "model", tmp_path))
+    expected = model.predict(rows).tolist()
+    link.unlink()
+    link.symlink_to(tmp_path / "second")
+    shutil.rmtree(directory)
+    assert model.predict(rows).tolist() == expected
+    assert sys.modules["stateful_ranking"] is module
+
+
+@pytest.mark.parametrize("has_caller_import", [False, True])
+def test_dense_module_of_each_load_can_be_pickled(tmp_path, monkeypatch, has_caller_import):
+    constructor = "self.layer, self.settings, self.function = Layer(), Settings(), ignore_arguments"
+    export_with_caller_import(tmp_path, monkeypatch, constructor, "pass", PICKLED_DEFINITIONS)
+    if not has_caller_import:
+        del sys.modules["stateful_ranking"]
+    for original in [shardembed.load_model(tmp_path / "model").dense_module for _ in range(2)]:
+        torch.save(original, buffer := io.BytesIO())
+        assert b"shardembed" not in buffer.getvalue()
+        restored = torch.load(io.BytesIO(buffer.getvalue()), weights_only=False)
+        module = sys.modules["stateful_ranking"]
+        assert (type(restored), type(restored.layer)) == (module.Model, module.Layer)
+        assert (restored.settings, restored.function) == (
+            module.Settings(),
+            module.ignore_arguments,
+        )
+        assert torch.equal(restored.head.weight, original.head.weight)
+        for duplicate in (copy.copy(original), copy.deepcopy(original)):
+            assert type(duplicate) is type(original)
+            assert (duplicate.settings, duplicate.function) == (
+                original.settings,
+                original.function,
+            )
+        assert duplicate.head.weight is not original.head.weight
+    model_class = type(original)
+    del original, duplicate
+    gc.collect()
+    assert model_class not in copyreg.dispatch_table
+
+
+@pytest.mark.xfail(strict=True, raises=pickle.PicklingError, reason="functions have no reducer")
+def test_dense_module_with_a_hook_can_be_pickled(tmp_path, monkeypatch):
+    constructor = "self.head.register_forward_hook(ignore_arguments)"
+    export_with_caller_import(tmp_path, monkeypatch, constructor, "pass", PICKLED_DEFINITIONS)
+    pickle.dumps(shardembed.load_model(tmp_path / "model").dense_module)
+
+
+@pytest.mark.xfail(strict=True, raises=pickle.PicklingError, reason="the next load replaces it")
+def test_class_imported_between_two_loads_can_be_pickled(tmp_path):
+    run_reference(create_model_job(tmp_path, "", "pass"), tmp_path / "model")
+    assert shardembed.load_model(tmp_path / "model").dense_module
+    model_class = sys.modules["stateful_ranking"].Model
+    assert shardembed.load_model(tmp_path / "model").dense_module
+    pickle.dumps(model_class)
 
 
 def test_callers_class_can_be_pickled_after_each_load(tmp_path, monkeypatch):

@@ -75,7 +75,12 @@ class ExportedModel:
     @property
     def dense_module(self) -> "torch.nn.Module":
         """The dense model with its trained tensors, in evaluation mode."""
-        return self.dense_runner.module
+        from shardembed.models.pickling import register_reducers
+
+        module = self.dense_runner.module
+        if self._imports:
+            register_reducers(module, *self._imports.get_modules_and_sources())
+        return module
 
     @property
     def dense_runner(self) -> "DenseRunner":

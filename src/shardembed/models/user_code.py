@@ -27,6 +27,8 @@ Result = TypeVar("Result")
 
 # The source of each module of the user's code, at the time when it was last made importable.
 imported_sources: dict[str, SourceFile] = {}
+# The modules that the caller imported from a file of a model, with that file at its first use.
+caller_sources: weakref.WeakKeyDictionary[ModuleType, SourceFile] = weakref.WeakKeyDictionary()
 
 
 class ModelCodeFinder:
@@ -108,11 +110,15 @@ def register_sources(
             is_stale |= imported_sources[name] != source
         elif name in sys.modules:
             loaded_path = getattr(sys.modules[name], "__file__", None) or ""
-            if Path(loaded_path).resolve() != Path(source.path).resolve():
+            if Path(loaded_path).resolve() == Path(source.path).resolve():
+                caller_sources.setdefault(sys.modules[name], source)
+                is_stale |= not are_current and may_be_outdated(name, source, base_directory)
+            elif sys.modules[name] in caller_sources:  # It is another version of a model's code.
+                is_stale = True
+            else:
                 raise InvalidJobError(
                     f"{source.path} has the name of the imported module {name!r}; rename it"
                 )
-            is_stale |= not are_current and may_be_outdated(name, source, base_directory)
     packages = set(map(get_top_level_name, sources))
     if is_stale:  # Any other module of the user's code can hold a reference to a stale one.
         for name in {*imported_sources, *sources, *packages}:
@@ -136,6 +142,9 @@ def has_source(module: ModuleType, source: SourceFile) -> bool:
     """Return whether the functions and methods of the imported `module` are those of `source`."""
     if module.__name__ in imported_sources:
         return imported_sources[module.__name__] == source
+    original = caller_sources.get(module, source)
+    if original.path != source.path and not original.fingerprint.is_equivalent(source.fingerprint):
+        return False  # Two versions may differ only in a module-level statement.
     code = compile(Path(source.path).read_bytes(), source.path, "exec", dont_inherit=True)
     values = list(vars(module).values())
     values += [
@@ -207,6 +216,9 @@ class ModelImports:
         self.reuses_modules = True
         return factory()
 
+    def get_modules_and_sources(self) -> tuple[dict[str, ModuleType], dict[str, SourceFile]]:
+        return self._modules, self._sources
+
     def _get_imported_modules(self) -> dict[str, ModuleType]:
         return {name: sys.modules[name] for name in self._names if name in sys.modules}
 
@@ -236,6 +248,9 @@ class ModelImports:
             if not self._is_imported:
                 self._import_again()
                 self._is_imported = True
+            elif self._modules:  # The caller's files may have moved since the first activation.
+                for name in self._sources.keys() - imported_sources.keys():
+                    sys.modules.pop(name, None)
             is_active = self._sources.items() <= imported_sources.items()
             if not (self._modules and is_active and self._modules.items() <= sys.modules.items()):
                 register_sources(self._sources, self._base_directory)
