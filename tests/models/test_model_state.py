@@ -254,3 +254,24 @@ def test_model_that_needs_aligned_or_full_sequences_trains_and_scores(tmp_path, 
         digest = cluster.train(build_plan(cluster.layouts, 1))[0]
     assert run_reference(job, tmp_path / "model")["model_digest"] == digest
     assert shardembed.load_model(tmp_path / "model").predict(columns).shape == (64,)
+
+
+FOLDED_NORMALIZATION = """
+def train(self, mode=True):
+    scale = (self.norm.running_var + self.norm.eps).rsqrt()
+    self.folded = None if mode else (scale, -self.norm.running_mean * scale)
+    return super().train(mode)
+
+def normalize(self, dense):
+    return dense * self.folded[0] + self.folded[1] if self.folded else self.norm(dense)
+"""
+
+
+def test_normalization_that_the_train_method_folds_scores_like_the_layer(tmp_path):
+    constructor, scores = "self.norm = nn.BatchNorm1d(2, affine=False)", []
+    for name, methods in (("norm", ""), ("normalize", FOLDED_NORMALIZATION)):
+        directory, forward = tmp_path / name, f"extra = self.{name}(dense).sum(1)"
+        job = create_model_job(directory, constructor, forward, methods=methods)
+        run_reference(job, directory / "model")
+        scores.append(shardembed.load_model(directory / "model").predict(read_columns(directory)))
+    np.testing.assert_allclose(*scores, atol=1e-6)

@@ -156,6 +156,9 @@ def check_other_history(
     logits: str,
 ) -> None:
     """Give the new `repeated` other first calls than `runner`, on other weights, and compare."""
+    # For `logits`, the `train` method saw the buffers that a micro-batch had changed.
+    runner.state.load_copies()
+    expected_logits = {logits, hash_array(runner.run_forward(*synthetic))}
     values, row_count = runner.get_initial_values(), runner.layout.buffer_row_start
     draws = draw_values(values[:row_count].size, key=300).reshape(values[:row_count].shape)
     values[:row_count] += WEIGHT_PERTURBATION * draws
@@ -166,7 +169,7 @@ def check_other_history(
         repeated.run_forward(*other)
     repeated.module.zero_grad()
     repeated.bind_values(runner.get_initial_values())
-    is_equal = hash_array(repeated.run_forward(*synthetic)) == logits
+    is_equal = hash_array(repeated.run_forward(*synthetic)) in expected_logits
     own, others = summarize_attributes(runner.module), summarize_attributes(repeated.module)
     if not is_equal or hash_training_result(repeated, synthetic) != expected:
         names = [repr(name) for name in own | others if own.get(name) != others.get(name)]
