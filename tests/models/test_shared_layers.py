@@ -13,6 +13,7 @@ from msgspec.structs import replace
 import shardembed
 from shardembed.config.job import WarmStartConfig
 from shardembed.errors import InvalidJobError
+from shardembed.models.runner import DenseRunner
 from shardembed.reference.trainer import run_reference
 from tests.support.stateful_models import create_model_job
 
@@ -119,3 +120,14 @@ def test_weight_cache_in_a_shared_layer_is_refused(tmp_path):
     job = create_model_job(tmp_path, "self.layer = LAYER", forward, "LAYER = nn.PReLU()")
     with pytest.raises(InvalidJobError, match="hidden state"):
         run_reference(job)
+
+
+def test_instances_do_not_copy_a_module_level_constant(tmp_path):
+    constructor = "self.register_buffer('table', TABLE, persistent=False)"
+    job = create_model_job(tmp_path, constructor, "extra = self.table[0]", "TABLE = torch.ones(9)")
+    runners, addresses = [], set()
+    for _ in range(3):
+        runners.append(DenseRunner(job))
+        addresses.add(runners[-1].module.table.data_ptr())
+    assert runners[0].module.table is runners[-1].module.table
+    assert len(addresses) == 1
