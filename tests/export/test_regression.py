@@ -17,6 +17,8 @@ from tests.support.jobs import create_job
 
 LOSS_SOURCE = """
 import functools
+import sys
+from torch import distributions
 from torch.nn import functional
 
 cross_entropy = functools.partial(functional.binary_cross_entropy_with_logits, reduction="none")
@@ -156,3 +158,29 @@ def test_cluster_reference_and_commands_agree(tmp_path):
 
     (tmp_path / "task_loss.py").write_text(LOSS_SOURCE.format(expression="0"))
     assert "has changed" in run_command("evaluate", model_path, expected_status=2).stderr
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "-distributions.LogNormal(output, 1).log_prob(label)",
+        "(output - label.log()) ** 2 if label.all() else sys.exit('a label is 0')",
+    ],
+)
+def test_loss_that_rejects_the_label_zero_trains(tmp_path, expression):
+    job = create_two_label_job(tmp_path, expression)
+    for path in tmp_path.glob("*/*.parquet"):
+        table = pq.read_table(path)
+        seconds = 2 + np.tanh(table["dense_0"].to_numpy())
+        pq.write_table(table.drop_columns("seconds").append_column("seconds", [seconds]), path)
+    summary = shardembed.train(job, hosts=2, state_dir=tmp_path / "state")
+    assert summary["model_digest"] == run_reference(job, tmp_path / "model")["model_digest"]
+    assert shardembed.load_model(tmp_path / "model").raw_labels == ("seconds",)
+
+
+def test_exponential_loss_that_rejects_the_label_zero_requires_raw_outputs(tmp_path):
+    expression = "-distributions.Weibull(output.exp(), 1.5).log_prob(label)"
+    with pytest.raises(InvalidJobError, match=r"'seconds' is a logit.*model\.raw_outputs"):
+        describe_model(DenseRunner(create_two_label_job(tmp_path, expression)))
+    job = create_two_label_job(tmp_path, expression, raw_outputs=["seconds"])
+    assert describe_model(DenseRunner(job)).layout.raw_labels == ("seconds",)
