@@ -11,9 +11,6 @@ report would have done the same.
 timeout within the last two. The generation also continues if a recovery cannot succeed: if three members are stalled and
 there is no `commit.url`, or if most hosts are.
 
-**Not changed.** The end of a generation still blocks the heartbeats of a host with a blocked disk, in its event log.
-That is why a stalled majority would make the coordinator resign.
-
 **Cost.** Such disks that never recover are left out only after the progress timeout, as in 0.4.0.
 
 **Tests.** The two tests of stalls in `tests/cluster/test_common_faults.py`.

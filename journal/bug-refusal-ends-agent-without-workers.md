@@ -1,4 +1,4 @@
-# The refusal of a host with other settings ends agents without workers (open)
+# The refusal of a host with other settings ended agents without workers
 
 **Found by** reading, during [the fix for such hosts](bug-other-settings-end-job-at-commit-url.md).
 
@@ -6,12 +6,13 @@
 agent with another seed was elected and refused. The agent without workers exited with status 2 and that message. The
 member finished with the reference's digest. No file is deleted, but a job that needs that agent's files waits for its restart.
 
-**Cause.** A refusal applies to the agents with its fingerprints. An agent without workers has none, so it takes every
+**Cause.** A refusal applies to the agents with its fingerprints. An agent without workers had none, so it took every
 refusal for its own.
 
-**Not fixed.** We considered comparing the outcome's `settings_hash`, which needs no workers. It lacks the input and the
-model code, and it covers `--output`, which such an agent need not have. If all hosts were restarted with wrong
-settings, that agent could then wait for 30 minutes instead of exiting with the error, as it does in 0.4.0.
+**Fix.** A refusal also names a hash of the job file's arithmetic settings, which such an agent compares with its own. Once
+it has seen the job train, it takes no refusal for its own. If all hosts are restarted with wrong settings, it still exits with 2.
 
-**Test.** `test_refusal_of_other_settings_does_not_end_an_agent_without_workers` in
-`tests/cluster/test_refusal_scope.py`, which is expected to fail.
+**Limit.** Before it has seen training, it also exits if a host with the same settings is refused for its input, model code
+or warm start. Without workers it cannot tell that host from a restart of the whole job.
+
+**Tests.** The two tests of an agent without workers in `tests/cluster/test_refusal_scope.py`.

@@ -3,7 +3,9 @@
 import itertools
 
 import pytest
+from msgspec.structs import replace
 
+from shardembed.checkpoint.redundancy import piece_copier
 from shardembed.cluster.common.job_metadata import GenerationRecord, MemberRecord
 from shardembed.cluster.common.messages import Heartbeat
 from shardembed.cluster.common.settings import Timeouts
@@ -11,6 +13,7 @@ from shardembed.cluster.coordinator.decisions import PublishOutcome
 from shardembed.cluster.coordinator.final_repair import FinalRepair
 from shardembed.cluster.coordinator.observation import Observation, Policy
 from tests.checkpoint.test_hand_over import check_restore_without
+from tests.checkpoint.test_hand_over_storage import block_operations
 from tests.support.clusters import wait_until
 
 IDLE = Observation("a", ())
@@ -45,3 +48,15 @@ def test_no_copy_goes_to_a_leaving_member_while_an_agent_remains(cluster):
     beats.append(Heartbeat(member=MemberRecord("s", "s:1", "s", "s"), worker_count=0))
     repair, decision = FinalRepair(cluster.members[0].checkpointer), PublishOutcome()
     assert repair.delay_outcome(decision, IDLE, POLICY, beats) == decision
+
+
+def test_member_with_a_blocked_disk_does_not_delay_the_repair(cluster, monkeypatch):
+    monkeypatch.setattr(piece_copier, "STALL_SECONDS", 10_000)
+    beats = commit_with_leaving_members(cluster)
+    beats[3] = replace(beats[3], disk_blocked_seconds=3 * POLICY.timeouts.host_seconds)
+    repair, decision = FinalRepair(cluster.members[0].checkpointer), PublishOutcome()
+    with block_operations("commit.create", "host-3"):
+        wait_until(
+            lambda: repair.delay_outcome(decision, IDLE, POLICY, beats) == decision, "the end"
+        )
+    check_restore_without(cluster, (0, 1))

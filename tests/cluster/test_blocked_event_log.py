@@ -1,21 +1,34 @@
-"""The heartbeat thread aborts a generation that has ended, so an abort should not use the disk."""
+"""The heartbeat thread and the control loop log events, so a blocked disk must not stop them."""
 
-import threading
+import json
+import os
 from unittest.mock import Mock
 
-import pytest
-
 from shardembed.cluster.agent import generation_executor
+from shardembed.system.threads import start_thread
+from shardembed.telemetry.events import EVENT_FILE_NAME, EventLog, WaitingEvent
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An abort logs the pause itself")
-def test_abort_does_not_write_to_the_event_log_in_the_calling_thread(monkeypatch):
+def test_abort_returns_while_the_event_log_blocks(monkeypatch, tmp_path):
     for name in ("CommandHandler", "ResultSender"):
         monkeypatch.setattr(generation_executor, name, Mock())
     monkeypatch.setattr(generation_executor.GenerationExecutor, "_run_generation", Mock())
-    host, writer_threads = Mock(), []
-    host.events.append.side_effect = lambda _: writer_threads.append(threading.current_thread())
+    os.mkfifo(path := tmp_path / EVENT_FILE_NAME)  # Opening it blocks until it has a reader.
+    host = Mock(events=EventLog(tmp_path))
+    host.recorder.progress.step, host.timeouts.probe_seconds = 7, 0
     begin = Mock(addresses=(host.member.address,))
     executor = generation_executor.GenerationExecutor(host, Mock(), begin, None, Mock())
-    executor.abort("no heartbeat from b")
-    assert threading.current_thread() not in writer_threads
+    reasons = ["no heartbeat from b", *map(str, range(40))]
+
+    def append_events():
+        executor.abort(reasons[0])
+        for reason in reasons[1:]:
+            host.events.append(WaitingEvent(reason=reason))
+
+    try:
+        start_thread("events", append_events).result(timeout=30)
+    finally:
+        descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
+    host.events.flush()
+    with open(descriptor, "rb") as lines:
+        assert [json.loads(line)["reason"] for line in lines] == reasons

@@ -38,7 +38,7 @@ def is_paused_in_stall(exclusions, blocked_seconds, now=0, policy=POLICY):
         ((0, 16, 14, 0, 0), POLICY, True),
         ((0, 16, 16, 16, 0, 0, 0, 0), POLICY, False),  # The commit survives the loss of two hosts.
         ((0, 16, 16, 16, 0, 0, 0, 0), URL_POLICY, True),
-        ((0, 16, 16, 16), URL_POLICY, False),  # The coordinator of a minority would resign.
+        ((0, 16, 16, 16), URL_POLICY, False),  # Most disks stall.
         ((0, 16), URL_POLICY, True),
     ],
 )

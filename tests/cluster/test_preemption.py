@@ -11,7 +11,7 @@ import pytest
 
 from shardembed.launcher.control import fetch_status, read_directory_status
 from shardembed.metadata.etcd import EtcdStore
-from tests.support.checkpoints import flip_byte
+from tests.support.checkpoints import flip_byte, read_latest_head
 from tests.support.clusters import JOB_ID, TOKEN, wait_until
 
 OPTIONS = ("--host-timeout", 4)
@@ -250,3 +250,30 @@ def test_signal_to_all_agents_needs_no_hand_over_even_before_they_train(harness,
         agent.wait_for_exit(75)
     assert not any(event["copied_bytes"] for event in harness.read_events("files_handed_over"))
     finish_job(harness, etcd, agents, "abc")
+
+
+def test_repair_precedes_the_first_step_after_a_failed_hand_over(harness, etcd):
+    harness.faults.add_rule("hand-over", "cluster.hand_over", "delay")
+    options = {"after_rule": "hand-over", "is_repeated": True}
+    harness.faults.add_rule("full", "commit.create", "fill_disk", path="/state/a", **options)
+    harness.faults.add_rule("planning", "cluster.phase", "block", phase="planning", **options)
+    harness.write_job(300)
+    harness.add_step_delay()
+    agents = {"a": harness.start_agent("a", etcd, 1)}
+    harness.wait_for_event("coordinator_elected")
+    agents |= {name: harness.start_agent(name, etcd, 1) for name in "bcd"}
+    step = harness.wait_for_event("training_started", host_count=4)["step"]
+    harness.wait_for_event("step_committed", lambda event: event["step"] > step)
+    leaving = send_notice(agents, "bcd")
+    harness.wait_for_fault("planning")
+    assert harness.faults.has_fired("full") and not harness.read_events("files_handed_over")
+    head = read_latest_head(harness.state_directory / "a" / "commits")
+    harness.faults.release("full")
+    harness.faults.release("planning")
+    delete_disks(harness, leaving)
+    repaired_head = read_latest_head(harness.state_directory / "a" / "commits")
+    periodic_commit_count = repaired_head.step // 4 - head.step // 4
+    assert repaired_head.sequence == head.sequence + 1 + periodic_commit_count
+    finish_job(harness, etcd, agents)
+    steps = {event["step"] for event in harness.read_events("step_committed")}
+    assert all(step % 4 == 0 for step in steps if step > head.step)

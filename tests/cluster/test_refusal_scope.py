@@ -1,5 +1,6 @@
 """A refusal ends all agents of the refused job, and no agent of another or a corrected one."""
 
+import contextlib
 import shutil
 from dataclasses import replace
 from types import SimpleNamespace
@@ -7,15 +8,18 @@ from types import SimpleNamespace
 import pytest
 
 from shardembed.checkpoint.format.records import CommitHead
-from shardembed.cluster.common.job_metadata import JobState
+from shardembed.cluster.common.job_metadata import JobMetadata, JobState
 from shardembed.cluster.common.late_agents import keeps_stored_outcome, recall_failure
 from shardembed.cluster.common.resume import hash_warm_start
 from shardembed.cluster.coordinator.rules.action import decide_action
 from shardembed.cluster.coordinator.state import CoordinatorState, StoreSnapshot
 from shardembed.config.job import WarmStartConfig
+from shardembed.metadata.etcd import EtcdStore
 from shardembed.telemetry.outcome import Outcome
+from shardembed.telemetry.status import read_latest_status
 from tests.cluster.test_decisions import POLICY
 from tests.cluster.test_member_choice import UNAVAILABLE, build_heartbeat, build_registry
+from tests.support.clusters import JOB_ID, wait_until
 
 
 def observe_two_jobs(history_id, stored_history_id):
@@ -52,10 +56,13 @@ def test_hosts_of_another_history_that_failed_to_restore_do_not_define_the_job()
 
 
 @pytest.mark.parametrize(
-    ("fingerprints", "expected_status"), [(("refused",), 2), ((), 2), (("corrected",), 75)]
+    ("fingerprints", "expected_status"),
+    [(("refused",), 2), (("job file",), 2), ((), 75), (("corrected",), 75)],
 )
 def test_timeout_repeats_a_refusal_only_to_the_refused_job(fingerprints, expected_status):
-    refusal = Outcome(exit_status=2, settings_hash="same", refused_fingerprints=("refused",))
+    refusal = Outcome(
+        exit_status=2, settings_hash="same", refused_fingerprints=("refused", "job file")
+    )
     timeout = Outcome(exit_status=75)
     outcome = recall_failure(timeout, refusal, "same", fingerprints)
     assert outcome.exit_status == expected_status
@@ -117,7 +124,36 @@ def test_refused_warm_start_ends_the_hosts_at_all_mount_paths(harness, etcd):
         assert "in the last commit it is unset" in agent.wait_for_exit(2).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Such an agent has no fingerprint")
-def test_refusal_of_other_settings_does_not_end_an_agent_without_workers():
-    refusal = Outcome(exit_status=2, settings_hash="other", refused_fingerprints=("other",))
-    assert not refusal.applies_to(())
+def test_refusal_ends_an_agent_without_workers_only_if_it_has_the_same_settings(harness, etcd):
+    interrupt_after_commit(harness, etcd)
+    server = harness.start_agent("server", etcd, 1, "--workers=0")
+    refused_server = harness.start_agent("refused", etcd, 1, "--workers=0", "--set=seed=9")
+    with contextlib.closing(EtcdStore(etcd.urls)) as store:
+        wait_until(lambda: len(JobMetadata(store, JOB_ID).list_members()) == 2, "2 agents")
+    harness.start_agent("a", etcd, 1, "--set=seed=9").wait_for_exit(2)
+    assert "seed" in refused_server.wait_for_exit(2).stderr
+    harness.faults.release("delay")
+    for agent in (harness.start_agent("a", etcd, 1), server):
+        harness.check_result(agent)
+
+
+def test_refusal_does_not_end_an_agent_without_workers_that_has_seen_training(harness, etcd):
+    harness.write_job(400)
+    harness.add_step_delay()
+    agent = harness.start_agent("a", etcd, 1)
+    server = harness.start_agent("server", etcd, 1, "--workers=0")
+    harness.wait_for_event("agent_started", host="server")
+
+    def has_reported_commit():
+        status = read_latest_status([harness.state_directory / "server"])
+        return status and status.phase == "training" and status.committed_step
+
+    wait_until(has_reported_commit, "a commit in the status of the agent without workers")
+    agent.kill()
+    path = min((harness.job_path.parent / "train").glob("*.parquet"))
+    added_path = shutil.copy(path, path.with_name("added.parquet"))
+    assert "added.parquet" in harness.start_agent("a", etcd, 1).wait_for_exit(2).stderr
+    added_path.unlink()
+    harness.faults.release("delay")
+    for agent in (harness.start_agent("a", etcd, 1), server):
+        harness.check_result(agent)

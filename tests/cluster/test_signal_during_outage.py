@@ -1,5 +1,6 @@
 """SIGTERM while an outage of `commit.url` blocks the commit of the finished steps."""
 
+import re
 from dataclasses import replace
 
 import pytest
@@ -8,7 +9,9 @@ from shardembed.cluster.coordinator import decisions
 from shardembed.cluster.coordinator.observation import HandOverView, RetryState
 from shardembed.cluster.coordinator.rules.action import decide_action
 from shardembed.cluster.coordinator.rules.leaving import select_released_ids
+from shardembed.launcher.control import read_directory_status
 from tests.cluster.test_decisions import CLEAN_PROBE, IDS, POLICY, observe
+from tests.cluster.test_preemption import send_notice
 from tests.support.clusters import wait_until
 
 URL_POLICY = replace(POLICY, has_shared_storage=True)
@@ -67,3 +70,31 @@ def test_signal_to_one_member_replays_no_step(harness, etcd, is_readable):
     harness.faults.release("delay")
     harness.check_result(agents[0])
     assert harness.read_events("training_started")[-1]["step"] >= 3
+
+
+def test_signal_to_two_members_replays_no_step_while_the_url_hangs(harness, etcd):
+    url = harness.directory / "url"
+    harness.write_job(300, commit={"interval_steps": 1000, "url": str(url)})
+    harness.add_step_delay()
+    harness.faults.add_rule("step", "cluster.step", "delay", step=8)
+    points = ["commit.create", "commit.read"]
+    for point in points:
+        harness.faults.add_rule(
+            point, point, "block", path="/url/", after_rule="step", is_repeated=True
+        )
+    agents = {name: harness.start_agent(name, etcd, 3, "--host-timeout", 4) for name in "abc"}
+    harness.wait_for_fault("step")
+    leaving = send_notice(agents, "bc")
+    directory = harness.state_directory / "a"
+    wait_until(
+        lambda: re.search(f"signal.*{url.name}\\)", read_directory_status(directory).waiting_for),
+        "a status that names the signal and commit.url",
+    )
+    hand_over_time = harness.wait_for_event("files_handed_over")["time"]
+    harness.wait_for_event("phase_started", lambda event: event["time"] > hand_over_time)
+    for point in points:
+        harness.faults.release(point)
+    assert all(agent.get_summary(75)["committed_step"] >= 8 for agent in leaving.values())
+    harness.faults.release("delay")
+    harness.check_result(agents["a"])
+    assert harness.read_events("training_started")[-1]["step"] >= 8

@@ -1,5 +1,6 @@
 """A stop or a signal while the input storage or the disk of a member blocks the generation."""
 
+import datetime
 from dataclasses import replace
 
 import pytest
@@ -10,8 +11,8 @@ from shardembed.cluster.coordinator.decisions import Continue, Pause
 from shardembed.cluster.coordinator.observation import GenerationView
 from shardembed.cluster.coordinator.rules.action import decide_action
 from tests.cluster.test_decisions import IDS, POLICY, observe
-from tests.cluster.test_preemption import send_notice
-from tests.support.clusters import JOB_ID
+from tests.cluster.test_preemption import delete_disks, send_notice
+from tests.support.clusters import JOB_ID, wait_until
 
 # The progress timeout exceeds the tests' waits, so it cannot end the stalled generation.
 OPTIONS = ("--host-timeout", 4, "--progress-timeout", 1000)
@@ -91,3 +92,46 @@ def test_stalled_stop_discards_steps_only_to_protect_the_commit(
 ):
     observation = observe("abcd", changes, generation=replace(STALLED, **generation_changes))
     assert isinstance(decide_action(observation, POLICY), expected_type)
+
+
+@pytest.mark.parametrize("has_read_errors", [False, True])
+def test_deadline_publishes_the_model_during_an_input_outage(harness, etcd, has_read_errors):
+    add_input_stall(harness)
+    harness.faults.add_rule("error", "input.read", "reply_503", is_repeated=True, step=7)
+    for index in range(2):
+        harness.faults.add_rule(f"step-{index}", "cluster.step", "delay", step=7, host_index=index)
+    point = "cluster.pause" if has_read_errors else "cluster.control_loop"
+    harness.faults.add_rule("deadline", point, "reach_deadline", after_rule="step-0")
+    deadline = datetime.datetime.now(datetime.UTC) + datetime.timedelta(hours=1)
+    text = deadline.isoformat(timespec="seconds")
+    options = ["--set=training.stop_at_deadline=true", f'--set=training.deadline="{text}"']
+    agents = [harness.start_agent(name, etcd, 2, *OPTIONS, *options) for name in "ab"]
+    if has_read_errors:
+        for index in range(2):  # An error undoes a step that only one host has finished.
+            harness.wait_for_fault(f"step-{index}")
+        harness.faults.release("stall")
+    for agent in agents:
+        summary = agent.get_summary()
+        assert (summary["stop_reason"], summary["committed_step"]) == ("deadline", 7)
+    expected_digest = harness.reference[1][7]
+    assert expected_digest in (harness.output_directory / "model.json").read_text()
+    harness.check_history()
+
+
+def test_leaving_members_hand_over_during_a_blocked_adoption(harness, etcd):
+    harness.write_job(2000, commit={"interval_steps": 2000})
+    harness.add_step_delay()
+    harness.faults.add_rule("adoption", "cluster.adoption", "block", stage="announced")
+    options = (*OPTIONS, "--coordinator-hosts", 2)
+    agents = {name: harness.start_agent(name, etcd, 5, *options) for name in "abcde"}
+    harness.wait_for_event("step_committed")
+    wait_until(lambda: len(harness.read_events("training_started")) == 3, "3 members")
+    member_names = [event["host"] for event in harness.read_events("training_started")]
+    agents.pop(harness.get_coordinator_name()).kill()
+    harness.wait_for_fault("adoption")
+    delete_disks(harness, send_notice(agents, member_names))
+    harness.close()
+    with open_commit([str(harness.state_directory / name) for name in agents]) as commit:
+        assert commit.head.step == harness.read_events("step_committed")[-1]["step"]
+        assert all(each.endswith("is missing") for each in verify_commit(commit)["problems"])
+    harness.check_history()

@@ -3,9 +3,9 @@
 import contextlib
 import logging
 import re
-import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -15,6 +15,7 @@ from msgspec import Struct
 from shardembed.config.redaction import encode_redacted_json
 from shardembed.models.evaluation_result import LabelMetrics
 
+WRITE_TIMEOUT_SECONDS = 1.0
 EVENT_FILE_NAME = "events.jsonl"
 
 logger = logging.getLogger(__name__)
@@ -215,23 +216,38 @@ class AgentStoppedEvent(Event, frozen=True):
 
 
 class EventLog:
+    """Writes in its own thread, so that a blocked disk stops no heartbeat or control loop."""
+
     def __init__(self, directory: Path) -> None:
         self._path = directory / EVENT_FILE_NAME
-        self._lock = threading.Lock()
+        self._writer = ThreadPoolExecutor(1, "event-log")
+        self._overdue_write: Future[None] | None = None
         self.listeners: list[Callable[[Event], None]] = []
 
     def append(self, event: Event, details: Mapping[str, object] = {}) -> None:
         """Append one line from any thread. A full disk loses the line but not the job.
 
         `details` are further fields, for diagnosis. They have no schema and are never decoded.
+        It waits up to `WRITE_TIMEOUT_SECONDS` for the write, unless an earlier one is overdue.
         """
         line = encode_redacted_json({**msgspec.to_builtins(event), **details})
+        write = self._writer.submit(self._write_line, event, line)
+        if self._overdue_write is None or self._overdue_write.done():
+            try:
+                write.result(WRITE_TIMEOUT_SECONDS)
+            except TimeoutError:
+                self._overdue_write = write
+
+    def flush(self) -> None:
+        """Wait until all appended events are written."""
+        self._writer.submit(lambda: None).result()
+
+    def _write_line(self, event: Event, line: bytes) -> None:
         try:
             with self._path.open("ab", buffering=0) as file:
                 file.write(line + b"\n")
             for listener in self.listeners:
-                with self._lock:
-                    listener(event)
+                listener(event)
         except OSError as error:
             logger.warning("Cannot append %s to %s: %s", type(event).__name__, self._path, error)
 

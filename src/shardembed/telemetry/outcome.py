@@ -58,10 +58,11 @@ class Outcome(Struct, frozen=True, kw_only=True):
     def applies_to(self, fingerprints: tuple[str, ...] | None) -> bool:
         """`fingerprints` are an agent's, with and without its `[warm_start]`.
 
-        They are None while it starts, and empty if it has no workers.
+        They are None while it starts. An agent without workers has the `job_file_fingerprint` of
+        its `Host`, and none once it has seen the job train.
         """
         refused = set(self.refused_fingerprints)
-        return not refused or fingerprints == () or not refused.isdisjoint(fingerprints or ())
+        return not refused or not refused.isdisjoint(fingerprints or ())
 
     def limit_size(self) -> "Outcome":
         """Shorten all that grows with the job, if the outcome exceeds `MAX_OUTCOME_BYTES`."""

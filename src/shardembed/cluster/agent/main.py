@@ -51,6 +51,7 @@ def run_agent(
         check_directory_kind(directory, is_of_agent=True)
         disk_id = load_disk_id(directory, settings.job_id)
         events = EventLog(directory)
+        stack.callback(events.flush)
         events.append(AgentStartedEvent(pid=os.getpid()))
         if load_environment_handlers():
             events.append(FaultHandlerLoadedEvent(handler=os.environ[FAULT_HANDLER_VARIABLE]))

@@ -90,7 +90,7 @@ class Supervisor:
             self._set_coordinator,
             self._set_outcome,
         )
-        self._membership.fingerprints = None if launcher else ()
+        self._membership.fingerprints = None if launcher else (host.job_file_fingerprint,)
         self._heartbeat_client = HeartbeatClient(
             host, self._membership, self._set_outcome, self._reporter.describe_blocked_disk
         )
@@ -331,6 +331,8 @@ class Supervisor:
         status = self.get_status()
         if status.phase == "training":
             self._previous_outcome = None
+            if self._launcher is None:  # A later refusal is that of hosts that started later.
+                self._membership.fingerprints = ()
         if status.hosts and self.is_healthy():
             self._host.control_rpc.router.intermediaries = [each.address for each in status.hosts]
         if outcome := self._departure.find_outcome(now, self._build_signal_outcome):
@@ -346,7 +348,7 @@ class Supervisor:
             )
             previous, fingerprints = self._previous_outcome, self._membership.fingerprints
             self._set_outcome(recall_failure(outcome, previous, self._settings_hash, fingerprints))
-        # Each has its own thread, since an abort writes an event and so may block with the disk.
+        # Each has its own thread, since an abort or a resignation may block.
         for name, check in (("watchdog", self._check_progress), ("term", self._check_term)):
             if name not in self._checks or self._checks[name].done():
                 self._checks[name] = start_thread(name, check)

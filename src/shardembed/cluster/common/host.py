@@ -29,6 +29,7 @@ from shardembed.cluster.common.step_recorder import StepRecorder
 from shardembed.cluster.common.training_record import TrainingRecords
 from shardembed.cluster.common.workers import Workers
 from shardembed.config.deadline import parse_deadline
+from shardembed.config.identity import describe_arithmetic
 from shardembed.config.job import Job
 from shardembed.config.progress import FileOrder
 from shardembed.config.tables import TableLayout, build_table_layouts
@@ -95,6 +96,8 @@ def load_kernels() -> None:
 class Host:
     def __init__(self, job: Job, settings: AgentSettings, disk_id: str, events: EventLog) -> None:
         self.job = job
+        # The part of `PreparedJob.fingerprint` that an agent without workers knows too.
+        self.job_file_fingerprint = hash_value(describe_arithmetic(job))
         self.settings = settings
         self.events = events
         self.directory = Path(settings.state_directory)

@@ -407,6 +407,8 @@ class Coordinator:
                 self._membership.has_resigned_after_export |= state.failed_export_generation > 0
                 self.end_term()
             case decisions.End(exit_status, message, stop_reason, is_input_error, fingerprints):
+                if fingerprints:
+                    fingerprints += (self._host.job_file_fingerprint,)
                 outcome = Outcome(
                     exit_status=exit_status,
                     message=message,
@@ -473,8 +475,10 @@ class Coordinator:
     ) -> None:
         state, registry = self._state, self._state.registry
         members, member_ids = registry.get_heartbeats(decision.agent_ids), set(decision.agent_ids)
-        previous = state.last_monitor
+        previous, is_repair_urgent = state.last_monitor, False
         if state.hand_over:
+            has_failed = state.hand_over.build_view().error_message is not None
+            is_repair_urgent = has_failed and any(beat.is_leaving for beat in connected)
             state.hand_over.cancel()
         for agent_id in set(previous.driver.agent_ids if previous else ()) - member_ids:
             registry.count_failure(agent_id, tolerated_failure_count=1)
@@ -505,6 +509,7 @@ class Coordinator:
             is_coordinator_dedicated=policy.coordinator_host_count > 0
             and self._host.member.agent_id not in member_ids,
             required_host_count=policy.required_host_count,
+            is_repair_urgent=is_repair_urgent,
         )
         driver: GenerationDriver = (
             AdoptingDriver if isinstance(decision, Adoption) else GenerationDriver
@@ -515,6 +520,8 @@ class Coordinator:
             request,
             lambda changed: self._events.put(GenerationChanged(driver, changed)),
         )
+        if previous and previous.is_deadline_due():
+            driver.deadline_reached.set()
         state.monitor = state.last_monitor = GenerationMonitor(
             self._host, self._metadata, registry, self._planning, driver
         )
@@ -581,7 +588,7 @@ class Coordinator:
         connected_ids = {beat.member.agent_id for beat in connected}
         if absent := state.registry.get_heartbeats(sorted(silent_ids - connected_ids)):
             waiting_for = f"the silent host {absent[0].member.name}"
-        waiting_for = waiting_for or self._describe_obstacle()
+        waiting_for = self._describe_obstacles(waiting_for)
         self.status = build_job_status(
             self._host,
             connected,
@@ -633,16 +640,16 @@ class Coordinator:
             shared, snapshot.registered_ids, released_ids, dict(state.refusals), relay_addresses
         )
 
-    def _describe_obstacle(self) -> str:
-        """Return why a generation runs, or may run, without bringing the job forward."""
+    def _describe_obstacles(self, waiting_for: str) -> str:
+        """Add to `waiting_for` why a generation runs, or may run, without progress."""
         state, monitor = self._state, self._state.monitor
         reason = monitor.describe_storage_wait() if monitor else ""
         if reason and reason != state.storage_wait_reason:
             self._host.events.append(WaitingEvent(reason=reason))
         state.storage_wait_reason = reason
-        if state.history.is_progress(monitor.get_step() if monitor else None):
-            return reason
-        return state.history.describe_failure()
+        if not state.history.is_progress(monitor.get_step() if monitor else None):
+            waiting_for = waiting_for or state.history.describe_failure()
+        return "; ".join(filter(None, [waiting_for, reason]))
 
     def _needs_storage_checks(self, connected: Sequence[Heartbeat]) -> bool:
         """A generation ends at the first report, so only checks show which hosts are affected."""

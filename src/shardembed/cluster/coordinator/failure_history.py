@@ -69,6 +69,9 @@ class FailureHistory:
                 MIN_RETRY_SECONDS * 2 ** min(delay_count - 1, 16), MAX_RETRY_SECONDS
             )
 
+    def end_backoff(self) -> None:
+        self._retry_time = 0.0
+
     def record_training(self) -> None:
         """A generation has restored its commit, verified the digest and run a step."""
         self.needs_full_restore = False

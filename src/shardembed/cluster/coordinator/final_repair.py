@@ -11,6 +11,7 @@ from shardembed.checkpoint.piece_transfer import PieceTransfer
 from shardembed.cluster.common.messages import Heartbeat
 from shardembed.cluster.coordinator.decisions import Decision, PublishOutcome, Wait
 from shardembed.cluster.coordinator.early_repair import repair_latest_commit
+from shardembed.cluster.coordinator.hand_over import select_blocked_addresses
 from shardembed.cluster.coordinator.observation import Observation, Policy
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
@@ -61,9 +62,11 @@ class FinalRepair:
             )
             arguments = (self._checkpointer, transfer, cancellation)
             self._attempt = transfer, start_thread("final-repair", repair_latest_commit, *arguments)
-        if is_ending and self._attempt and not self._attempt[1].done():
-            return Wait("the repair of the last commit's redundancy")
-        return decision
+        if self._attempt is None or self._attempt[1].done():
+            return decision
+        blocked_addresses = select_blocked_addresses(connected, policy.timeouts.host_seconds)
+        self._attempt[0].avoid_receivers(blocked_addresses, ())
+        return Wait("the repair of the last commit's redundancy") if is_ending else decision
 
     def cancel(self) -> None:
         if self._attempt and not self._attempt[1].done():

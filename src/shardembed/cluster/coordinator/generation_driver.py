@@ -87,6 +87,8 @@ class GenerationRequest:
     pause_reason: str
     is_coordinator_dedicated: bool
     required_host_count: int = 1
+    # Set after a failed hand-over, when leaving hosts may still have the only copies of files.
+    is_repair_urgent: bool = False
 
 
 class TrainingRecord(msgspec.Struct, frozen=True):
@@ -162,6 +164,8 @@ class GenerationDriver:
             hardware, placement, baseline, previous_state or results[0]
         )
         self._update_state(baseline=baseline, warm_start_report=cluster_state.warm_start_report)
+        # A stop is agreed within a step, and that would wait for the input.
+        runs_steps = not (self.deadline_reached.is_set() and progress.step)
         if self._state.has_live_state:
             parts = self.result_collector.gather_results(get_commit_key(0), CommitPart)
             self._commit_snapshot(commits, parts, cluster_state)
@@ -179,10 +183,14 @@ class GenerationDriver:
             # A commit that only records the plan writes no row. A repair first waits for new steps.
             has_steps_left = progress.step < self._host.get_prepared_job().step_count
             defers_repair = not commits.is_redundant and has_steps_left
+            defers_repair &= not self.request.is_repair_urgent
             is_complete = is_unchanged and commits.is_redundant and not self._has_new_url(commits)
             starts_with_commit = self.request.requires_commit or not (is_complete or defers_repair)
+            starts_with_commit |= not runs_steps
         self._update_state(requires_commit=starts_with_commit or defers_repair)
-        self._start_training(progress, starts_with_commit, results, placement, cluster_state)
+        self._start_training(
+            progress, starts_with_commit, results, placement, cluster_state, runs_steps
+        )
         return self._follow_training(commits, cluster_state)
 
     def _has_new_url(self, commits: CommitCoordinator) -> bool:

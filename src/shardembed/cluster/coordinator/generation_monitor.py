@@ -150,6 +150,10 @@ class GenerationMonitor:
             deadline_seconds=deadline_seconds,
         )
 
+    def is_deadline_due(self) -> bool:
+        """Also valid after the generation has ended."""
+        return self._estimate_deadline_seconds(self.get_heartbeats()) <= 0
+
     def get_inactive_seconds(self) -> float:
         return self._host.clock.get_time() - self._activity_time
 
@@ -161,7 +165,9 @@ class GenerationMonitor:
         if any(beat.is_commit_running for beat in heartbeats):
             now = host.clock.get_time()
             seconds = max(seconds, now - max(self._commit_activity_time, self._store_wait_time))
-        if not host.job.commit.url or seconds < 2 * host.timeouts.host_seconds:
+        # `handle_leaving_hosts` may end a stopping generation after two host timeouts.
+        min_seconds = (1 if self.is_stopping else 2) * host.timeouts.host_seconds
+        if not host.job.commit.url or seconds < min_seconds:
             return ""
         subject = "a reply from" if call_time else "a commit that does not advance at"
         return f"{subject} commit.url ({redact_text(host.job.commit.url)})"

@@ -33,6 +33,11 @@ from shardembed.telemetry.events import FilesHandedOverEvent
 STORAGE_TIMEOUT_COUNT = 2
 
 
+def select_blocked_addresses(heartbeats: Sequence[Heartbeat], host_seconds: float) -> set[str]:
+    timeout = STORAGE_TIMEOUT_COUNT * host_seconds
+    return {beat.member.address for beat in heartbeats if beat.disk_blocked_seconds > timeout}
+
+
 def select_protected_head(
     job_head: CommitHead | None,
     leaving_heads: Sequence[CommitHead],
@@ -84,12 +89,12 @@ class HandOver:
         self._leaving, self._remaining = leaving, remaining
         self._proposed_head = proposed_head
         self._cancellation = Cancellation()
-        self._storage_timeout = STORAGE_TIMEOUT_COUNT * host.timeouts.host_seconds
         self._checkpointer = host.checkpointer
         self._shared_store: OptionalStore | None = None
         if store := host.checkpointer.locations.shared_store:
             # Without the URL, the remaining hosts need every file on their own disks.
-            self._shared_store = OptionalStore(store, self._storage_timeout)
+            timeout = STORAGE_TIMEOUT_COUNT * host.timeouts.host_seconds
+            self._shared_store = OptionalStore(store, timeout)
             self._checkpointer = host.checkpointer.replace_shared_store(self._shared_store)
         self._transfer = PieceTransfer(
             self._checkpointer,
@@ -113,9 +118,8 @@ class HandOver:
         """Keep a host with a blocked disk or a slow link from delaying the copies of the others."""
         if not self._task.done():
             slow_ids = {agent.agent_id for agent in agents if agent.delays_commits}
-            timeout = self._storage_timeout
             self._transfer.avoid_receivers(
-                {beat.member.address for beat in heartbeats if beat.disk_blocked_seconds > timeout},
+                select_blocked_addresses(heartbeats, self._host.timeouts.host_seconds),
                 {member.address for member in self._remaining if member.agent_id in slow_ids},
             )
 

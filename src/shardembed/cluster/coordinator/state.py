@@ -169,6 +169,9 @@ class CoordinatorState:
         agents = self.registry.build_views(snapshot.registered_ids, indices, now, history_id)
         agents = exclude_other_locations(agents)
         self._record_progress(agents, now)
+        ended = None if self.monitor else self.last_monitor
+        if ended and not ended.driver.deadline_reached.is_set() and ended.is_deadline_due():
+            self.history.end_backoff()  # The next generation needs no training input.
         previous = snapshot.state.generation
         generation = self.monitor.build_view() if self.monitor else None
         # The longest attempt and not the sum, or attempts that all fail would never end the job.

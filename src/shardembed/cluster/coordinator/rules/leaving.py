@@ -5,7 +5,7 @@ Their disks may be deleted when they exit. See journal/hand-over.md.
 
 from collections.abc import Iterable, Sequence
 
-from shardembed.cluster.common.messages import Failure
+from shardembed.cluster.common.messages import Failure, FailureKind
 from shardembed.cluster.coordinator.decisions import (
     Continue,
     Decision,
@@ -99,7 +99,9 @@ def handle_leaving_hosts(
     is_stalled &= generation.stopping_seconds > MAX_WAIT_SECONDS
     has_writable_receiver = not all(a.is_leaving or a.has_recent_disk_stall for a in connected)
     if is_endangered and is_stalled and has_writable_receiver and select_holders(connected):
-        return Pause(Failure(kind="peer", message=f"{description}, and the last commit stalled"))
+        # After a storage failure, `retry_blocked_commit` commits the steps once the URL answers.
+        kind: FailureKind = "storage" if policy.has_shared_storage else "peer"
+        return Pause(Failure(kind=kind, message=f"{description}, and the last commit stalled"))
     return interrupt_evaluation(generation) or Continue()
 
 

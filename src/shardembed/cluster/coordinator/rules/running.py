@@ -48,7 +48,7 @@ def can_recover_without_stalled_disks(
     usable_ids = {a.agent_id for a in select_ready(connected) if not a.is_backing_off} - stalled_ids
     stalled_member_count = len(stalled_ids.intersection(generation.agent_ids))
     is_restorable = policy.has_shared_storage or stalled_member_count < REDUNDANT_HOST_COUNT
-    # Logging the pause blocks the heartbeats of those hosts, and a minority's coordinator resigns.
+    # A stall of most disks has a common cause, which may end before the progress timeout.
     is_minority = 2 * stalled_member_count > len(connected)
     return len(usable_ids) >= policy.required_host_count and is_restorable and not is_minority
 
@@ -80,18 +80,21 @@ def decide_during_generation(
     if pause := handle_blocked_member(observation, generation, policy):
         return pause
     if generation.is_adopting:
-        return Continue()
+        # An adoption waits for the disks of all members, while their steps count as progress.
+        is_overdue = generation.age_seconds > policy.timeouts.host_seconds
+        departure = handle_leaving_hosts(observation, generation, policy) if is_overdue else None
+        return departure or Continue()
     connected = select_connected(observation, policy)
     ready = select_ready(connected)
     if refusal := find_refusal(observation, ready):
         return refusal
-    is_exit_requested = observation.is_stop_requested or any(a.is_leaving for a in connected)
-    if is_exit_requested and (pause := interrupt_input_stall(observation, generation, policy)):
+    is_ending = observation.is_stop_requested or generation.is_deadline_due
+    is_ending = is_ending or any(agent.is_leaving for agent in connected)
+    if is_ending and (pause := interrupt_input_stall(observation, generation, policy)):
         return pause
     if departure := handle_leaving_hosts(observation, generation, policy):
         return departure
     # A requested stop commits every step, however long that takes.
-    is_ending = is_exit_requested or generation.is_deadline_due
     is_running = generation.phase == "training" and not is_ending
     is_running = is_running and not select_silent_members(observation, policy)
     if is_running and (change := handle_stragglers(observation, generation, policy, ready)):
