@@ -9,7 +9,7 @@ of strings. A load or a resume in another process was refused. So was an unused 
 
 **Fix.** `program_slice.py` selects the functions that a call may run, and the statements of the import and the constructors
 that compute their inputs. `access_chains.py` lists their attributes and literal keys, and `unread_values.py` omits the others.
-Any other use of a container compares all of it. The record stores the omitted paths, so a load does not repeat the analysis.
+Any other use of a container compares all of it. The record stores the omitted paths, so a load repeats the analysis only after a difference.
 
 **Test.** `tests/models/test_unread_values.py`, and three former expected failures in `test_object_inspection.py`.
 They pass under Python 3.11 to 3.14.
@@ -24,5 +24,5 @@ from `numpy.empty` that the forward pass overwrites. Nothing shows that it is wr
 that marks uninitialized memory.
 
 **Cost.** The slice matches names, and is no proof for all Python programs. A key whose value reaches the model by a route that
-it does not follow, such as a library's global state or a string that another layer's constructor derives, is compared only
+it does not follow, such as a library's global state, is compared only
 through the outputs on fixed samples. The same holds for any config that the forward pass does not name.

@@ -71,6 +71,17 @@ COMPARES_ARGUMENT = pytest.mark.xfail(
             "self.width = len(CONFIG['indices'])",
             "CONFIG['scale'] * self.width",
         ),
+        (
+            DATACLASS + BLOCK.replace("config:", "cfg:").replace("= config", "= cfg"),
+            "config = CONFIG\nself.width, self.config = 1, config\nself.block = Block(config)",
+            "self.block(self.config.scale)",
+        ),
+        (
+            DICTIONARY,
+            "self.config = {'scale': 2, 'value': int(CONFIG['value'])}",
+            "self.config['scale']",
+        ),
+        (DATACLASS, "self.config = Config(2, value=CONFIG.value)", "self.config.scale"),
         pytest.param(DICTIONARY, "", "(lambda x: x['scale'])(CONFIG)", marks=COMPARES_ARGUMENT),
         pytest.param(
             "",
@@ -231,3 +242,45 @@ def test_record_does_not_list_the_keys_of_a_vocabulary(tmp_path):
     definitions = "VOCABULARY = {str(index): index for index in range(5000)}"
     job = create_model_job(tmp_path, "", "extra = VOCABULARY['1']", definitions)
     assert not describe_host(job)[0].code.constants.varying_numbers
+
+
+# A string is not compared, so only the key from which it is derived can show the change.
+LIMIT_LAYER = """
+def load_config(): return {{'value': read_setting()}}
+class Limit(nn.Module):
+    def __init__(self, {parameters}):
+        super().__init__()
+        self.cap = str({expression})
+    def forward(self, inputs): return inputs.clamp(max=float(self.cap))
+"""
+STORED_CONFIG = "config = load_config()\nself.config = config\n"
+
+
+@pytest.mark.parametrize("expression", ["cfg['value']", "max(cfg.values())"])
+@pytest.mark.parametrize(
+    ("parameters", "constructor"),
+    [
+        ("cfg", STORED_CONFIG + "self.limit = Limit(config)"),
+        ("width, *, cfg", STORED_CONFIG + "self.limit = Limit(1, cfg=config)"),
+        ("a, b, cfg", STORED_CONFIG + "self.limit = Limit(*[1, 2], config)"),
+        ("cfg", "c = load_config()\nself.width, self.config = 1, c\nself.limit = Limit(c)"),
+        ("cfg", "c = self.config = load_config()\nself.limit = Limit(c)"),
+        ("cfg", "c = load_config()\nself.config = dict(c or {})\nself.limit = Limit(c)"),
+    ],
+)
+def test_key_that_a_sublayer_constructor_reads_is_compared(
+    tmp_path, parameters, constructor, expression
+):
+    definitions = LIMIT_LAYER.format(parameters=parameters, expression=expression)
+    forward = "dense = self.limit(dense)"
+    job = create_model_job(tmp_path, constructor, forward, definitions, setting=TRAINED_CAP)
+    check_hosts_differ(tmp_path, job)
+
+
+@pytest.mark.parametrize("expression", ["cfg['value']", "load_config()['value']"])
+def test_key_that_a_constructor_reads_from_another_copy_is_compared(tmp_path, expression):
+    definitions = LIMIT_LAYER.format(parameters="cfg", expression=expression)
+    constructor = "self.config = load_config()\nself.limit = Limit(load_config())"
+    forward = "dense = self.limit(dense)"
+    job = create_model_job(tmp_path, constructor, forward, definitions, setting=TRAINED_CAP)
+    check_hosts_differ(tmp_path, job)

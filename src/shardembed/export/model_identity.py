@@ -10,7 +10,7 @@ from shardembed.config.job import Job
 from shardembed.config.redaction import redact_exported_job
 from shardembed.export.index import ExportIndex, compute_checksum
 from shardembed.export.provenance import Provenance, hash_document
-from shardembed.models.layout import DenseLayout, ModelConstants
+from shardembed.models.layout import LEGACY_PROBE_COUNT, DenseLayout
 
 # These change a score only through the weights. Every other setting counts, so a new one is safe.
 TRAINING_ONLY_SETTINGS = (
@@ -24,8 +24,6 @@ TRAINING_ONLY_SETTINGS = (
     "training.portable_arithmetic",
     "training.warmup_steps",
 )
-# The length of `ModelConstants.probe_logits` identifies a record of release 0.4.0.
-LEGACY_PROBE_COUNT = 2
 
 
 class ModelIdentity(NamedTuple):
@@ -71,14 +69,10 @@ def hash_definition(job: Job, dense_layout: DenseLayout) -> str:
 
 def has_same_constants(layout: DenseLayout, stored: DenseLayout) -> bool:
     """A constant that only one record has counts as changed, unless 0.4.0 did not record it."""
-
-    def get_paths(record: ModelConstants) -> set[str]:
-        return {*record.numbers, *record.arrays, *record.nested}
-
     constants, stored_constants = (each.code and each.code.constants for each in (layout, stored))
     if not (constants and stored_constants):
         return False
-    paths, stored_paths = get_paths(constants), get_paths(stored_constants)
+    paths, stored_paths = constants.get_paths(), stored_constants.get_paths()
     if len(stored_constants.probe_logits) == LEGACY_PROBE_COUNT:
         # That release also recorded the arrays that the code does not read.
         paths = {path for path in stored_paths if path in paths or constants.is_unread(path)}

@@ -13,9 +13,9 @@ LENGTH_SUFFIX = "len()"  # Ends a chain that is the argument of the built-in `le
 class AccessChain(NamedTuple):
     """A use of a variable or an attribute. Any part of the value after `suffixes` may be read."""
 
-    name: str
+    name: str  # Empty for another expression, such as a call.
     suffixes: tuple[str, ...]  # As in the path of a constant, such as (".limits", "['cap']").
-    node: ast.Name | ast.Attribute
+    node: ast.AST
 
 
 def get_identifier(node: ast.AST) -> str | None:
@@ -55,6 +55,8 @@ def iterate_access_chains(tree: ast.AST, bound_names: Collection[str]) -> Iterat
             case ast.Call(ast.Name("super")) | ast.arg():  # `arg` has only an annotation.
                 pass
             case _:
+                if suffixes:
+                    yield AccessChain("", suffixes, node)
                 annotations = [getattr(node, field, None) for field in ("annotation", "returns")]
                 children = ast.iter_child_nodes(node)
                 pending += [(child, ()) for child in children if child not in annotations]

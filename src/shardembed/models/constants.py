@@ -4,6 +4,7 @@ A factory can read them from a file or the environment, so the same code may bui
 when a model is loaded. Small constants are restored. Any other change that shows is refused.
 """
 
+import contextlib
 import functools
 import math
 import sys
@@ -36,15 +37,23 @@ from shardembed.models.inspection import (
     list_children,
 )
 from shardembed.models.layout import (
+    LEGACY_PROBE_COUNT,
+    NON_NUMERIC_PREFIX,
     PROBE_KEY,
+    UNREAD_PREFIX,
     ArrayConstant,
     ModelConstants,
     describe_constant,
     has_same_logits,
+    list_path_prefixes,
 )
 from shardembed.models.replaced_numbers import affects_result, list_variable_bindings
 from shardembed.models.runner import DenseRunner
-from shardembed.models.unread_values import find_unread_paths, remove_unread_values
+from shardembed.models.unread_values import (
+    find_unread_paths,
+    has_only_user_methods,
+    remove_unread_values,
+)
 from shardembed.models.varying_numbers import (
     classify_varying_numbers,
     collect_loss_variables,
@@ -61,6 +70,7 @@ PROBE_SAMPLE_COUNT = 8
 PROBE_DENSE_SCALES = (1.0, 1000.0, -1000.0, 1e6)  # Records before 0.4.1 have the first two.
 PROBE_VECTOR_SCALE = 0.5
 MAX_SEPARATE_NUMBER_COUNT = 1024  # Of one attribute.
+EMPTY_CHECKSUM = xxhash.xxh3_64_hexdigest(b"[]")  # Of an empty container, in `hash_numbers`.
 
 # By module and path, the hash of each variable before the first pass in this process.
 initial_variable_hashes: WeakKeyDictionary[ModuleType, dict[str, str | None]] = WeakKeyDictionary()
@@ -203,6 +213,15 @@ def select_unchanged_variables(variables: dict[str, object]) -> dict[str, object
     }
 
 
+def find_changed_variables(
+    variables: dict[str, object], unchanged_paths: Collection[str]
+) -> list[str]:
+    """Return the paths of those whose numbers or arrays differ from `record_initial_variables`."""
+    others = {path: variables[path] for path in sorted(variables) if path not in unchanged_paths}
+    hashes = hash_values(others)
+    return [path for path in others if get_initial_hashes(path).get(path) != hashes.get(path)]
+
+
 def collect_unchanged_variables(runner: DenseRunner) -> dict[str, object]:
     """Return the variables of the model and the loss that no pass changes."""
     if not hash_values(collect_variables(runner)):
@@ -308,17 +327,20 @@ def record_constants(runner: DenseRunner) -> tuple[ModelConstants | None, dict[s
     ignored_paths = find_ignored_numbers(runner, attributes, numbers)
     ignored_paths |= find_uninitialized_arrays(runner, attributes)
     varying_numbers = {path: numbers.pop(path) for path in sorted(ignored_paths & numbers.keys())}
-    varying_numbers |= dict.fromkeys(sorted(ignored_paths - attributes.keys()), 0)
+    varying_numbers |= dict.fromkeys(sorted(ignored_paths - varying_numbers.keys()), 0)
     varying_numbers |= dict.fromkeys(sorted(unread_paths), 0)
     values = remove_numbers(remove_unread_values(attributes, unread_paths), ignored_paths)
     hashes, arrays, byte_count = hash_values(values), {}, 0
+    varying_numbers |= {NON_NUMERIC_PREFIX + path: 0 for path in values if path not in hashes}
     for path, array in sorted(collect_arrays(values).items(), key=lambda item: item[1].nbytes):
         byte_count += array.nbytes * (path in attributes)
         arrays[path] = describe_array(array, path in attributes and byte_count <= MAX_STORED_BYTES)
     nested = hash_numbers({path: values[path] for path in values if path not in numbers})
     variables = remove_unread_values(collect_unchanged_variables(runner), unread_paths)
     hashes |= hash_values(remove_numbers(variables, ignored_paths))
-    variables = {key: variables[key] for key in collect_globals(runner.module) if key in variables}
+    model_variables = collect_globals(runner.module)
+    varying_numbers |= dict.fromkeys(find_changed_variables(model_variables, variables), 0)
+    variables = {path: variables[path] for path in model_variables if path in variables}
     variables = remove_numbers(variables, ignored_paths)
     arrays |= {path: describe_array(array) for path, array in collect_arrays(variables).items()}
     nested |= hash_numbers(variables)
@@ -342,6 +364,8 @@ def restore_constants(runner: DenseRunner, constants: ModelConstants) -> None:
         if path in numbers and is_storable_number(layer, name, value):
             if value != numbers[path]:
                 setattr(layer, name, numbers[path])
+        elif value is None and path in constants.numbers:
+            setattr(layer, name, numbers[path])
         elif (stored := constants.arrays.get(path)) and stored.content is not None:
             current = dict(iterate_arrays(path, value)).get(path)
             if current is not None and describe_array(current, is_stored=True) != stored:
@@ -350,21 +374,105 @@ def restore_constants(runner: DenseRunner, constants: ModelConstants) -> None:
                 setattr(layer, name, torch.tensor(array).to(value) if is_tensor else array)  # type: ignore[call-overload]
 
 
+def compare_constants(
+    values: dict[str, object], constants: ModelConstants, unread_paths: set[str]
+) -> tuple[str | None, dict[str, bool]]:
+    """Return the path of a different value, and the paths that only one of the arguments has.
+
+    Each of the latter maps to whether it is that of an array.
+    """
+    varying_paths = set(constants.varying_numbers)
+    values = remove_unread_values(values, varying_paths | unread_paths)
+    values = remove_numbers(values, varying_paths)
+    arrays, nested = collect_arrays(values), hash_numbers(values)
+    described = {path: describe_array(arrays[path]) for path in arrays if path in constants.arrays}
+    difference = constants.find_difference(ModelConstants({}, described, (), nested))
+    stored_paths = constants.get_paths()
+    if len(constants.probe_logits) == LEGACY_PROBE_COUNT:  # That release recorded other paths.
+        leaves = (leaf for item in values.items() for leaf in iterate_leaves(*item))
+        paths = stored_paths & {path for path, leaf in leaves if leaf is None}
+    else:
+        paths = stored_paths ^ {*arrays, *nested}
+    checksums = nested | constants.nested
+    return difference, {
+        path: path in arrays or path in constants.arrays
+        for path in sorted(paths)
+        if checksums.get(path) != EMPTY_CHECKSUM
+        and varying_paths.isdisjoint(list_path_prefixes(path))
+        and not any(UNREAD_PREFIX + each in unread_paths for each in list_path_prefixes(path))
+    }
+
+
+def remove_library_attributes(
+    unmatched_paths: Collection[str], module: nn.Module, constants: ModelConstants
+) -> list[str]:
+    """Omit the attributes that another release of a library may have added or removed.
+
+    Such a layer keeps other attributes, unlike one that a layer of another class has replaced.
+    """
+    matched_paths = constants.get_paths().difference(unmatched_paths)
+    layer_paths = {path.rpartition(".")[0] for path in matched_paths}
+    layer_paths &= {path for path, x in module.named_modules() if not has_only_user_methods(x)}
+    stored_paths = {prefix for path in constants.get_paths() for prefix in list_path_prefixes(path)}
+    common_paths = {
+        path
+        for path in collect_values(module)
+        if path in stored_paths or NON_NUMERIC_PREFIX + path in constants.varying_numbers
+    }
+    return [
+        path
+        for path in unmatched_paths
+        if ":" in path.partition("[")[0]  # A variable.
+        or path.rpartition(".")[0] not in layer_paths
+        or common_paths.intersection(list_path_prefixes(path))
+    ]
+
+
+def find_cache_paths(
+    runner: DenseRunner, values: dict[str, object], constants: ModelConstants
+) -> set[str]:
+    """Return the paths in `values` that may depend on the passes of other instances."""
+    paths, hashes = set[str](), hash_values(values)
+    for path, value in collect_values(DenseRunner(runner.job).module).items():
+        array_paths = collect_arrays({path: value}).keys()
+        if value is values.get(path) and array_paths & constants.arrays.keys():
+            paths |= array_paths - constants.arrays.keys()  # This process may have added them.
+    compute_probe_logits(runner)
+    synthetic = create_synthetic_input(runner.spec, get_synthetic_sample_count(runner.job), key=0)
+    with contextlib.suppress(InvalidJobError, SystemExit):
+        runner.train_micro_batch(*synthetic, 0, 0)
+    return paths | {path for path, _ in hashes.items() ^ hash_values(values).items()}
+
+
+def find_changed_constant(runner: DenseRunner, constants: ModelConstants) -> str | None:
+    """Return the path of a constant that has changed, appeared or disappeared since training."""
+    variables = collect_globals(runner.module)
+    unchanged = select_unchanged_variables(variables)
+    unread_paths = {UNREAD_PREFIX + path for path in find_changed_variables(variables, unchanged)}
+    values = collect_values(runner.module) | select_variables(unchanged)
+    values |= {path: unchanged[path] for path in unchanged if path in constants.nested}
+    path, unmatched = compare_constants(values, constants, unread_paths)
+    if path or unmatched:  # The record cannot list an unread key that was added after training.
+        array_paths = {path for path, is_array in unmatched.items() if is_array}
+        number_paths = {
+            path
+            for path in unmatched
+            if path in constants.numbers or isinstance(values.get(path), Number)
+        }
+        unread_paths |= find_unread_paths(runner, number_paths, array_paths)
+        path, unmatched = compare_constants(values, constants, unread_paths)
+    if path or not (paths := remove_library_attributes(unmatched, runner.module, constants)):
+        return path
+    cache_paths = find_cache_paths(runner, values, constants)
+    return next((path for path in paths if cache_paths.isdisjoint(list_path_prefixes(path))), None)
+
+
 def check_constants(runner: DenseRunner, constants: ModelConstants) -> None:
     """Raise InvalidJobError if a constant of `runner` differs after `restore_constants`.
 
     This runs the module on other weights than the trained ones, so it must not serve afterward.
     """
-    attributes = collect_values(runner.module)
-    values = attributes | select_unchanged_variables(collect_globals(runner.module))
-    values = remove_unread_values(values, constants.varying_numbers)
-    values = remove_numbers(values, set(constants.varying_numbers))
-    arrays = {
-        path: describe_array(array)
-        for path, array in collect_arrays(values).items()
-        if path in constants.arrays
-    }
-    path = constants.find_difference(ModelConstants({}, arrays, (), hash_numbers(values)))
+    path = find_changed_constant(runner, constants)
     remedy = (
         "Restore the files and environment variables that model.factory reads. To store a value "
         "with the model, make it a persistent buffer"

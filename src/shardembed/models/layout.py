@@ -16,6 +16,9 @@ LOGIT_TOLERANCE = 1e-4
 PROBE_KEY = "outputs on fixed samples"
 # Before the path of a value that the code does not read, or of which it reads only the length.
 UNREAD_PREFIX, LENGTH_PREFIX = "unread ", "length "
+NON_NUMERIC_PREFIX = "non-numeric "  # Before that of an attribute without numbers or arrays.
+# The length of `ModelConstants.probe_logits` identifies a record of release 0.4.0.
+LEGACY_PROBE_COUNT = 2
 
 # The bag lengths of the fixed micro-batches. The first pattern that the model accepts is used.
 LengthPattern = Literal["independent", "aligned", "full"]
@@ -94,12 +97,16 @@ class ModelConstants(Struct, frozen=True, omit_defaults=True):
     nested: dict[str, str] = {}
     # Like `numbers`, but different in each process. They are restored, and never compared.
     # For an element of a container, only the path counts: `nested` omits it.
-    # The same holds for a path after UNREAD_PREFIX or LENGTH_PREFIX.
+    # The same holds for an uninitialized array, a variable that a pass changes, and a path after
+    # UNREAD_PREFIX, LENGTH_PREFIX or NON_NUMERIC_PREFIX.
     varying_numbers: dict[str, bool | int | float] = {}
+
+    def get_paths(self) -> set[str]:
+        return {*self.numbers, *self.arrays, *self.nested}
 
     def is_unread(self, path: str) -> bool:
         """Return whether the code reads neither the value at `path` nor a container of it."""
-        parents = [path[:index] for index, character in enumerate(f"{path}.") if character in ".["]
+        parents = list_path_prefixes(path)
         keys = (prefix + parent for prefix in (UNREAD_PREFIX, LENGTH_PREFIX) for parent in parents)
         return any(key in self.varying_numbers for key in keys)
 
@@ -192,6 +199,11 @@ def has_same_logits(expected: NDArray, actual: NDArray) -> bool:
     return expected.shape == actual.shape and np.allclose(
         actual[is_finite], expected[is_finite], rtol=0, atol=tolerance
     )
+
+
+def list_path_prefixes(path: str) -> list[str]:
+    """Return the paths of the containers of a constant, outermost first, and then `path`."""
+    return [path[:index] for index, character in enumerate(f"{path}.") if character in ".["]
 
 
 def describe_constant(path: str) -> str:

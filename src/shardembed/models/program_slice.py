@@ -5,7 +5,8 @@ Names are matched without their scopes, which can only select too much.
 
 import ast
 import builtins
-from collections.abc import Callable, Iterable
+import itertools
+from collections.abc import Callable, Iterable, Iterator
 from typing import TypeVar
 
 from shardembed.models.access_chains import (
@@ -22,6 +23,7 @@ GENERATOR_NAMES = {"eval", "exec", "attrgetter", "methodcaller"}
 DYNAMIC_NAMES = REFLECTION_NAMES | {"globals", "locals", "getmembers", "import_module"}
 DYNAMIC_NAMES |= {"getattr_static", "f_globals", "f_locals"}
 HARMLESS_SPECIAL_NAMES = {"__name__", "__qualname__", "__file__", "__version__", "__call__"}
+COPY_NAMES = {"dict", "copy", "deepcopy"}
 # These do not store the decorated definition elsewhere.
 PLAIN_DECORATORS = {"dataclass", "property", "classmethod", "staticmethod", "no_grad"}
 # Given a layer, these read only its tensors and the attributes of their own classes.
@@ -84,24 +86,42 @@ class ProgramSlice:
     def calls_unknown_library(self) -> bool:
         return bool(self._runtime_names & self._collect_library_names())
 
-    def list_attribute_sources(self) -> list[tuple[str, ast.Name]]:
-        """Return the attribute's name and the variable of each statement `owner.name = value`."""
-        return [
-            (target.attr, node.value)
-            for node in self._nodes
-            if isinstance(node, ast.Assign | ast.AnnAssign) and isinstance(node.value, ast.Name)
-            for target in (node.targets if isinstance(node, ast.Assign) else [node.target])
-            if isinstance(target, ast.Attribute)
-        ]
+    def list_aliases(self) -> list[tuple[ast.expr, ast.expr]]:
+        """Return the targets and the values of attribute assignments and constructor arguments."""
+        aliases: list[tuple[ast.expr, ast.expr]] = []
+        for node in self._nodes:
+            if isinstance(node, ast.Assign | ast.AnnAssign) and node.value:
+                targets = node.targets if isinstance(node, ast.Assign) else [node.target]
+                for target, value in itertools.product(targets, [*targets, node.value]):
+                    aliases += iterate_attribute_sources(target, value)
+            elif isinstance(node, ast.Call):
+                classes = [each for each in self._classes if each.name == get_identifier(node.func)]
+                if len(classes) == 1:
+                    aliases += bind_constructor_arguments(classes[0], node)
+        return aliases
 
     def collect_transferred_nodes(self) -> set[ast.AST]:
-        """Return what is stored in an attribute, returned, or passed to a class of the user."""
-        nodes: set[ast.AST] = {variable for _, variable in self.list_attribute_sources()}
+        """Return the expressions that are returned, or that `list_aliases` gives another name."""
+        nodes: set[ast.AST] = {value for _, value in self.list_aliases()}
         nodes.update(node.value for node in self._select_nodes(ast.Return) if node.value)
-        for call in self._select_nodes(ast.Call):
-            if get_identifier(call.func) in self._class_names:
-                nodes.update(call.args, (keyword.value for keyword in call.keywords))
         return nodes
+
+    def collect_setup_accesses(self) -> set[tuple[str, ...]]:
+        """Return the suffixes of `setup_chains`, without copies such as `{"key": other["key"]}`."""
+        parameters = {node.arg for node in self._select_nodes(ast.arg)}
+        entries: list[tuple[object, ast.expr]] = [
+            (x.arg, x.value) for x in self._select_nodes(ast.keyword) if x.arg not in parameters
+        ]
+        for node in self._select_nodes(ast.Dict):
+            items = zip(node.keys, node.values, strict=True)
+            entries += [(key.value, value) for key, value in items if isinstance(key, ast.Constant)]
+        copies = {
+            chain
+            for key, value in entries
+            for chain in self._list_chains([value])
+            if chain.suffixes[-1:] in ((f".{key}",), (f"[{key!r}]",))
+        }
+        return {x.suffixes for x in self.setup_chains if x.suffixes and x not in copies}
 
     def _select_nodes(self, node_type: type[Node]) -> list[Node]:
         return [node for node in self._nodes if isinstance(node, node_type)]
@@ -187,6 +207,40 @@ class ProgramSlice:
 
 def get_imported_name(alias: ast.alias) -> str:
     return alias.asname or get_top_level_name(alias.name)
+
+
+def iterate_attribute_sources(
+    target: ast.expr, value: ast.expr
+) -> Iterator[tuple[ast.Attribute, ast.Name]]:
+    """Yield each attribute of `target` with the variables of `value` that it may store or copy."""
+    match target, value:
+        case ast.Attribute() as attribute, ast.Name() as variable:
+            yield attribute, variable
+        case ast.Tuple(targets), ast.Tuple(values) if len(targets) == len(values):
+            for pair in zip(targets, values, strict=True):
+                yield from iterate_attribute_sources(*pair)
+        case _, ast.BoolOp(_, operands):
+            for operand in operands:
+                yield from iterate_attribute_sources(target, operand)
+        case _, ast.Call(ast.Attribute(original, "copy"), [], []):
+            yield from iterate_attribute_sources(target, original)
+        case _, ast.Call(function, [original]) if get_identifier(function) in COPY_NAMES:
+            yield from iterate_attribute_sources(target, original)
+
+
+def bind_constructor_arguments(
+    definition: ast.ClassDef, call: ast.Call
+) -> list[tuple[ast.Name, ast.Name]]:
+    """Return the parameter and the variable of each argument whose parameter is certain."""
+    methods = [node for node in definition.body if isinstance(node, ast.FunctionDef)]
+    signatures = [method.args for method in methods if method.name == "__init__"]
+    if len(signatures) != 1 or any(isinstance(each, ast.Starred) for each in call.args):
+        return []
+    names = [each.arg for each in signatures[0].posonlyargs + signatures[0].args][1:]
+    arguments = dict(zip(names, call.args, strict=False))
+    names += [each.arg for each in signatures[0].kwonlyargs]
+    arguments |= {each.arg: each.value for each in call.keywords if each.arg and each.arg in names}
+    return [(ast.Name(name), x) for name, x in arguments.items() if isinstance(x, ast.Name)]
 
 
 def collect_method_names(definition: ast.ClassDef) -> set[str]:

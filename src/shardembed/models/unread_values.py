@@ -25,7 +25,7 @@ from shardembed.models.inspection import (
     list_fields,
     list_items,
 )
-from shardembed.models.layout import LENGTH_PREFIX, UNREAD_PREFIX
+from shardembed.models.layout import LENGTH_PREFIX, UNREAD_PREFIX, list_path_prefixes
 from shardembed.models.program_slice import KNOWN_PACKAGES, ProgramSlice
 from shardembed.models.runner import DenseRunner
 from shardembed.models.sources import (
@@ -79,18 +79,23 @@ def selects_stored_children(value: object, suffixes: set[str]) -> bool:
     return suffixes <= {f".{name}" for name in (list_fields(value) or {}).keys() - computed_names}
 
 
-def iterate_unread_paths(path: str, value: object, accesses: Accesses) -> Iterator[str]:
+def iterate_unread_paths(
+    path: str, value: object, accesses: Accesses, setup_accesses: Accesses
+) -> Iterator[str]:
+    """`setup_accesses` apply to every container: a constructor may have it under any name."""
     if () in accesses or callable(value):
         return
+    children = dict(list_children(value) or ())
+    accesses = accesses | {access for access in setup_accesses if access[0] in children}
     suffixes = {access[0] for access in accesses}
     if not suffixes:
         yield UNREAD_PREFIX + path
     elif suffixes == {LENGTH_SUFFIX} and type(value) in (*DICTIONARY_TYPES, list, tuple):
         yield LENGTH_PREFIX + path
     elif selects_stored_children(value, suffixes):
-        for suffix, child in list_children(value) or ():
+        for suffix, child in children.items():
             child_accesses = {access[1:] for access in accesses if access[0] == suffix}
-            yield from iterate_unread_paths(path + suffix, child, child_accesses)
+            yield from iterate_unread_paths(path + suffix, child, child_accesses, setup_accesses)
 
 
 def build_program_slice(job: Job, functions: list[FunctionType]) -> ProgramSlice:
@@ -102,25 +107,40 @@ def build_program_slice(job: Job, functions: list[FunctionType]) -> ProgramSlice
     return ProgramSlice(trees, entry_names, (job.model.factory or "").partition(":")[2])
 
 
+def group_aliases(program: ProgramSlice) -> dict[str, set[str]]:
+    """Return the names that may refer to the same value. That of an attribute starts with a dot."""
+    groups: dict[str, set[str]] = {}
+    for pair in program.list_aliases():
+        names = [f".{x.attr}" if isinstance(x, ast.Attribute) else ast.unparse(x) for x in pair]
+        group = set(names).union(*(groups.get(name, ()) for name in names))
+        groups |= dict.fromkeys(group, group)
+    return groups
+
+
 def collect_accesses(program: ProgramSlice) -> tuple[dict[str, Accesses], dict[str, Accesses]]:
     """Return the accesses by name: those of a variable, and those of a layer's attribute."""
     variables, attributes = defaultdict[str, Accesses](set), defaultdict[str, Accesses](set)
-    aliases = defaultdict[str, set[str]](set)
-    for name, variable in program.list_attribute_sources():
-        aliases[variable.id].add(name)
-    # Another layer that receives the same config has its own attribute, which is compared.
+    groups = group_aliases(program)
     transferred = program.collect_transferred_nodes() - {x.node for x in program.runtime_chains}
     for name, suffixes, node in program.runtime_chains + program.setup_chains:
         variables[name].add(suffixes)
+        aliases = set() if node in transferred else groups.get(name, set())
         if isinstance(node, ast.Attribute):
-            attributes[name].add(suffixes)
-        for alias in () if node in transferred else aliases[name]:
-            attributes[alias].add(suffixes)
+            aliases = aliases | groups.get(f".{name}", {f".{name}"})
+        for alias in aliases:
+            if alias.startswith("."):
+                attributes[alias[1:]].add(suffixes)
     return variables, attributes
 
 
-def find_unread_paths(runner: DenseRunner) -> set[str]:
-    """Return the paths of the unread values, each after UNREAD_PREFIX or LENGTH_PREFIX."""
+def find_unread_paths(
+    runner: DenseRunner, number_paths: Collection[str] = (), array_paths: Collection[str] = ()
+) -> set[str]:
+    """Return the paths of the unread values, each after UNREAD_PREFIX or LENGTH_PREFIX.
+
+    `number_paths` and `array_paths` are additional attributes to examine, which may be absent.
+    Of the latter, one that only a constructor reads is an initial value, and counts as unread.
+    """
     loss = runner.loss_function if runner.job.model.loss else None
     if not is_inspectable(loss):
         return set()
@@ -147,10 +167,17 @@ def find_unread_paths(runner: DenseRunner) -> set[str]:
     for path, value in variables.items():
         if (found := find_variable_owner(path)) and found[1] in variable_accesses:
             candidates.append((path, found[0], value, variable_accesses[found[1]]))
-    unread_paths = set[str]()
+    layers = dict(runner.module.named_modules())
+    runtime_names = {chain.name for chain in program.runtime_chains}
+    for path in (*number_paths, *array_paths):
+        prefix, _, name = path.rpartition(".")
+        read_names = runtime_names if path in array_paths else attribute_accesses
+        if prefix in layers and name.isidentifier() and name not in read_names:
+            candidates.append((path, layers[prefix], None, set()))
+    unread_paths, setup_accesses = set[str](), program.collect_setup_accesses()
     for path, owner, value, accesses in candidates:
         if has_only_user_methods(owner) and (type(owner) is ModuleType or not passes_layer):
-            paths = list(iterate_unread_paths(path, value, accesses))
+            paths = list(iterate_unread_paths(path, value, accesses, setup_accesses))
             unread_paths.update(paths if len(paths) <= MAX_UNREAD_PATH_COUNT else ())
     # The constructor of a config may derive one of its attributes from another.
     own_suffixes = tuple(
@@ -159,11 +186,13 @@ def find_unread_paths(runner: DenseRunner) -> set[str]:
     return {path for path in unread_paths if not path.endswith(own_suffixes)}
 
 
-def remove_unread_children(path: str, value: object, unread_paths: Collection[str]) -> object:
+def remove_unread_children(
+    path: str, value: object, unread_paths: Collection[str], parent_paths: Collection[str]
+) -> object:
     """Return a copy of `value` in which the remaining values have the same paths."""
     if LENGTH_PREFIX + path in unread_paths:
         return len(list_items(value) or ())
-    if not any(f" {path}." in each or f" {path}[" in each for each in unread_paths):
+    if UNREAD_PREFIX + path not in parent_paths and LENGTH_PREFIX + path not in parent_paths:
         return value
     if (items := list_items(value)) is not None:
         children = {key: (f"{path}[{format_key(key)}]", item) for key, item in items}
@@ -172,7 +201,7 @@ def remove_unread_children(path: str, value: object, unread_paths: Collection[st
     else:
         return value
     remaining: dict = {
-        key: remove_unread_children(child_path, child, unread_paths)
+        key: remove_unread_children(child_path, child, unread_paths, parent_paths)
         for key, (child_path, child) in children.items()
         if UNREAD_PREFIX + child_path not in unread_paths
     }
@@ -182,8 +211,9 @@ def remove_unread_children(path: str, value: object, unread_paths: Collection[st
 def remove_unread_values(
     values: dict[str, object], unread_paths: Collection[str]
 ) -> dict[str, object]:
+    parent_paths = {parent for path in unread_paths for parent in list_path_prefixes(path)[:-1]}
     return {
-        path: remove_unread_children(path, value, unread_paths)
+        path: remove_unread_children(path, value, unread_paths, parent_paths)
         for path, value in values.items()
         if UNREAD_PREFIX + path not in unread_paths
     }

@@ -1,0 +1,154 @@
+"""A load restores or refuses a constant that only training or only the loaded model has."""
+
+import numpy as np
+import pytest
+from torch import nn
+
+from shardembed.cluster.common.identity import check_same_identity
+from shardembed.errors import InvalidJobError
+from shardembed.reference.trainer import run_reference
+from tests.models.test_constant_identity import TRAINED_CAP, change_setting, describe_host
+from tests.models.test_object_inspection import LOSS, predict_rows
+from tests.support.stateful_models import create_model_job
+
+CAP_FORWARD = "extra = dense[:, 0].clamp(max=float({} or 1e30)) / 1e12\ndense = dense.clamp(-1, 1)"
+CAP_CONFIG = {"run_id": 1, "cap": TRAINED_CAP}
+LIBRARY_SUBCLASS = "class Block(nn.Linear): pass"
+OPTIONAL_TENSOR = "read_setting() and torch.tensor(float(read_setting()))"
+# The definitions, the constructor, the expression of the cap, and two settings.
+OPTIONAL_CAPS = {
+    f"{owner}_{name}": (*code, [CAP_CONFIG, {"run_id": 2} | entries])
+    for owner, code in {
+        "attribute": ("", "self.config = read_setting()", "self.config.get('cap')"),
+        "variable": ("CONFIG = read_setting()", "", "CONFIG.get('cap')"),
+    }.items()
+    for name, entries in {"null": {"cap": None}, "string": {"cap": "inf"}, "absent": {}}.items()
+} | {
+    "empty_variable": ("CONFIG = read_setting()", "", "CONFIG.get('cap')", [CAP_CONFIG, {}]),
+    "tensor_attribute": ("", f"self.cap = {OPTIONAL_TENSOR}", "self.cap", [TRAINED_CAP, None]),
+    "tensor_variable": (f"CAP = {OPTIONAL_TENSOR}", "", "CAP", [TRAINED_CAP, None]),
+    "library_layer": (
+        LIBRARY_SUBCLASS,
+        "self.block = Block(1, 1).requires_grad_(False)\nself.block.config = read_setting()",
+        "self.block.config['cap']",
+        [{"cap": TRAINED_CAP}, {"cap": None}],
+    ),
+    "layer": (
+        "",
+        "self.limit = nn.Hardtanh(0, read_setting()) if read_setting() else nn.Identity()",
+        "self.limit(torch.tensor(1e30))",
+        [TRAINED_CAP, None],
+    ),
+}
+
+
+def check_load_is_refused(directory, definitions, constructor, cap, settings):
+    forward = CAP_FORWARD.format(cap)
+    job = create_model_job(directory, constructor, forward, definitions, setting=settings[0])
+    run_reference(job, directory / "model")
+    predict_rows(directory)
+    change_setting(directory, settings[1])
+    with pytest.raises(InvalidJobError, match="differs from its value in training"):
+        predict_rows(directory)
+
+
+def check_scores_are_equal(directory, job, later_setting):
+    run_reference(job, directory / "model")
+    expected = predict_rows(directory, dense_0=[2e12])
+    change_setting(directory, later_setting)
+    np.testing.assert_array_equal(predict_rows(directory, dense_0=[2e12]), expected)
+
+
+@pytest.mark.parametrize("direction", [1, -1], ids=["removed", "added"])
+@pytest.mark.parametrize("name", OPTIONAL_CAPS)
+def test_load_refuses_an_added_or_removed_constant(tmp_path, name, direction):
+    *code, settings = OPTIONAL_CAPS[name]
+    check_load_is_refused(tmp_path, *code, settings[::direction])
+
+
+def test_load_refuses_a_number_attribute_that_was_none(tmp_path):
+    constructor = "self.cap = read_setting()"
+    check_load_is_refused(tmp_path, "", constructor, "self.cap", [None, TRAINED_CAP])
+
+
+def test_load_restores_a_number_attribute_that_is_none(tmp_path):
+    forward = CAP_FORWARD.format("self.cap")
+    job = create_model_job(tmp_path, "self.cap = read_setting()", forward, setting=TRAINED_CAP)
+    check_scores_are_equal(tmp_path, job, None)
+
+
+# The definitions, the constructor and the forward pass.
+INEFFECTIVE_VALUES = {
+    "unread_number": ("", "self.run_id = read_setting()", ""),
+    "unread_optional_attribute": ("", "if read_setting(): self.run_id = 1", ""),
+    "initial_value": (
+        "",
+        f"self.initial = {OPTIONAL_TENSOR}\n"
+        "if self.initial is not None: self.head.bias.data.copy_(self.initial)",
+        "",
+    ),
+    "shared_cache": ("CACHE = {}", "self.cache = CACHE", "self.cache[len(dense)] = torch.ones(1)"),
+    "shared_training_cache": (
+        "CACHE = {'mask': None}",
+        "self.cache = CACHE",
+        "if self.training: self.cache['mask'] = torch.ones(1)",
+    ),
+    "training_counter": ("COUNTS = {'calls': 0}", "", "COUNTS['calls'] += self.training"),
+    "length_of_strings": ("NAMES = ['a', 'b']", "", "extra = len(NAMES)"),
+    "module_level_layer": (
+        "class Cache(nn.Module):\n"
+        "    def __init__(self):\n        super().__init__()\n"
+        "        self.length = self.ones = None\n"
+        "    def forward(self):\n"
+        "        if self.length is None: self.length, self.ones = 1, torch.ones(1)\n"
+        "        return self.ones\nCACHE = Cache()",
+        "self.cache = CACHE",
+        "extra = self.cache()",
+    ),
+    "large_varying_number": ("import time", "self.start = time.time_ns()", "str(self.start)"),
+}
+
+
+@pytest.mark.parametrize("settings", [(1, None), (None, 1)], ids=["removed", "added"])
+@pytest.mark.parametrize("name", INEFFECTIVE_VALUES)
+def test_load_accepts_an_added_or_removed_value_without_an_effect(tmp_path, name, settings):
+    definitions, constructor, forward = INEFFECTIVE_VALUES[name]
+    job = create_model_job(tmp_path, constructor, forward, definitions, setting=settings[0])
+    check_scores_are_equal(tmp_path, job, settings[1])
+
+
+@pytest.mark.parametrize(
+    ("definitions", "constructor", "cap"),
+    [
+        ("", "self.config = read_setting()", "self.config['cap']"),
+        ("CONFIG = types.SimpleNamespace(**read_setting())", "", "CONFIG.cap"),
+    ],
+)
+@pytest.mark.parametrize("config", [CAP_CONFIG, {"cap": None}])
+def test_config_may_gain_an_unread_key(tmp_path, definitions, constructor, cap, config):
+    forward = CAP_FORWARD.format(cap)
+    job = create_model_job(tmp_path, constructor, forward, definitions, setting=config)
+    identity = describe_host(job)[1]
+    check_scores_are_equal(tmp_path, job, config | {"retry_count": 3})
+    check_same_identity(identity, describe_host(job)[1])
+    change_setting(tmp_path, {"cap": 10**10, "retry_count": 3})
+    with pytest.raises(InvalidJobError, match="differs from its value in training"):
+        predict_rows(tmp_path)
+
+
+@pytest.mark.parametrize("direction", [1, -1], ids=["removed", "added"])
+def test_load_accepts_other_attributes_of_a_pytorch_release(tmp_path, monkeypatch, direction):
+    names, later_names = (["in_features", "out_features"], ["in_features"])[::direction]
+    monkeypatch.setattr(nn.Linear, "__constants__", names)
+    run_reference(create_model_job(tmp_path), tmp_path / "model")
+    monkeypatch.setattr(nn.Linear, "__constants__", later_names)
+    assert np.isfinite(predict_rows(tmp_path)).all()
+
+
+def test_load_accepts_a_number_variable_of_the_model_and_the_loss(tmp_path):
+    definitions = (
+        "SCALE = 2.0\ndef compute_loss(outputs, labels):\n"
+        "    return SCALE * (outputs['label'] - labels['label']) ** 2"
+    )
+    job = create_model_job(tmp_path, "", "extra = SCALE", definitions, model=LOSS)
+    check_scores_are_equal(tmp_path, job, 0)
