@@ -20,7 +20,7 @@ from shardembed.export.serving.serving_model import ServingModel
 from shardembed.export.serving.writer import write_serving_export
 from shardembed.export.torchrec import flatten_tensors, import_checkpoint
 from shardembed.models.runner import DenseRunner
-from shardembed.reference.trainer import ReferenceTrainer
+from shardembed.reference.trainer import ReferenceTrainer, run_reference
 from tests.support.etcd import reserve_addresses
 from tests.support.exports import run_command
 from tests.support.jobs import create_job
@@ -182,6 +182,28 @@ def test_time_origin_beside_another_dense_feature_is_not_rounded(tmp_path):
     import_state(tmp_path, state, job, "")
     assert load_model(tmp_path / "model").dense_module.origin.item() == 1.7e9 + 60
     with pytest.raises(InvalidJobError, match=r"'origin'.*float32"):
+        start_from_import(tmp_path, job)
+
+
+def test_large_counter_of_a_batch_normalization_is_a_valid_warm_start(tmp_path):
+    job = create_model_job(tmp_path, "self.norm = nn.BatchNorm1d(2)", "dense = self.norm(dense)")
+    state = {"embedding_bags.user.weight": torch.zeros(50, 8)}
+    state |= DenseRunner(job).module.state_dict()
+    state["norm.num_batches_tracked"] = torch.tensor(20_000_001)
+    import_state(tmp_path, state, job, "")
+    warm_start = WarmStartConfig(path=str(tmp_path / "model"))
+    assert np.isfinite(run_reference(replace(job, warm_start=warm_start))["eval_log_loss"])
+
+
+def test_warm_start_refuses_infinity_in_a_buffer_that_is_now_finite(tmp_path):
+    constructor, forward = (
+        "self.register_buffer('mask', torch.tensor({}))",
+        "extra = self.mask.exp()",
+    )
+    job = create_model_job(tmp_path / "first", constructor.format("-math.inf"), forward)
+    run_reference(job, tmp_path / "model")
+    job = create_model_job(tmp_path / "second", constructor.format("-1e9"), forward)
+    with pytest.raises(InvalidJobError, match=r"'mask'.*not finite"):
         start_from_import(tmp_path, job)
 
 

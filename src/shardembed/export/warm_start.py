@@ -384,7 +384,15 @@ class WarmStart:
             stored = self._stored_tensors[tensor.name]
             if tensor.is_stored_as_words or not stored.is_stored_as_words:
                 continue
-            if not fits_float32(stored.read(self._readers[self._layouts[-1].name].read_table())):
+            values = stored.read(self._readers[self._layouts[-1].name].read_table())
+            if not np.isfinite(values).all():
+                raise InvalidJobError(
+                    f"warm_start: {stored.name!r} has values in the export that are not finite, "
+                    "unlike its initial values. Restore them in model.factory, or register it with "
+                    "persistent=False to keep the new ones."
+                )
+            # A normalization layer uses at most the reciprocal of its counter, as a momentum.
+            if not (fits_float32(values) or stored.name.endswith(".num_batches_tracked")):
                 raise InvalidJobError(
                     f"warm_start: {stored.name!r} has {stored.dtype} values in the export that "
                     f"float32 cannot hold. Give {tensor.name!r} these values in model.factory, so "
