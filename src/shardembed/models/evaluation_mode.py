@@ -18,14 +18,12 @@ class ServingCopy:
         self._attributes = [
             (layer, copy_attributes(vars(layer))) for layer in self._runner.module.modules()
         ]
-        self._values_key: tuple[int, int] | None = None
+        self._values_hash: int | None = None
 
     def update_runner(self, trained: DenseRunner) -> DenseRunner:
         """Return the runner as a load of the current weights of `trained` would create it."""
-        # The constant rows of a dense table can be large, and no step changes them.
-        updated_rows = trained.bound_values[: trained.layout.constant_row_start].reshape(-1)
-        values_key = (trained.bound_values.ctypes.data, xxhash.xxh3_64_intdigest(updated_rows.data))
-        if values_key != self._values_key:
+        values_hash = xxhash.xxh3_64_intdigest(trained.bound_values.reshape(-1).data)
+        if values_hash != self._values_hash:
             self._runner.state.restore_shared_layers()
             with report_model_errors("the model's train method"):
                 self._runner.module.train()
@@ -36,7 +34,7 @@ class ServingCopy:
             values[:] = trained.bound_values
             self._runner.bind_values(values)
             self._runner.enter_serving_mode()
-            self._values_key = values_key
+            self._values_hash = values_hash
         return self._runner
 
 

@@ -14,7 +14,6 @@ from torch.nn.modules.batchnorm import _NormBase
 
 from shardembed.config.tables import DENSE_ROW_WIDTH
 from shardembed.errors import InvalidJobError
-from shardembed.models.frozen_parameters import list_large_parameters
 from shardembed.models.layout import DenseLayout, DenseTensor, count_rows, count_stored_values
 from shardembed.models.shared_layers import InstanceLayers
 from shardembed.models.vectors import ALIGNMENT_BYTES, allocate_floats
@@ -140,32 +139,6 @@ def build_parameter_write_error(name: str) -> InvalidJobError:
     )
 
 
-@contextlib.contextmanager
-def detect_data_writes(names: dict[int, str]) -> Iterator[None]:
-    """Refuse a write through `.data` to a parameter whose ID is in `names`, without reading it."""
-    if not names:
-        yield
-        return
-    aliases: list[tuple[str, Tensor]] = []  # Each has its own version counter.
-    descriptor = vars(torch._C.TensorBase)["data"]
-
-    def get_data(parameter: Tensor) -> Tensor:
-        alias: Tensor = descriptor.__get__(parameter)
-        if id(parameter) in names and not alias.is_inference():
-            aliases.append((names[id(parameter)], alias))
-        return alias
-
-    nn.Parameter.data = property(get_data, descriptor.__set__)  # type: ignore[assignment]
-    try:
-        yield
-    finally:
-        with contextlib.suppress(AttributeError):  # Another thread has deleted it.
-            del nn.Parameter.data
-    for name, alias in aliases:
-        if alias._version:
-            raise build_parameter_write_error(name)
-
-
 class ModuleState:
     """Parameters are views of the dense table. Buffers are copies, reset before each use."""
 
@@ -177,10 +150,6 @@ class ModuleState:
         self._overlapping_copies: dict[str, Tensor] = {}
         self.layout = build_layout(self._tensors)
         self.parameters = [named.tensor for named in self._tensors if named.kind == TRAINED]
-        large_names = {entry.name for entry in list_large_parameters(self.layout)}
-        self._unhashed_names = {
-            id(tensor): names[0] for names, tensor, *_ in self._tensors if names[0] in large_names
-        }
         self._buffer_count = sum(named.kind == BUFFER for named in self._tensors)
         self._parameter_owners = [
             (f"{prefix}.{name}".lstrip("."), layer, name, parameter)
@@ -254,12 +223,8 @@ class ModuleState:
             if layer._parameters[name] is not parameter:
                 raise build_parameter_write_error(path)
 
-    def _hash_parameters(self) -> dict[str, int]:
-        return {
-            named.names[0]: xxhash.xxh3_64_intdigest(array.reshape(-1).data)
-            for named, array in zip(self._views, self.parameter_arrays, strict=True)
-            if id(named.tensor) not in self._unhashed_names
-        }
+    def _hash_parameters(self) -> list[int]:
+        return [xxhash.xxh3_64_intdigest(array.reshape(-1).data) for array in self.parameter_arrays]
 
     @contextlib.contextmanager
     def detect_parameter_writes(self, is_enabled: bool) -> Iterator[None]:
@@ -270,13 +235,12 @@ class ModuleState:
         if self._aligned_values is not self.values:  # A later `load_copies` then changes nothing.
             self._aligned_values[:] = self.values
         hashes = self._hash_parameters()
-        with detect_data_writes(self._unhashed_names):
-            yield
+        yield
         self.record_first_ties()
         self.check_parameters()
-        for name, value in self._hash_parameters().items():
-            if value != hashes[name]:
-                raise build_parameter_write_error(name)
+        for named, before, after in zip(self._views, hashes, self._hash_parameters(), strict=True):
+            if before != after:
+                raise build_parameter_write_error(named.names[0])
 
     def list_initial_ranges(self) -> dict[str, range]:
         """Return the addresses of the tensors' initial values that are still allocated."""

@@ -53,7 +53,6 @@ from shardembed.export.warm_start import WarmStart, read_warm_start_index
 from shardembed.export.writer import check_output, write_export
 from shardembed.models.element_scales import can_need_scales, count_scales, drop_needless_scales
 from shardembed.models.environment import apply_arithmetic_environment
-from shardembed.models.frozen_parameters import hash_large_parameters
 from shardembed.models.grouped_auc import GroupedScores
 from shardembed.models.metrics import EvaluationResult, MetricAccumulator
 from shardembed.models.skipped_samples import count_empty_micro_batches
@@ -144,7 +143,6 @@ class ReferenceTrainer:
                 check_warm_start_unchanged(job, index)
                 raise
         self.runner.bind_values(self.dense_values)
-        self._frozen_hashes = hash_large_parameters(dense_layout, self.dense_values)
 
     def run_step(self, batch: SampleBatch) -> None:
         """Train on one global batch."""
@@ -197,16 +195,7 @@ class ReferenceTrainer:
                 groups.add_scores(positions, logits, batch.labels, batch.sample_weights)
         if groups:
             groups.flush_scores(metrics)
-        self._check_frozen_parameters()
         return metrics.get_result()
-
-    def _check_frozen_parameters(self) -> None:
-        """Each job ends with `evaluate`, also without evaluation data."""
-        from shardembed.models.module_state import build_parameter_write_error
-
-        for name, value in hash_large_parameters(self.dense_layout, self.dense_values).items():
-            if value != self._frozen_hashes[name]:
-                raise build_parameter_write_error(name)
 
     def predict_logits(self, batch: SampleBatch) -> NDArray[np.float32]:
         return self._predict_batch(self.runner.predict_logits, batch)

@@ -18,12 +18,11 @@ from shardembed.data.schedule import StepSchedule
 from shardembed.engine.engine import Drain, Engine
 from shardembed.engine.gather import GatherGraph
 from shardembed.engine.monitor import EngineCounters
-from shardembed.errors import AbortedError, ReplicaMismatchError
+from shardembed.errors import AbortedError
 from shardembed.exchange.graph import ExchangeGraph
 from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.replicas import are_replicas_intact
 from shardembed.exchange.routing import Routing
-from shardembed.models.frozen_parameters import list_large_parameters
 from shardembed.models.layout import DenseLayout
 from shardembed.models.metrics import EvaluationResult
 from shardembed.storage.plan import Plan
@@ -66,7 +65,6 @@ class HostTrainer:
     ) -> None:
         self._job, self._pool, self._mesh = job, pool, mesh
         self._dense_layout, self._hooks = dense_layout, hooks
-        self._large_frozen_names = [tensor.name for tensor in list_large_parameters(dense_layout)]
         self._scope = Scope(store.arena)
         self._routing = Routing(job, plan, host_index, store, self._scope, pool.worker_count)
         self._gather = GatherGraph(plan.host_count, plan.control_route)
@@ -185,19 +183,8 @@ class HostTrainer:
                 engine.monitor.write_trace()
 
     def verify_replicas(self, step: int) -> None:
-        self._compare_replicas(f"step {step}")
-
-    def _compare_replicas(self, last_activity: str) -> None:
         assert self._engine
-        try:
-            self._replicas.verify_replicas(self._engine, self._gather, last_activity)
-        except ReplicaMismatchError as error:
-            if not (names := " or ".join(map(repr, self._large_frozen_names[-3:]))):
-                raise
-            raise ReplicaMismatchError(
-                f"{error}. If this repeats, check whether the model's forward pass writes to a "
-                f"frozen parameter, such as {names}"
-            ) from error
+        self._replicas.verify_replicas(self._engine, self._gather, step)
 
     def evaluate(
         self,
@@ -228,10 +215,7 @@ class HostTrainer:
         with contextlib.closing(loader):
             steps = range(loader.schedule.step_count)
             self._forwarders.append(SampleForwarder(engine, evaluation.SAMPLE_QUEUE, loader, steps))
-            result = self._evaluator.compute_metrics(loader)
-        if self._large_frozen_names:  # No micro-batch has hashed them.
-            self._compare_replicas("an evaluation")
-        return result
+            return self._evaluator.compute_metrics(loader)
 
     def stop_workers(self, timeout_seconds: float) -> None:
         """After the last evaluation, end the moves that were planned for steps that never run."""

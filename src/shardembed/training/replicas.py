@@ -48,7 +48,7 @@ class ReplicaGraph:
             engine.finish_request(engine.take_request(QUEUE_NAME), rows)
             engine.finish_request(engine.take_request(QUEUE_NAME))
 
-    def verify_replicas(self, engine: Engine, gather: GatherGraph, last_activity: str) -> None:
+    def verify_replicas(self, engine: Engine, gather: GatherGraph, step: int) -> None:
         own_checksums = compute_checksums(self._routing, self._owned_rows).tobytes()
         values = gather.gather_values(engine, own_checksums)
         check_messages(
@@ -61,8 +61,8 @@ class ReplicaGraph:
             is_different = is_changed
         if len(hosts := np.flatnonzero(is_different)):
             raise ReplicaMismatchError(
-                f"after {last_activity}, the replicated rows on host "
-                f"{', '.join(map(str, hosts[:8]))} differ from their owning shards"
+                f"after step {step}, the replicated rows on host {', '.join(map(str, hosts[:8]))} "
+                "differ from their owning shards"
             )
 
     def _list_rows(self, task: Task) -> None:
