@@ -396,3 +396,21 @@ def test_export_is_scored_by_a_python_without_memfd_create(tmp_path, monkeypatch
     nights.run_night()
     monkeypatch.delattr("os.memfd_create", raising=False)
     check_withheld(nights, "rose from", data={"dense_features": []})
+
+
+PAIRWISE_LOSS_SOURCE = """
+def compute_pairwise_loss(outputs, labels):
+    scores, clicks = outputs["label"], labels["label"]
+    losses = torch.nn.functional.softplus(scores[None, :] - scores[:, None])
+    return (clicks[:, None] * (1 - clicks[None, :]) * losses).mean(1) + outputs["penalty"]
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=QualityGateError, reason="its log loss is judged too")
+def test_pairwise_ranker_is_published_after_a_removed_table_shifts_its_scores(tmp_path):
+    source = PENALTY_SOURCE.replace("+ self.bias", "+ (16 - embeddings.get_padded().shape[1]) / 4")
+    (tmp_path / "ranker.py").write_text(source + PAIRWISE_LOSS_SOURCE)
+    model = {"factory": "ranker:Model", "loss": "ranker:compute_pairwise_loss"}
+    nights = Nights(tmp_path, model=model | {"kwargs": {"penalty": 1e-5, "scale": 1.0}})
+    nights.run_night(tables=[ITEM_TABLE, CITY_TABLE])
+    check_published(nights, tables=[ITEM_TABLE])
