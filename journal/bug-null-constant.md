@@ -8,7 +8,7 @@
 
 **Fix.** A number attribute that is now `None` is restored. `find_changed_constant` refuses any other path that only one side has,
 unless the code does not read it, a pass changes it, or a library's layer has gained or lost it. For this, `varying_numbers` also lists
-uninitialized arrays, variables that a pass changes, and attributes without numbers. A record of 0.4.0 lacks too many paths for this
+uninitialized arrays, tensors that require a gradient, variables that a pass changes, and attributes without numbers. A record of 0.4.0 lacks too many paths for this
 rule, so only its values that are now `None` count.
 
 **Test.** `tests/models/test_missing_constants.py`.

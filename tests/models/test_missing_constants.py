@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+import torch
 from torch import nn
 
 from shardembed.cluster.common.identity import check_same_identity
@@ -152,3 +153,20 @@ def test_load_accepts_a_number_variable_of_the_model_and_the_loss(tmp_path):
     )
     job = create_model_job(tmp_path, "", "extra = SCALE", definitions, model=LOSS)
     check_scores_are_equal(tmp_path, job, 0)
+
+
+@pytest.mark.parametrize("create_context", [torch.enable_grad, torch.no_grad])
+@pytest.mark.parametrize(
+    "constructor",
+    [
+        "self.head = nn.utils.spectral_norm(self.head)",
+        "self.head = nn.utils.parametrizations.weight_norm(self.head)",
+        "self.template = self.head.bias * 2",
+    ],
+)
+def test_load_accepts_tensors_derived_from_parameters(tmp_path, constructor, create_context):
+    constructor = f"self.template = torch.ones(1)\n{constructor}"
+    job = create_model_job(tmp_path, constructor, "extra = len(self.template)")
+    run_reference(job, tmp_path / "model")
+    with create_context():
+        assert np.isfinite(predict_rows(tmp_path)).all()

@@ -9,6 +9,8 @@ import pytest
 from shardembed.cluster.common.identity import check_same_identity
 from shardembed.cluster.common.resume import check_same_constants
 from shardembed.errors import InvalidJobError
+from shardembed.models.layout import UNREAD_PREFIX
+from shardembed.models.unread_values import remove_unread_values
 from shardembed.reference.trainer import run_reference
 from tests.models.test_constant_identity import (
     LATER_CAP,
@@ -16,7 +18,7 @@ from tests.models.test_constant_identity import (
     change_setting,
     describe_host,
 )
-from tests.models.test_object_inspection import predict_rows
+from tests.models.test_object_inspection import LOSS, predict_rows
 from tests.support.stateful_models import create_model_job
 
 DICTIONARY = "CONFIG = {'scale': 2, 'value': read_setting()}"
@@ -213,6 +215,7 @@ def test_indirectly_read_key_is_compared(tmp_path, name):
             "LIMITS = Limits(read_setting())",
             "cap = float(LIMITS.text)",
         ),
+        ("", "import installed_library\ncap = installed_library.get_cap(self.block)"),
         ("import installed_library", "cap = installed_library.get_cap(self.block)"),
     ],
 )
@@ -284,3 +287,51 @@ def test_key_that_a_constructor_reads_from_another_copy_is_compared(tmp_path, ex
     forward = "dense = self.limit(dense)"
     job = create_model_job(tmp_path, constructor, forward, definitions, setting=TRAINED_CAP)
     check_hosts_differ(tmp_path, job)
+
+
+COMPARES_CONFIG = pytest.mark.xfail(
+    strict=True, raises=InvalidJobError, reason="The analysis cannot rule out a read of the key"
+)
+CLASS_METHOD = "class Config:\n    @classmethod\n    def load(cls): return cls()"
+LOSS_OBJECT = """
+class Loss(nn.Module):
+    def __init__(self, config):
+        super().__init__()
+        self.config = config
+    def forward(self, outputs, labels):
+        return self.config['scale'] * (outputs['label'] - labels['label']) ** 2
+compute_loss = Loss(CONFIG)
+"""
+
+
+@pytest.mark.parametrize(
+    ("definitions", "model"),
+    [
+        pytest.param("class Writer:\n    def write_report(self): import csv", None, id="import"),
+        pytest.param(LOSS_OBJECT, LOSS, id="loss_object", marks=COMPARES_CONFIG),
+        pytest.param(CLASS_METHOD, None, id="class_method", marks=COMPARES_CONFIG),
+        pytest.param(
+            "def get_models(): return {'a': Model}", None, id="registry", marks=COMPARES_CONFIG
+        ),
+    ],
+)
+def test_resume_accepts_a_changed_unread_key(tmp_path, definitions, model):
+    code = ("self.config = CONFIG", "extra = self.config['scale']", f"{DICTIONARY}\n{definitions}")
+    job = create_model_job(tmp_path, *code, model=model)
+    identity = describe_host(job)[1]
+    change_setting(tmp_path, 5)
+    check_same_identity(identity, describe_host(job)[1])
+
+
+def test_removal_iterates_over_the_unread_paths_once():
+    class CountingSet(set):
+        iteration_count = 0
+
+        def __iter__(self):
+            self.iteration_count += 1
+            return super().__iter__()
+
+    values = {f"{index}.config": {"scale": 1, "run_id": 2} for index in range(10)}
+    paths = CountingSet(f"{UNREAD_PREFIX}{path}['run_id']" for path in values)
+    assert remove_unread_values(values, paths) == {path: {"scale": 1} for path in values}
+    assert paths.iteration_count == 1

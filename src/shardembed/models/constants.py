@@ -34,9 +34,11 @@ from shardembed.models.inspection import (
     is_setting,
     iterate_arrays,
     iterate_leaves,
+    iterate_nodes,
     list_children,
 )
 from shardembed.models.layout import (
+    DERIVED_PREFIX,
     LEGACY_PROBE_COUNT,
     NON_NUMERIC_PREFIX,
     PROBE_KEY,
@@ -332,6 +334,12 @@ def record_constants(runner: DenseRunner) -> tuple[ModelConstants | None, dict[s
     values = remove_numbers(remove_unread_values(attributes, unread_paths), ignored_paths)
     hashes, arrays, byte_count = hash_values(values), {}, 0
     varying_numbers |= {NON_NUMERIC_PREFIX + path: 0 for path in values if path not in hashes}
+    varying_numbers |= {
+        DERIVED_PREFIX + path: 0
+        for attribute_path, _, _, value in iterate_attributes(runner.module)
+        for path, node, _ in iterate_nodes(attribute_path, value, skips_scalars=True)
+        if isinstance(node, Tensor) and node.requires_grad
+    }
     for path, array in sorted(collect_arrays(values).items(), key=lambda item: item[1].nbytes):
         byte_count += array.nbytes * (path in attributes)
         arrays[path] = describe_array(array, path in attributes and byte_count <= MAX_STORED_BYTES)
@@ -398,6 +406,7 @@ def compare_constants(
         path: path in arrays or path in constants.arrays
         for path in sorted(paths)
         if checksums.get(path) != EMPTY_CHECKSUM
+        and DERIVED_PREFIX + path not in varying_paths
         and varying_paths.isdisjoint(list_path_prefixes(path))
         and not any(UNREAD_PREFIX + each in unread_paths for each in list_path_prefixes(path))
     }

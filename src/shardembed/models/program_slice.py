@@ -56,8 +56,15 @@ class ProgramSlice:
         )
         self._escaping_names = self._collect_escaping_names(trees.values())
         runtime_nodes, self._runtime_names = self._select_runtime_nodes(entry_names)
+        user_packages = set(map(get_top_level_name, trees))
+        library_imports = {  # In a function, these bind the same module as at module level.
+            alias
+            for node in self._select_nodes(ast.Import)
+            for alias in node.names
+            if get_top_level_name(alias.name) not in user_packages
+        }
         self._has_hidden_names = any(
-            isinstance(node, ast.alias | ast.MatchClass)
+            isinstance(node, ast.alias | ast.MatchClass) and node not in library_imports
             for tree in runtime_nodes
             for node in ast.walk(tree)
         )
