@@ -57,3 +57,18 @@ def test_late_file_is_refused_after_a_rerun_of_an_earlier_release(tmp_path):
     rerun_job(directory := extract_job(tmp_path, "disjoint"))
     with pytest.raises(InvalidJobError, match="trained on twice"):
         run_with_added_file(directory, 2)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="is_sliding_window is unknown for the export"
+)
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_late_file_is_refused_without_the_window_of_an_earlier_release(tmp_path, is_resumed):
+    """The warm start is the export of 0.4.0, or that of a resume without its own warm start."""
+    directory = extract_job(tmp_path, "disjoint")
+    if is_resumed:
+        (index_path,) = directory.glob("model/*-index.previous")
+        index_path.unlink()
+        rerun_job(directory)
+    with pytest.raises(InvalidJobError, match="trained on twice"):
+        run_with_added_file(directory, 2)

@@ -127,6 +127,14 @@ def test_dense_module_with_a_hook_can_be_pickled(tmp_path, monkeypatch):
     pickle.dumps(shardembed.load_model(tmp_path / "model").dense_module)
 
 
+@pytest.mark.xfail(strict=True, raises=pickle.PicklingError, reason="nested classes lack reducers")
+def test_dense_module_with_a_nested_class_can_be_pickled(tmp_path, monkeypatch):
+    definitions = "class Layers:\n    class Activation(nn.ReLU): pass"
+    constructor = "self.activation = Layers.Activation()"
+    export_with_caller_import(tmp_path, monkeypatch, constructor, "pass", definitions)
+    pickle.dumps(shardembed.load_model(tmp_path / "model").dense_module)
+
+
 @pytest.mark.xfail(strict=True, raises=pickle.PicklingError, reason="the next load replaces it")
 def test_class_imported_between_two_loads_can_be_pickled(tmp_path):
     run_reference(create_model_job(tmp_path, "", "pass"), tmp_path / "model")

@@ -333,13 +333,18 @@ def test_invalid_row_limit_applies_to_all_shares_together(tmp_path, row_count, i
         assert result.sample_count == 3000 if is_scored else "'price'" in result
 
 
-def test_removed_table_changes_a_penalty_of_the_embeddings(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    ("remaining_table", "dense_tensors"), [(ITEM_TABLE, "auto"), (CITY_TABLE, "initialize")]
+)
+def test_removed_table_changes_a_penalty_of_the_embeddings(
+    tmp_path, monkeypatch, remaining_table, dense_tensors
+):
     nights, baselines = Nights(tmp_path, **MASKED), []
     source = MODEL_SOURCE.replace("logits.square()", "embeddings.get_padded().square()")
     (tmp_path / "nightly_model.py").write_text(source)
     nights.run_night(tables=[ITEM_TABLE, CITY_TABLE])
     monkeypatch.setattr(verdict, "find_gate_failure", lambda *args: baselines.append(args[2]))
-    nights.run_night(tables=[ITEM_TABLE])
+    nights.run_night(tables=[remaining_table], warm_start={"dense_tensors": dense_tensors})
     assert baselines[0].has_changed_loss
 
 
@@ -389,6 +394,17 @@ def test_new_table_that_lowers_a_mean_penalty_does_not_hide_a_worse_model(
     }
     check_withheld(nights, message, corrupt, False)
     check_published(nights)
+
+
+def test_new_table_does_not_hide_a_worse_model_with_the_default_warm_start(tmp_path):
+    source = MEAN_PENALTY_SOURCE.replace("3 * torch.ones", "torch.zeros")
+    (tmp_path / "penalized.py").write_text(source)
+    model = {"factory": "penalized:Model", "loss": "penalized:compute_loss"}
+    nights = Nights(tmp_path, model=model | {"kwargs": {"penalty": 0.6, "scale": 1.0}})
+    tables = [ITEM_TABLE | {"initializer": "normal", "initializer_scale": 1.0}, CITY_TABLE]
+    nights.run_night(tables=tables[:1], sample_count=30000)
+    check_withheld(nights, r"mean of model\.loss rose", {"item": shuffle}, False, tables=tables)
+    check_published(nights, tables=tables)
 
 
 def test_export_is_scored_by_a_python_without_memfd_create(tmp_path, monkeypatch):

@@ -167,6 +167,23 @@ def test_growing_directory_may_begin_from_a_model_of_other_files(nights):
     run_constant_pattern(nights, [(0,), (1,), (1, 2)])
 
 
+@pytest.mark.xfail(
+    strict=True, raises=InvalidJobError, reason="Only a prefix of the listing is compared"
+)
+def test_growing_directory_continues_an_upgrade_if_new_files_sort_first(upgraded_nights):
+    run_constant_pattern(upgraded_nights, [range(start, 5) for start in (4, 3, 2, 1)])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="The retry equals the window's next job"
+)
+def test_retry_of_a_growing_directory_with_a_late_file_is_refused(nights):
+    run_constant_pattern(nights, [(0,), (0, 1)])
+    shutil.copy(nights.directory / "night-2-train.parquet", nights.directory / "window")
+    with pytest.raises(InvalidJobError, match="trained on twice"):
+        nights.run_job(nights.directory / "night-1.toml", "data.train=window")
+
+
 @pytest.fixture
 def new_feature_settings(monkeypatch):
     """Content checksums cover only the used columns, as they do in large files."""

@@ -387,6 +387,11 @@ def test_regression_of_a_scaled_output_is_no_logit(loss):
     assert infer_is_raw(loss, 64) is not False
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The inferred type is None.")
+def test_expanded_cross_entropy_with_a_large_offset_is_a_logit():
+    assert infer_is_raw("F.softplus(x - 20) - y * (x - 20)", 64) is False
+
+
 def test_compiled_loss_has_the_type_of_its_source():
     compute_loss = torch.compile(lambda x, y: (x.exp() - y) ** 2, backend="aot_eager")
     compute_loss(torch.zeros(64, requires_grad=True).clone(), torch.zeros(64)).sum().backward()
