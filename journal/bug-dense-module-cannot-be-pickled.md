@@ -13,5 +13,5 @@ which gave wrong scores.
 **Test.** `test_dense_module_of_each_load_can_be_pickled` in `tests/export/test_caller_modules.py`.
 
 **Open.** `copyreg` has no reducers for functions and class objects. They are resolved only as direct attributes, so a hook still
-fails, as does a class that the caller imported between two loads. The next two tests of that file are expected to fail.
-Nested classes are not covered, and another thread still sees the model's modules during `predict`.
+fails, as does a class that the caller imported between two loads. Nested classes are not covered, and another thread still
+sees the model's modules during `predict`. The next four tests of that file are expected to fail.

@@ -8,4 +8,4 @@
   export of 0.4.0.
 - **Cost.** In that last case a retry with a late file is accepted too, as 0.4.0 documented. Nothing stored separates the two.
 - **Test.** `tests/compatibility/test_released_windows.py`, on state directories that 0.4.0 wrote. It replaces a test that
-  imitated the resume.
+  imitated the resume. The accepted retry is an expected failure there.

@@ -15,3 +15,6 @@ under `startup-waits/`, with a lease. Only `status` reads these records, so elec
 
 **Cost.** A new kind of record in etcd. After the wait, the address is closed while the agent imports its libraries, as in
 any start.
+
+**Notes.** An agent now [joins the job before it reads the input](bug-input-outage-at-launch-blocks-hand-over.md), so it needs
+that server and record only while it cannot read its job file.

@@ -18,3 +18,4 @@ chain for one that repeats its files by design.
 sample count, and recomputes its `training_hash` from them. `test_growing_directory_continues_an_export_without_file_hashes` shows it.
 The refusal remains if that job stopped early, or if new files sort first. One night with other settings, such as a
 `training.max_steps` that it never reaches, then records the shared files, and the refusal names that remedy.
+`test_growing_directory_continues_an_upgrade_if_new_files_sort_first` is an expected failure.

@@ -21,4 +21,4 @@ separates them:
 | The next night of a window under a constant pattern | Its retry with a late file | Accepted. Such a chain repeats its files by design |
 | A job that adds files to those of a job that repeated none, as on the second night of a window that began from another model | The retry of that job with a late file | Refused. Until then the chain had applied each sample once |
 
-**Test.** `tests/export/test_night_sequences.py`. The second row is an expected failure there.
+**Test.** `tests/export/test_night_sequences.py`. Each row has an expected failure there.

@@ -15,5 +15,5 @@ omits the tensors that show the fill value.
 **Notes.** Omitting every tensor that the fixed samples do not read would miss one in a rare branch. Comparing
 two plain builds misses memory that is equal by chance.
 
-**Cost.** One more call of the factory. Memory of `numpy.empty` in an attribute is still compared, as is an unseeded
-NumPy array: `test_hosts_accept_an_unused_array_attribute_that_differs_in_each_build` is an expected failure.
+**Cost.** One more call of the factory. Memory of `numpy.empty` in an attribute, or an unseeded NumPy array, is compared
+[only if the code may read it](bug-unread-config-key-refuses-model.md).

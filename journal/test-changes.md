@@ -257,3 +257,23 @@ No assertion changed, and the changed tests also pass on the code before the fix
 
 The review changed one test itself, which no other review has read. `test_export_scores_after_a_change_of_an_unread_config_key`
 had its date in a string, which is never compared, so it passed without the fix. The date is now an integer.
+
+## Changed tests after `b7fa2d1`
+
+A model-run review by another author read every change after `b7fa2d1` that removed a line of a test or changed a helper.
+It ran no campaign. No comparison of digests or sample counts was relaxed.
+
+| Change | As strict? | Reason, or repair |
+|---|---|---|
+| A new table with a mean penalty, in `export/test_gate_inputs.py` | Restored | Its workload had been replaced. The old one is a separate test again: the model is still withheld, now by the mean of `model.loss` |
+| A removed table, in the same file | Restored | It removed the last table instead of the first, which the default warm start refuses. It now has both cases |
+| A moving job in `cluster/test_incomplete_jobs_at_url.py` | Stricter | A real move replaces a simulated lease, and a lease no longer excuses a missing head |
+| An agent without workers in `cluster/test_refusal_scope.py` | For the new rule | Status 2 is still required with equal settings. Two tests on real agents are new |
+| An input outage at an agent's launch | For the new rule | The agent has joined, so `status` needs the token. The former assertions apply to an unreadable job file |
+| Wide buffers in `export/test_torchrec.py` | Stricter | Exact values replace a refusal, which moved to the warm start. Scores have a tolerance of 1e-6 instead of 1e-5, also in serving |
+| The mask `click == 2` in `models/test_output_types.py` | Stricter | That loss must now give a logit, and the mask `click == 77` must be refused |
+| `test_other_inferred_outputs_do_not_undo_a_rollback` | Yes | Only the simulated 0.4.0 skips the new check |
+| `code_directory` in `compatibility/test_released_formats.py` | Yes | The same scores, without the directory that wrote the archive |
+| Former expected failures of the event log, stragglers and growing windows | Yes | Their successors use a blocking file, the same cases, and the state of 0.4.0 |
+
+No other review has read the two repairs.

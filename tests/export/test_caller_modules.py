@@ -21,6 +21,7 @@ from shardembed.models.runner import DenseRunner
 from shardembed.models.specification import ModelSpec
 from shardembed.models.synthetic_lengths import call_with_accepted_lengths
 from shardembed.reference.trainer import run_reference
+from shardembed.system.threads import start_thread
 from tests.support.stateful_models import create_model_job
 
 GUARDED_LOSS = """
@@ -142,6 +143,20 @@ def test_class_imported_between_two_loads_can_be_pickled(tmp_path):
     model_class = sys.modules["stateful_ranking"].Model
     assert shardembed.load_model(tmp_path / "model").dense_module
     pickle.dumps(model_class)
+
+
+@pytest.mark.xfail(strict=True, raises=pickle.PicklingError, reason="predict changes sys.modules")
+def test_another_thread_can_pickle_the_callers_class_during_predict(tmp_path, monkeypatch):
+    module = export_with_caller_import(tmp_path, monkeypatch, "", "pass")
+    model, futures = shardembed.load_model(tmp_path / "model"), []
+
+    def pickle_in_thread(*arguments):
+        futures.append(start_thread("pickle", pickle.dumps, module.Model))
+        futures[-1].exception(timeout=60)
+
+    with torch.nn.modules.module.register_module_forward_hook(pickle_in_thread):
+        model.predict(pq.read_table(tmp_path / "eval").slice(0, 1))
+    assert pickle.loads(futures[-1].result()) is module.Model
 
 
 def test_callers_class_can_be_pickled_after_each_load(tmp_path, monkeypatch):
