@@ -1,5 +1,7 @@
 """The choice of a job ID at a `commit.url` that has only some files of a job."""
 
+import shutil
+
 import pytest
 
 from shardembed import load_job
@@ -78,3 +80,18 @@ def test_job_that_moves_to_the_url_blocks_no_other_job(harness, etcd, tmp_path, 
     delete_files(url, "*-head")
     with pytest.raises(InvalidInputError, match="head file is missing"):
         choose_job_id(harness, url, "seed=5")
+
+
+def test_obsolete_head_without_its_manifest_blocks_no_intact_state_directory(harness, tmp_path):
+    def train_job(step_count, *options):
+        harness.start_train(1, f"--set=training.max_steps={step_count}", *options).wait_for_exit()
+
+    old_url, new_url = tmp_path / "old", tmp_path / "new"
+    harness.write_job(16)
+    train_job(4)
+    train_job(8, f"--set=commit.url={old_url}")
+    shutil.copytree(old_url, new_url, ignore=shutil.ignore_patterns("*-manifest-*"))
+    train_job(12, f"--set=commit.url={old_url}")
+    harness.check_result(harness.start_train(1, f"--set=commit.url={new_url}"))
+    assert harness.read_events("training_started")[-1]["step"] == 12
+    harness.start_command("verify", new_url).wait_for_exit()

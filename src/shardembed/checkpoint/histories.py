@@ -6,17 +6,19 @@ one if it starts, or resumes an old commit, while no copy of its latest head is 
 
 import os
 import secrets
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from msgspec import Struct
 
 from shardembed.checkpoint.directory import CommitDirectory, sync_directory
-from shardembed.checkpoint.errors import CommitUnavailableError
+from shardembed.checkpoint.errors import CommitUnavailableError, CorruptFileError
 from shardembed.checkpoint.format.names import HEAD_LABEL, get_job_tag
-from shardembed.checkpoint.format.records import CommitHead, Inventory, select_latest_head
+from shardembed.checkpoint.format.records import CommitHead, Inventory, Manifest, select_latest_head
 from shardembed.checkpoint.redundancy.retention import select_job_files
 from shardembed.errors import InvalidJobError
+from shardembed.export.provenance import decode_provenance
+from shardembed.outages import is_outage
 from shardembed.system.durability import create_directory
 
 
@@ -45,16 +47,37 @@ def is_other_history(other: CommitHead | None, head: CommitHead | None) -> bool:
     return other.history_id != head.history_id or (is_later and other.step < head.step)
 
 
+def has_other_start(
+    other: CommitHead, head: CommitHead, fetch_manifest: Callable[[CommitHead], Manifest]
+) -> bool:
+    """Return whether two heads without a `history_id` are known to have different first commits.
+
+    Since 0.4.0, each commit inherits `Provenance.start_time` from its predecessor.
+    """
+    if other.history_id or head.history_id or other == head:
+        return False
+    heads = sorted([other, head], key=lambda each: (each.sequence, each.generation))
+    try:
+        earlier, later = (decode_provenance(fetch_manifest(each).cluster_state) for each in heads)
+    except (CommitUnavailableError, CorruptFileError) as error:
+        if is_outage(error):
+            raise
+        return False  # A successor deletes the manifest of its predecessor.
+    return earlier is not None and (later is None or later.start_time != earlier.start_time)
+
+
 def select_restored_head(
     stored_head: CommitHead | None,
     reported_head: CommitHead | None,
     inventories: Sequence[Inventory],
     shared_head: CommitHead | None,
     url: str = "",
+    is_other_run: Callable[[CommitHead, CommitHead], bool] = lambda other, head: False,
 ) -> CommitHead | None:
     """Return the head from which the next generation starts, which has every reported step.
 
     The first two heads are those of the metadata store. `shared_head` is the latest one at `url`.
+    `is_other_run` compares two heads with equal history IDs, as `has_other_start` does.
     """
     reports = {f"the agent at {each.address}": each.reported_step for each in inventories}
     for source, known_head in (("the metadata store", reported_head), (url, shared_head)):
@@ -72,8 +95,11 @@ def select_restored_head(
             "the files of leaving hosts"
         )
     if head and shared_head:
-        is_unrelated = own_heads and all(each.history_id != head.history_id for each in own_heads)
-        if is_unrelated or is_other_history(shared_head, head):
+        is_unrelated = own_heads and all(
+            each.history_id != head.history_id or is_other_run(each, head)
+            for each in dict.fromkeys(own_heads)
+        )
+        if is_unrelated or is_other_history(shared_head, head) or is_other_run(shared_head, head):
             raise InvalidJobError(
                 f"commit.url {url} has step {shared_head.step} of another run with the job ID "
                 f"{head.job_id!r}, while the hosts or the metadata store have step "

@@ -21,7 +21,7 @@ from shardembed.checkpoint.format.records import (
     decode_record,
     select_latest_head,
 )
-from shardembed.checkpoint.histories import is_other_history
+from shardembed.checkpoint.histories import has_other_start, is_other_history
 from shardembed.checkpoint.object_store import open_store
 from shardembed.checkpoint.open_files import retain_open_files
 from shardembed.checkpoint.redundancy.retention import (
@@ -209,13 +209,20 @@ def find_latest_commit(stores: Sequence[ManagedFileStore], job_id: str | None) -
     return head
 
 
+def is_other_run(stores: Sequence[ManagedFileStore], other: CommitHead, head: CommitHead) -> bool:
+    """Like `is_other_history`, but use the manifests in `stores` if neither head has an ID."""
+    return is_other_history(other, head) or has_other_start(
+        other, head, lambda each: StoredCommit(stores, each).manifest
+    )
+
+
 def check_single_history(stores: Sequence[ManagedFileStore], head: CommitHead) -> None:
     """Raise InvalidInputError if a store has the commit of a run that `head` does not continue."""
     heads = {}
     for store in stores:
         with contextlib.suppress(InvalidInputError):
             heads[store.location] = find_head([store], head.job_id)
-    if any(is_other_history(other, head) for other in heads.values()):
+    if any(is_other_run(stores, other, head) for other in set(heads.values()) if other):
         steps = ", ".join(f"step {each.step} in {name}" for name, each in heads.items() if each)
         raise InvalidInputError(
             f"the locations have commits of runs that do not continue each other: {steps}. Pass "
@@ -298,7 +305,7 @@ def open_commit(locations: Sequence[str], job_id: str | None = None) -> Iterator
                 url_stores = pin_stores([url_source], stack, search_stack)
                 # The hosts of a running job store each head before the URL, so they are read last.
                 url_head, head = find_head(url_stores, head.job_id), find_commit()
-                if url_head and is_other_history(url_head, head):
+                if url_head and is_other_run([*stores, *url_stores], url_head, head):
                     logger.warning(
                         "%s has step %d of another run. Pass it to read that instead of step %d.",
                         *(url, url_head.step, head.step),

@@ -237,12 +237,46 @@ def read_intact_commits(
     return commits
 
 
+def describe_conflict(
+    job: Job, stores: Sequence[ManagedFileStore], head: CommitHead, own_head: CommitHead | None
+) -> str | None:
+    """Return why a state directory with `own_head` must not replace `head` at `commit.url`."""
+    is_obsolete = select_latest_head([head, own_head]) != head
+    try:
+        manifest = StoredCommit(stores, head).manifest
+    except CommitUnavailableError as error:
+        if is_outage(error) or not is_obsolete:
+            raise
+        return None
+    if difference := find_difference(job, manifest):
+        return f"other settings or input. Restore those, or use another commit.url. {difference}"
+    if is_obsolete or head == own_head or has_same_end(job, manifest):
+        return None
+    if own_head and has_run_identity(stores, own_head):
+        return None
+    return (
+        "a job with another last step. Use another commit.url, or a new state directory to "
+        "continue a copy of that job's commit."
+    )
+
+
+def has_run_identity(stores: Sequence[ManagedFileStore], head: CommitHead) -> bool:
+    """Return False for a commit before 0.4.0, whose run `select_restored_head` cannot identify."""
+    commits = () if head.history_id else read_intact_commits(stores, [head]).values()
+    return all(decode_cluster_state(commit.manifest).provenance for commit in commits)
+
+
 def choose_job_id(
-    job: Job, url: str, state_directory: Path, stored_job_id: str | None, cores: Sequence[int] = ()
+    job: Job,
+    url: str,
+    state_directory: Path,
+    stored_job_id: str | None,
+    cores: Sequence[int] = (),
+    stored_head: CommitHead | None = None,
 ) -> str:
     """A new state directory continues the commits of the same settings, input and code.
 
-    `cores` are those of a pinned host.
+    `cores` are those of a pinned host. `stored_head` is that of the directory's metadata store.
     """
     local_stores, shared_store = find_stores(state_directory), open_store(url)
     stores = [*local_stores, shared_store]
@@ -266,13 +300,14 @@ def choose_job_id(
             job_id = f"{LOCAL_JOB_ID}-{secrets.token_hex(6)}"
             if commit:
                 copy_commit(commit, shared_store, job_id, job)
-        elif job_id in heads and (
-            difference := find_difference(job, StoredCommit(stores, heads[job_id]).manifest)
-        ):
-            raise InvalidJobError(
-                f"commit.url {url} has commits with the ID {job_id!r} of {state_directory}, but of "
-                f"other settings or input. Restore those, or use another commit.url. {difference}"
-            )
+        elif job_id in heads:
+            own_heads = [stored_head, list_latest_heads(local_stores).get(job_id)]
+            own_head = select_latest_head(own_heads)
+            if conflict := describe_conflict(job, stores, heads[job_id], own_head):
+                raise InvalidJobError(
+                    f"commit.url {url} has commits with the ID {job_id!r} of {state_directory}, "
+                    f"but of {conflict}"
+                )
     return job_id
 
 

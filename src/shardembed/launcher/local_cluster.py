@@ -12,6 +12,7 @@ from pathlib import Path
 
 from msgspec import Struct, structs
 
+from shardembed.checkpoint.format.records import CommitHead
 from shardembed.cluster.agent.signals import catch_stop_signals
 from shardembed.cluster.agent.startup_status import report_startup_waits, serve_startup_metrics
 from shardembed.cluster.agent.state_directory import (
@@ -74,6 +75,12 @@ def read_job_id(state_directory: Path) -> str | None:
     return None
 
 
+def read_stored_head(state_directory: Path) -> CommitHead | None:
+    """Return the head of LOCAL_JOB_ID in the metadata store, which outlives the hosts' disks."""
+    with contextlib.closing(EmbeddedStore(state_directory / METADATA_FILE_NAME)) as store:
+        return JobMetadata(store, LOCAL_JOB_ID).read_state().head
+
+
 def acquire_job_id(
     job: Job, state_directory: Path, stack: contextlib.ExitStack, cores: Sequence[int] = ()
 ) -> tuple[str, tuple[int, str] | None]:
@@ -82,7 +89,8 @@ def acquire_job_id(
     if job.commit.url:
         from shardembed.launcher.job_ids import JobLease, choose_job_id
 
-        job_id = choose_job_id(job, job.commit.url, state_directory, job_id, cores)
+        head = read_stored_head(state_directory) if job_id == LOCAL_JOB_ID else None
+        job_id = choose_job_id(job, job.commit.url, state_directory, job_id, cores, head)
         run_token = stack.enter_context(
             JobLease(job.commit.url, job_id, state_directory).acquire_lease()
         )

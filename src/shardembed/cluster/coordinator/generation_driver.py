@@ -14,7 +14,7 @@ from shardembed.checkpoint.errors import CommitUnavailableError
 from shardembed.checkpoint.fencing import RunFence, RunToken, create_run_token, read_fences
 from shardembed.checkpoint.files import ManagedFileStore
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, CommitHead, Inventory, Manifest
-from shardembed.checkpoint.histories import is_other_history, select_restored_head
+from shardembed.checkpoint.histories import has_other_start, is_other_history, select_restored_head
 from shardembed.checkpoint.reader import ALL_SEQUENCES, CommitPin, StoredCommit
 from shardembed.cluster.common.cluster_state import ClusterState, decode_cluster_state
 from shardembed.cluster.common.commit_interval import merge_histories
@@ -51,6 +51,7 @@ from shardembed.cluster.coordinator.planning import Hardware, MemberPlacement, P
 from shardembed.cluster.coordinator.result_collector import ResultCollector
 from shardembed.cluster.coordinator.unrelated_histories import (
     exclude_unrelated_histories,
+    fetch_manifest,
     hash_origin,
 )
 from shardembed.config.id_rules import adopt_unrecorded_settings, list_unrecorded_settings
@@ -142,7 +143,7 @@ class GenerationDriver:
         manifest = commits.manifest
         previous_state = self._load_cluster_state(manifest) if manifest else None
         if commits.head and commits.head != self._state.head:
-            self._publish_head(commits.head)  # Of another history, which has proved usable.
+            self._publish_head(commits.head)  # Of another history or of `commit.url`, and usable.
         if outcome := self._publisher.begin_generation(self._state.head, previous_state):
             if previous_state and (self._has_new_url(commits) or self._is_missing_at_url(commits)):
                 self._repeat_commit(commits, previous_state)
@@ -459,7 +460,7 @@ class GenerationDriver:
         has_unrelated = any(inventory.is_unrelated for inventory in inventories)
         if has_unrelated or any(is_other_history(each, head) for each in known_heads):
             results = [BeginResult(None, ())] * len(results)  # They may build on another history.
-        elif head and head != self._state.head:
+        elif head and head != self._state.head and head in known_heads:
             self._publish_head(head)
         offers = [result.live_state for result in results]
         live_state = None if request.is_full_restore else find_live_state(offers, head)
@@ -498,11 +499,21 @@ class GenerationDriver:
         return self._cancellation.get_result(future)
 
     def _select_head(self, stored: JobState, inventories: Sequence[Inventory]) -> CommitHead | None:
+        checkpointer = self._host.checkpointer
+
+        def read_manifest(head: CommitHead) -> Manifest:
+            task = start_thread("commit-manifest", fetch_manifest, checkpointer, head, inventories)
+            return self._cancellation.get_result(task)
+
         with self._track_call("url_call_time"):
-            shared_head = self._host.checkpointer.read_shared_head()
-        url = self._host.job.commit.url
+            shared_head = checkpointer.read_shared_head()
         return select_restored_head(
-            stored.head, stored.reported_head, inventories, shared_head, url or ""
+            stored.head,
+            stored.reported_head,
+            inventories,
+            shared_head,
+            self._host.job.commit.url or "",
+            lambda other, head: has_other_start(other, head, read_manifest),
         )
 
     def _register_generation(self, stored: JobState, inventories: Sequence[Inventory]) -> None:
