@@ -46,7 +46,6 @@ def run_stop(
     else:
         assert etcd and job_id
         store = open_etcd(etcd, etcd_ca, etcd_certificate, etcd_key, etcd_user)
-        head = control.stop_job(store, job_id, timeout, requires_agents=False)
-        step = head.step if head else None
+        step = control.stop_job(store, job_id, timeout, requires_agents=False)
     position = "No step is committed" if step is None else f"Step {step} is committed"
     error_console.print(f"The job has stopped. {position}.")

@@ -6,7 +6,6 @@ from pathlib import Path
 
 import msgspec
 
-from shardembed.checkpoint.format.records import CommitHead
 from shardembed.cluster.agent.state_directory import describe_full_disk, describe_read_only_disk
 from shardembed.cluster.common.job_metadata import JobMetadata, JobState
 from shardembed.cluster.common.rpc import call_control_method
@@ -107,12 +106,16 @@ def fetch_status(store: MetadataStore, job_id: str, token: str | None) -> JobSta
         except RecoverableError as error:
             phase = "waiting"
             waiting_for = f"unknown, because the coordinator does not answer: {error}"
+    status = build_stored_status(job_id, state)
+    return msgspec.structs.replace(status, phase=phase, waiting_for=waiting_for)
+
+
+def build_stored_status(job_id: str, state: JobState) -> JobStatus:
+    """After a restore of the store, only the summary of a stopped run may have the last commit."""
     head = state.reported_head
-    return JobStatus(
+    status = JobStatus(
         job_id=job_id,
         time=time.time(),
-        phase=phase,
-        waiting_for=waiting_for,
         generation=state.generation.number if state.generation else 0,
         step=head.step if head else 0,
         sample_count=head.sample_count if head else 0,
@@ -120,12 +123,18 @@ def fetch_status(store: MetadataStore, job_id: str, token: str | None) -> JobSta
         commit_time=head.time if head else None,
         model_digest=head.model_digest if head else None,
     )
+    if state.outcome and state.outcome.phase == "stopped" and (summary := state.outcome.summary):
+        step, digest = summary.committed_step, summary.model_digest
+        return status.keep_latest_commit(
+            JobStatus(job_id=job_id, time=0, committed_step=step, model_digest=digest)
+        )
+    return status
 
 
 def stop_job(
     store: MetadataStore, job_id: str, timeout: float, requires_agents: bool
-) -> CommitHead | None:
-    """Request a commit and a stop, wait until the run has ended, and return the last head.
+) -> int | None:
+    """Request a commit and a stop, wait until the run has ended, and return the committed step.
 
     Unless `requires_agents`, an unfinished job is also stopped before or between its agents.
     """
@@ -133,7 +142,9 @@ def stop_job(
     state = metadata.read_state()
     previous_outcome = state.outcome
     is_finished = previous_outcome is not None and previous_outcome.has_finished_training
-    has_agents = bool(metadata.list_startup_waits() or metadata.list_members())
+    # An agent that has waited since before the job finished begins no new run.
+    min_revision = state.revisions["outcome"] if is_finished else 0
+    has_agents = bool(metadata.list_startup_waits(min_revision) or metadata.list_members())
     if (is_finished or requires_agents) and not has_agents:
         raise ShardembedError(f"The job {job_id!r} has no running agent.")
     metadata.request_stop()
@@ -145,21 +156,27 @@ def stop_job(
             "--job-id. The stop is stored: agents with this ID exit with status 4 until "
             "`shardembed resume`."
         )
+    # A restored backup can have the outcome of an earlier run than the one that now trains.
+    ended_generation = state.generation if previous_outcome else None
+    unconfirmed_addresses = ended_generation.member_addresses if ended_generation else ()
     start_time = contact_time = time.monotonic()
     while True:
         # In this order, since agents store the outcome before they exit.
         revision, members = store.get_revision(), metadata.list_members()
         state = metadata.read_state()
+        if any(member.address in unconfirmed_addresses for member in members):
+            unconfirmed_addresses = ()
         if state.outcome and ((is_new := state.outcome != previous_outcome) or not members):
             if is_new or not metadata.list_startup_waits():  # Those agents will read the request.
                 check_stopped(state.outcome, is_new)
-            return state.reported_head
+            if not are_members_cut_off(metadata, unconfirmed_addresses):
+                return build_stored_status(job_id, state).committed_step
         is_running = True if members else is_generation_running(state)
         now = time.monotonic()
         contact_time = now if is_running else contact_time
         is_overdue = now - start_time >= timeout or now - contact_time >= SILENT_AGENT_SECONDS
         if is_running is False and (is_overdue or not is_agent_listening(metadata)):
-            return state.reported_head
+            return build_stored_status(job_id, state).committed_step
         if is_overdue:
             if members:
                 raise ShardembedError(f"The job {job_id!r} has not stopped after {timeout:g} s.")
@@ -180,10 +197,10 @@ def stop_local_job(state_directory: Path, timeout: float) -> int | None:
         store, job_id = open_local_store(state_directory)
         metadata = JobMetadata(store, job_id)
         previous_outcome = metadata.read_state().outcome
-        head = stop_job(store, job_id, timeout, requires_agents=True)
+        step = stop_job(store, job_id, timeout, requires_agents=True)
         if metadata.read_state().outcome == previous_outcome:  # The agents have failed instead.
             stop_launcher(state_directory, timeout)
-        return head.step if head else None
+        return step
     status = read_latest_status([state_directory, *list_host_directories(state_directory)])
     if status and status.phase in ("finished", "failed"):
         message = f"The job {status.phase} before the stop took effect. {status.waiting_for}"
@@ -197,6 +214,15 @@ def is_generation_running(state: JobState) -> bool | None:
         return False
     results = probe_ports(state.generation.member_addresses, PORT_TIMEOUT_SECONDS)
     return combine_member_ports(list(results))
+
+
+def are_members_cut_off(metadata: JobMetadata, addresses: tuple[str, ...]) -> bool:
+    """Return whether all `addresses` have an open port, and none an agent with a lease."""
+    if not (addresses and all(probe_ports(addresses, PORT_TIMEOUT_SECONDS))):
+        return False
+    with contextlib.suppress(ShardembedError):  # The etcd user may read only this job's keys.
+        return metadata.list_registered_addresses().isdisjoint(addresses)
+    return True
 
 
 def is_agent_listening(metadata: JobMetadata) -> bool:

@@ -27,6 +27,7 @@ from shardembed.cluster.common.messages import (
     RecipientState,
 )
 from shardembed.cluster.common.settings import Timeouts
+from shardembed.cluster.common.summary import ReportedCommit
 from shardembed.errors import InvalidJobError, PeerError, RecoverableError
 from shardembed.faults import reach_fault_point
 from shardembed.telemetry.outcome import Outcome, build_error_outcome
@@ -43,11 +44,13 @@ class HeartbeatClient:
         membership: Membership,
         on_outcome: Callable[[Outcome], None],
         describe_blocked_disk: Callable[[], str],
+        find_reported_commit: Callable[[], ReportedCommit | None],
     ) -> None:
         self._host = host
         self._membership = membership
         self._on_outcome = on_outcome
         self._describe_blocked_disk = describe_blocked_disk
+        self._find_reported_commit = find_reported_commit
         self._lock = threading.Lock()
         self._coordinator: MemberRecord | None = None
         self._heartbeat_due = threading.Event()
@@ -166,6 +169,7 @@ class HeartbeatClient:
             has_commit=self._membership.has_head,
             history_id=self._history_id,
             head_step=host.checkpointer.head_step,
+            reported_commit=self._find_reported_commit(),
             disk_blocked_seconds=max(0.0, host.clock.get_time() - host.status_write_time),
             can_read_store=self._membership.can_read_store,
             location=self.location_watcher.view,

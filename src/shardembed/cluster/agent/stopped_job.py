@@ -6,6 +6,7 @@ import threading
 from shardembed.cluster.agent.heartbeat_client import HeartbeatClient
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.job_metadata import JobMetadata, JobState, list_agent_addresses
+from shardembed.cluster.common.late_agents import may_have_same_settings
 from shardembed.cluster.coordinator.port_probes import probe_ports
 from shardembed.errors import JobStoppedError
 from shardembed.metadata.store import MetadataUnavailableError
@@ -23,9 +24,20 @@ class DeferredRefusal:
         )
         self._is_pending = False
 
-    def admit_agent(self, state: JobState) -> None:
-        """Raise JobStoppedError, unless other agents still run and the stop has no outcome yet."""
-        if state.outcome and state.revisions["outcome"] > state.revisions["stop"]:
+    def admit_agent(self, state: JobState, settings_hash: str = "") -> None:
+        """Raise JobStoppedError, unless other agents still run and the stop has no outcome yet.
+
+        A stop does not apply to an unchanged finished job, and only the input listing shows that.
+        """
+        outcome = state.outcome
+        if (
+            outcome
+            and outcome.phase == "finished"
+            and may_have_same_settings(outcome, settings_hash)
+        ):
+            self._is_pending = True
+            return
+        if outcome and state.revisions["outcome"] > state.revisions["stop"]:
             raise self._error
         with contextlib.suppress(MetadataUnavailableError):  # Then they may be running.
             disk_ids = {member.disk_id for member in self._metadata.list_members()}

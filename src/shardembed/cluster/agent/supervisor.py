@@ -42,7 +42,12 @@ from shardembed.cluster.common.messages import (
     ResultHeader,
 )
 from shardembed.cluster.common.resume import hash_warm_start
-from shardembed.cluster.common.summary import build_summary
+from shardembed.cluster.common.summary import (
+    ReportedCommit,
+    apply_latest_commit,
+    build_summary,
+    get_reported_commit,
+)
 from shardembed.cluster.coordinator.control_loop import Coordinator
 from shardembed.cluster.coordinator.planning import Planning
 from shardembed.errors import RESUMABLE_EXIT_STATUS, PeerError
@@ -92,7 +97,11 @@ class Supervisor:
         )
         self._membership.fingerprints = None if launcher else (host.job_file_fingerprint,)
         self._heartbeat_client = HeartbeatClient(
-            host, self._membership, self._set_outcome, self._reporter.describe_blocked_disk
+            host,
+            self._membership,
+            self._set_outcome,
+            self._reporter.describe_blocked_disk,
+            self._find_reported_commit,
         )
         self._departure = Departure(host, self._heartbeat_client, leave_requested)
         self._membership.is_outcome_refuted = self._departure.is_outcome_refuted
@@ -101,6 +110,7 @@ class Supervisor:
         self._watchdog: Watchdog | None = None
         self._checks: dict[str, Future[None]] = {}
         commit = load_reported_commit(host)
+        self._directory_head = host.checkpointer.get_inventory().head  # At the start.
         host.checkpointer.on_archived = self._handle_archive
         self._status = JobStatus(
             job_id=host.settings.job_id,
@@ -139,8 +149,12 @@ class Supervisor:
             self._membership.close()
         assert self._outcome
         wait([reports])
-        self._reporter.publish_status(self._build_final_status(self._outcome))
-        return self._refusal.convert_outcome(self._outcome)
+        outcome = self._outcome
+        if outcome.summary and outcome.phase == "stopped":  # It may precede the first heartbeat.
+            summary = apply_latest_commit(outcome.summary, [self._find_reported_commit()])
+            outcome = msgspec.structs.replace(outcome, summary=summary)
+        self._reporter.publish_status(self._build_final_status(outcome))
+        return self._refusal.convert_outcome(outcome)
 
     def get_status(self) -> JobStatus:
         self._status = status = self._build_status().keep_latest_commit(self._status)
@@ -239,7 +253,7 @@ class Supervisor:
         # The end of a stopped job waits for the files of leaving hosts, so these still join it.
         is_refusable = not (host.settings.local_agent_count or self._leave_requested.is_set())
         if state.is_stop_requested and is_refusable:
-            self._refusal.admit_agent(state)
+            self._refusal.admit_agent(state, self._settings_hash)
             start_thread(
                 "stop-request", self._refusal.watch_request, self._heartbeat_client, self._ended
             ).add_done_callback(self._check_task)
@@ -384,23 +398,24 @@ class Supervisor:
         """The status keeps its highest committed step, which was that of the archived history."""
         report_archive(self._host.events, head, path)
         self._status = JobStatus(job_id=self._status.job_id, time=self._status.time)
+        self._directory_head = None
+
+    def _find_reported_commit(self) -> ReportedCommit | None:
+        """Return the commit in the status, unless it is of another history than the job's."""
+        own_head, job_head = self._directory_head, self._initial_head
+        if own_head and job_head and own_head.history_id != job_head.history_id:
+            return None
+        return get_reported_commit(self._status)
 
     def _build_signal_outcome(self) -> Outcome:
         """A host has no `confirmed_head` before its first generation, and a spare's may be old."""
         head = self._host.checkpointer.confirmed_head or self._initial_head
         status = self.get_status()
         summary = build_summary(head, "signal", status.recovery_count)
-        if status.committed_step is not None and (not head or status.committed_step > head.step):
-            summary = msgspec.structs.replace(
-                summary,
-                committed_step=status.committed_step,
-                committed_samples=None,  # `status.sample_count` includes uncommitted steps.
-                model_digest=status.model_digest,
-            )
         return Outcome(
             exit_status=RESUMABLE_EXIT_STATUS,
             message="This host received a signal.",
-            summary=summary,
+            summary=apply_latest_commit(summary, [get_reported_commit(status)]),
             is_job_ended=False,
         )
 

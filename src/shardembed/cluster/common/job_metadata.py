@@ -24,6 +24,7 @@ from shardembed.faults import reach_fault_point
 from shardembed.metadata.store import MetadataStore, MetadataUnavailableError
 from shardembed.telemetry.outcome import Outcome
 
+ROOT_PREFIX = "/shardembed/"
 RETRY_SECONDS = 0.2
 # A failed write that is not repeated in this time no longer blocks anything.
 WRITE_FAILURE_EXPIRY_SECONDS = 10.0
@@ -106,7 +107,7 @@ class JobMetadata:
             )
         self.store = store
         self.job_id = job_id
-        self.prefix = f"/shardembed/{job_id}/"
+        self.prefix = f"{ROOT_PREFIX}{job_id}/"
         self.state_prefix = f"{self.prefix}state/"
         self.member_prefix = f"{self.prefix}members/"
         self.agent_prefix = f"{self.prefix}agents/"
@@ -176,13 +177,26 @@ class JobMetadata:
         return self._list_records(self.agent_prefix)
 
     def publish_startup_wait(self, reason: str, lease: int) -> None:
-        """Store why an agent cannot register yet. Only `status` reads it."""
+        """Store why an agent cannot register yet. Only `status` and `stop` read it."""
         key = f"{self.startup_wait_prefix}{lease}"
         self.store.transact({}, {key: msgspec.json.encode(reason)}, lease=lease)
 
-    def list_startup_waits(self) -> list[str]:
+    def list_startup_waits(self, min_revision: int = 0) -> list[str]:
+        """Return the reasons that were stored at `min_revision` or later."""
         entries = self.store.list_prefix(self.startup_wait_prefix).values()
-        return [msgspec.json.decode(entry.value, type=str) for entry in entries]
+        return [
+            msgspec.json.decode(entry.value, type=str)
+            for entry in entries
+            if entry.revision >= min_revision
+        ]
+
+    def list_registered_addresses(self) -> set[str]:
+        """Return the addresses of the agents whose lease is alive, of all jobs in the store."""
+        return {
+            msgspec.json.decode(entry.value, type=MemberRecord).address
+            for key, entry in self.store.list_prefix(ROOT_PREFIX).items()
+            if re.match(f"{ROOT_PREFIX}[^/]+/members/", key)
+        }
 
     def delete_agent_record(self, member: MemberRecord) -> None:
         self.store.transact({}, {}, [self.agent_prefix + member.disk_id])

@@ -9,6 +9,7 @@ from shardembed.checkpoint.format.records import HostCommit, Segment
 from shardembed.checkpoint.shared_location import LocationView
 from shardembed.cluster.common.commit_interval import CommitHistory
 from shardembed.cluster.common.job_metadata import GenerationRecord, MemberRecord
+from shardembed.cluster.common.summary import ReportedCommit
 from shardembed.config.id_rules import UnrecordedSettings
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedSample
@@ -60,6 +61,7 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     has_commit: bool = False  # The same, or whether it has confirmed one since.
     history_id: str = ""  # Of the latest such commit.
     head_step: int = -1  # Of the latest head in the state directory.
+    reported_commit: ReportedCommit | None = None  # A restored metadata store may lack it.
     disk_blocked_seconds: float = 0.0  # The duration of the running write of the status file.
     # Whether a recent read succeeded. An agent reads only if a reply's `has_lease` is false.
     can_read_store: bool = False

@@ -1,7 +1,38 @@
 """The part of a cluster's summary that every agent knows."""
 
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
 from shardembed.checkpoint.format.records import CommitHead
+from shardembed.telemetry.status import JobStatus
 from shardembed.telemetry.summary import StopReason, Summary
+
+
+class ReportedCommit(NamedTuple):
+    step: int
+    model_digest: str | None
+
+
+def get_reported_commit(status: JobStatus) -> ReportedCommit | None:
+    step = status.committed_step
+    return None if step is None else ReportedCommit(step, status.model_digest)
+
+
+def apply_latest_commit(summary: Summary, commits: Iterable[ReportedCommit | None]) -> Summary:
+    """Return `summary` with the latest of `commits`, if that exceeds its `committed_step`."""
+    commit = max(filter(None, commits), key=lambda each: each.step, default=None)
+    step = -1 if summary.committed_step is None else summary.committed_step
+    if commit is None or commit.step <= step:
+        return summary
+    # `JobStatus.sample_count` includes uncommitted steps.
+    return replace(
+        summary,
+        committed_step=commit.step,
+        committed_samples=None,
+        model_digest=commit.model_digest,
+    )
 
 
 def build_summary(head: CommitHead | None, stop_reason: StopReason, recovery_count: int) -> Summary:

@@ -24,7 +24,7 @@ from shardembed.cluster.common.messages import (
     HeartbeatResponse,
     ResultHeader,
 )
-from shardembed.cluster.common.summary import build_summary
+from shardembed.cluster.common.summary import apply_latest_commit, build_summary
 from shardembed.cluster.coordinator import decisions
 from shardembed.cluster.coordinator.absent_holders import AbsentHolders
 from shardembed.cluster.coordinator.adopting_driver import AdoptingDriver
@@ -412,7 +412,9 @@ class Coordinator:
                 outcome = Outcome(
                     exit_status=exit_status,
                     message=message,
-                    summary=self._build_stop_summary(stop_reason) if stop_reason else None,
+                    summary=self._build_stop_summary(stop_reason, connected)
+                    if stop_reason
+                    else None,
                     is_input_error=is_input_error,
                     refused_fingerprints=fingerprints,
                 )
@@ -564,11 +566,14 @@ class Coordinator:
             if wait([monitor.task], self._host.timeouts.probe_seconds).not_done:
                 self.end_term()
 
-    def _build_stop_summary(self, stop_reason: StopReason) -> Summary:
+    def _build_stop_summary(
+        self, stop_reason: StopReason, connected: Sequence[Heartbeat]
+    ) -> Summary:
         monitor = self._state.last_monitor
         if monitor and monitor.state.progress:
             return monitor.state.build_summary(stop_reason)
-        return build_summary(self._get_head(), stop_reason, self.status.recovery_count)
+        summary = build_summary(self._get_head(), stop_reason, self.status.recovery_count)
+        return apply_latest_commit(summary, (beat.reported_commit for beat in connected))
 
     def _publish_responses(
         self,

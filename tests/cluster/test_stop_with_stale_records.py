@@ -1,0 +1,141 @@
+"""`stop` and summaries if etcd has a backup's records, no records, or a finished job."""
+
+import contextlib
+import socket
+import threading
+
+import pytest
+
+from shardembed.cluster.agent.commit_reports import read_status_commit
+from shardembed.cluster.common.job_metadata import JobMetadata, MemberRecord
+from shardembed.cluster.common.summary import build_summary
+from shardembed.errors import RecoverableError, ShardembedError
+from shardembed.launcher.control import fetch_status, stop_job
+from shardembed.metadata.etcd import EtcdStore
+from shardembed.telemetry.outcome import Outcome
+from tests.cluster import test_run_outcomes
+from tests.cluster.test_reported_steps import delete_records, read_committed_step
+from tests.cluster.test_run_outcomes import (
+    MEMBER,
+    fetch_phase,
+    raise_generation,
+    start_control_command,
+)
+from tests.support.clusters import JOB_ID, TOKEN, wait_until
+
+metadata = test_run_outcomes.metadata
+
+
+@pytest.fixture
+def store(etcd):
+    with contextlib.closing(EtcdStore(etcd.urls)) as store:
+        yield store
+
+
+@pytest.fixture
+def member_port(metadata):
+    """The open port of the only member of a run whose outcome is stored."""
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        raise_generation(metadata, f"127.0.0.1:{server.getsockname()[1]}")
+        assert metadata.publish_outcome(MEMBER, Outcome(exit_status=75))
+        yield server
+
+
+def test_startup_wait_that_precedes_the_finish_is_no_new_run(metadata):
+    metadata.publish_startup_wait("storage is unavailable", metadata.store.grant_lease(600))
+    assert metadata.publish_outcome(MEMBER, Outcome(exit_status=0))
+    with pytest.raises(ShardembedError, match="no running agent"):
+        stop_job(metadata.store, JOB_ID, 0, requires_agents=False)
+    assert not metadata.read_state().is_stop_requested
+
+
+def test_agents_of_an_unchanged_finished_job_ignore_a_later_stop(harness, etcd):
+    harness.write_job(4)
+    harness.start_agent("a", etcd, 1).wait_for_exit()
+    with harness.fail_job_file_reads():
+        agent = harness.start_agent("a", etcd, 1)
+        wait_until(lambda: fetch_phase(harness, etcd) == "waiting", "the agent's record")
+        start_control_command(harness, etcd, "stop").wait_for_exit()
+    harness.check_result(agent)
+    assert fetch_phase(harness, etcd) == "finished"
+    path = max(harness.job_path.parent.glob("train/*.parquet"))
+    path.with_name("z.parquet").write_bytes(path.read_bytes())
+    harness.start_agent("a", etcd, 1).wait_for_exit(4)
+    assert len(harness.read_events("training_started")) == 1
+
+
+def test_stop_does_not_trust_an_earlier_outcome_while_the_members_listen(metadata, member_port):
+    with pytest.raises(RecoverableError, match="continue to train"):
+        stop_job(metadata.store, JOB_ID, 0, requires_agents=False)
+    member_port.close()
+    assert stop_job(metadata.store, JOB_ID, 0, requires_agents=False) is None
+
+
+def test_spare_does_not_confirm_a_stop_after_an_earlier_outcome(metadata, member_port):
+    def end_job():
+        wait_until(lambda: metadata.read_state().is_stop_requested, "the request")
+        summary = build_summary(None, "stopped", 0)
+        assert metadata.publish_outcome(MEMBER, Outcome(exit_status=75, summary=summary))
+
+    spare = threading.Thread(target=end_job)
+    spare.start()
+    with pytest.raises(RecoverableError, match="continue to train"):
+        stop_job(metadata.store, JOB_ID, 3, requires_agents=False)
+    spare.join()
+
+
+def test_agent_of_another_job_at_a_member_address_does_not_delay_a_stop(metadata, member_port):
+    member = MemberRecord("b", metadata.read_state().generation.member_address, "b", "b")
+    JobMetadata(metadata.store, "other").register_member(member, metadata.store.grant_lease(600))
+    assert stop_job(metadata.store, JOB_ID, 0, requires_agents=False) is None
+
+
+@pytest.mark.parametrize(("end", "has_backup"), [("stop", True), ("stop", False), ("signal", True)])
+def test_end_before_a_generation_keeps_the_reported_commit(harness, etcd, store, end, has_backup):
+    harness.write_job(16)
+    for step in (6, 10):
+        harness.add_step_barrier(step, f"step-{step}")
+    agent = harness.start_agent("a", etcd, 1)
+    harness.wait_for_event("step_committed", step=4)
+    entries = store.list_prefix(JobMetadata(store, JOB_ID).state_prefix)
+    harness.faults.release("step-6")
+    digest = harness.wait_for_event("step_committed", step=8)["model_digest"]
+    agent.kill()
+    delete_records(etcd)
+    if has_backup:
+        store.transact({}, {key: e.value for key, e in entries.items() if key.endswith("head")})
+    # The coordinator has no record of the commit, and a generation needs a third agent.
+    agents = [harness.start_agent("b", etcd, 3)]
+    harness.wait_for_event("coordinator_elected", host="b")
+    agents.append(harness.start_agent("a", etcd, 3))
+    wait_until(lambda: len(fetch_status(store, JOB_ID, TOKEN).hosts) == 2, "both heartbeats")
+    if end == "stop":
+        stop = start_control_command(harness, etcd, "stop")
+        assert "Step 8 is committed" in stop.wait_for_exit().stderr
+    else:
+        for agent in agents:
+            agent.process.terminate()
+    summary = agents[1].get_summary(75)
+    assert (summary["committed_step"], summary["model_digest"]) == (8, digest)
+    assert read_committed_step(harness, "a") == 8
+    agents[0].wait_for_exit(75)
+    if end == "stop":
+        assert fetch_status(store, JOB_ID, TOKEN).committed_step == 8
+
+
+def test_stop_keeps_the_reported_step_of_a_spare(harness, etcd):
+    harness.write_job(12)
+    harness.add_step_barrier(6)
+    options = (1, "--max-hosts", 1)
+    member = harness.start_agent("a", etcd, *options)
+    harness.wait_for_fault("barrier")
+    spare = harness.start_agent("b", etcd, *options)
+    wait_until(lambda: read_committed_step(harness, "b") == 4, "the spare's status")
+    spare.kill()
+    member.kill()
+    delete_records(etcd)
+    spare = harness.start_agent("b", etcd, *options)
+    wait_until(lambda: "step 4 reported" in spare.stderr, "the spare's refusal")
+    start_control_command(harness, etcd, "stop").wait_for_exit()
+    spare.wait_for_exit(75)
+    assert read_status_commit(harness.state_directory / "b").step == 4
