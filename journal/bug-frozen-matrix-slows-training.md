@@ -6,7 +6,7 @@
 
 **Cause.** `detect_parameter_writes` hashes all parameters twice per micro-batch.
 
-**Fix.** Open, not tried. Sampling would miss conditional writes, and a cached hash must know when a restore fills the table.
+**Fix.** Open. Sampling would miss conditional writes, and a cached hash must know when a restore fills the table.
 
 **Test.** `test_frozen_parameter_is_not_hashed_in_each_micro_batch`, expected to fail, in `tests/export/test_caller_modules.py`.
 
