@@ -3,6 +3,7 @@
 import time
 from array import array
 from collections import deque
+from statistics import median
 
 import msgspec
 import numpy as np
@@ -21,6 +22,7 @@ from shardembed.telemetry.summary import HostTotals
 from shardembed.training.hooks import StepReport
 
 RECENT_STEP_COUNT = 32
+MIN_MEDIAN_STEP_COUNT = 3
 RECENT_EVALUATION_COUNT = 8
 # A step that exceeds the mean of the recent ones by this much is logged.
 SLOW_STEP_SECONDS = 1.0
@@ -90,6 +92,12 @@ class StepRecorder:
         reports = tuple(self._recent_reports)
         seconds = sum(report.step_seconds for report in reports)
         return sum(report.sample_count for report in reports) / seconds if seconds else 0.0
+
+    def get_median_samples_per_second(self) -> float:
+        """Return a rate that one stalled step does not lower, or 0 if it is still unknown."""
+        reports = tuple(self._recent_reports)
+        rates = [each.sample_count / each.step_seconds for each in reports if each.step_seconds]
+        return median(rates) if len(rates) >= MIN_MEDIAN_STEP_COUNT else 0.0
 
     def get_lookups_per_step(self) -> float:
         reports = tuple(self._recent_reports)
