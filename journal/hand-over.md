@@ -31,7 +31,8 @@ itself. So a leaving host stays for the repair only if that is predicted to be q
 The commit comes first, then the copies. Copying the previous commit first would protect the model a few
 seconds sooner, but the last commit replaces most of those files, and would itself be unprotected until it
 was copied too. If the metadata store does not answer, that order is reversed: the generation ends, and both
-the stored head and the proposed one are copied, since either may win.
+the stored head and the proposed one are copied, since either may win. If the last commit is overdue, the
+copies [run beside it](bug-slow-member-delays-hand-over.md).
 
 ## Hazards, each found by reading
 

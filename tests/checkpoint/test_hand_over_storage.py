@@ -112,6 +112,16 @@ def test_commit_is_readable_before_a_slow_receiver_copies_a_piece(cluster):
     check_restore_without(cluster, range(4))
 
 
+def test_fast_receiver_replaces_a_slow_one_that_was_not_reported(cluster):
+    cluster.begin_generation(range(3), spares=[3, 4])
+    cluster.train(fraction=1.0)
+    run = HandOverRun(cluster, range(3), [3, 4], host_seconds=4)
+    with block_operations("commit.create", "host-3"):
+        assert run.wait_for_view(lambda view: not view.is_first_stage).error_message is None
+    assert run.wait_for_view().error_message is None
+    check_restore_without(cluster, range(4))
+
+
 @pytest.mark.parametrize("fault", ["hung listing", "hung read", "failed listing"])
 def test_cached_files_are_copied_while_the_url_is_unreadable(tmp_path, monkeypatch, fault):
     unblocked = threading.Event()

@@ -97,6 +97,20 @@ def break_connection():
     next(iter(mesh._sockets.values())).shutdown(socket.SHUT_RDWR)
 
 
+def delay_commit(sequence, path, released_path):
+    """In an agent, block the files of commit `sequence`, but keep reporting progress."""
+    from shardembed.checkpoint.format.names import parse_file_name
+    from shardembed.checkpoint.host import HostCheckpointer
+
+    if (name := parse_file_name(path.name)) is None or name.sequence != sequence:
+        return
+    gc.unfreeze()
+    (checkpointer,) = [value for value in gc.get_objects() if type(value) is HostCheckpointer]
+    while not released_path.exists():
+        checkpointer._count_activity()
+        time.sleep(POLL_SECONDS)
+
+
 def run_action(action, released_path, context):
     if action == "kill":
         signal.raise_signal(signal.SIGKILL)
@@ -117,6 +131,8 @@ def run_action(action, released_path, context):
         importlib.import_module("shardembed.metadata.etcd")
     elif action == "delay":
         time.sleep(0.5)
+    elif action.startswith("delay_commit_"):
+        delay_commit(int(action.removeprefix("delay_commit_")), context["path"], released_path)
     elif action == "lose_reply":
         raise MetadataUnavailableError("the reply was lost")
     elif action == "fill_disk":

@@ -1,6 +1,7 @@
 """Makes other agents copy pieces, and confirms each copy in their inventories."""
 
 import contextlib
+import time
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Any
@@ -29,6 +30,7 @@ from shardembed.transport.methods import call_method
 THREAD_COUNT = 128
 # A receiver ends its copies by itself if they stall.
 COPY_TIMEOUT_SECONDS = 1800
+POLL_SECONDS = 0.25
 
 
 class PieceTransfer:
@@ -63,6 +65,7 @@ class PieceTransfer:
         self._omission_reasons: list[str] = []
         self._blocked_addresses: Collection[str] = ()
         self._slow_addresses: Collection[str] = ()
+        self._overdue_addresses: set[str] = set()  # The slow ones that `_send_requests` has found.
         self.inventories: dict[str, Inventory] = {}
         # Why each of these addresses can receive no more copies.
         self.receiver_errors: dict[str, str] = {}
@@ -76,7 +79,6 @@ class PieceTransfer:
         A receiver whose disk is blocked fails at once. A slow one gets only redundant copies.
         """
         self._blocked_addresses, self._slow_addresses = blocked_addresses, slow_addresses
-        self._cancellation.notify()
 
     def collect_inventories(self) -> None:
         def fetch_inventory(address: str) -> Inventory | None:
@@ -135,7 +137,7 @@ class PieceTransfer:
         while True:
             planner = self._create_planner(head, is_urgent=not tolerates_loss)
             is_readable = planner.protect_files(files, tolerates_loss)
-            if self._send_copies(planner, head, sequence):
+            if self._send_copies(planner, head, sequence, is_urgent=not tolerates_loss):
                 continue
             if not is_readable:
                 return False
@@ -153,7 +155,7 @@ class PieceTransfer:
         while True:
             planner = self._create_planner(head, is_urgent=True)
             is_complete = planner.protect_all_pieces(min_sequence)
-            if not self._send_copies(planner, head, sequence):
+            if not self._send_copies(planner, head, sequence, is_urgent=True):
                 sources = self.inventories.keys() - self._source_errors.keys()
                 return is_complete and sources >= self._leaving_addresses
 
@@ -200,11 +202,14 @@ class PieceTransfer:
         return is_blocked and any(each not in blocked for each in self._receivers)
 
     def _create_planner(self, head: CommitHead | None, is_urgent: bool = False) -> CopyPlanner:
-        fast_receivers = [a for a in self._receivers if a not in self._slow_addresses]
+        slow_addresses = self._overdue_addresses.union(self._slow_addresses)
+        fast_receivers = [a for a in self._receivers if a not in slow_addresses]
         receivers = fast_receivers if is_urgent and fast_receivers else self._receivers
         return CopyPlanner(self._list_intact_pieces(head), self._leaving_addresses, receivers)
 
-    def _send_copies(self, planner: CopyPlanner, head: CommitHead | None, sequence: int) -> bool:
+    def _send_copies(
+        self, planner: CopyPlanner, head: CommitHead | None, sequence: int, is_urgent: bool = False
+    ) -> bool:
         """Return whether anything was to be done. `inventories` then show the result.
 
         If stripes must be rebuilt, only that is done, and the next plan copies them.
@@ -218,7 +223,7 @@ class PieceTransfer:
             or address in rebuilds
             or head not in (None, self.inventories[address].head)
         }
-        return self._send_requests(requests)
+        return self._send_requests(requests, is_urgent)
 
     def _send_checks(self, pieces: Iterable[PieceCopy], sequence: int) -> bool:
         """Return whether there are `pieces`. Each is then either verified or unreadable."""
@@ -229,19 +234,38 @@ class PieceTransfer:
             {address: CopyRequest([], [], None, sequence, checks[address]) for address in checks}
         )
 
-    def _send_requests(self, requests: dict[str, CopyRequest]) -> bool:
-        def call_receiver(address: str) -> CopyResult:
+    def _send_requests(self, requests: dict[str, CopyRequest], is_urgent: bool = False) -> bool:
+        """With `is_urgent`, an overdue receiver is not awaited, and the next plan omits it."""
+        start_time = time.monotonic()
+        sizes = {a: sum(copy.size for copy in request.copies) for a, request in requests.items()}
+        total_bytes = sum(sizes.values())
+        completions: list[tuple[int, float]] = []  # The bytes and seconds of successful requests.
+
+        def is_overdue() -> bool:
+            """Return whether the receivers that have finished could have made all copies by now."""
+            if not (is_urgent and (byte_count := sum(size for size, _ in completions))):
+                return False
+            expected_seconds = completions[-1][1] * total_bytes / byte_count
+            return time.monotonic() - start_time > expected_seconds + self._timeout / 2
+
+        def call_receiver(address: str) -> CopyResult | None:
             request = replace(requests[address], includes_leaving=self._includes_leaving)
             arguments = (request, CopyResult, COPY_TIMEOUT_SECONDS)
             call = start_thread("piece-request", self._call_agent, address, COPY_METHOD, *arguments)
             call.add_done_callback(lambda _: self._cancellation.notify())
-            self._cancellation.wait_until(lambda: call.done() or self._is_abandoned(address))
-            if not call.done():
-                return CopyResult(error_message=f"{address}: writes to its state directory block")
+            while not call.done():
+                if self._is_abandoned(address):
+                    message = f"{address}: writes to its state directory block"
+                    return CopyResult(error_message=message)
+                if is_overdue():
+                    return None
+                self._cancellation.wait_until(call.done, POLL_SECONDS)
             try:
                 result: CopyResult = call.result()
             except PeerError as error:
                 return CopyResult(error_message=str(error))
+            if result == CopyResult() and sizes[address]:
+                completions.append((sizes[address], time.monotonic() - start_time))
             return result
 
         if not requests:
@@ -252,9 +276,12 @@ class PieceTransfer:
         self._busy_addresses = []
         self.collect_inventories()
         for result in results:
-            self._unreadable_copies.update(result.unreadable_copies)
+            self._unreadable_copies.update(result.unreadable_copies if result else ())
         for (address, request), result in zip(requests.items(), results, strict=True):
-            self._check_result(address, request, result)
+            if result is None:
+                self._overdue_addresses.add(address)
+            else:
+                self._check_result(address, request, result)
         return True
 
     def _call_agent(

@@ -30,6 +30,7 @@ from shardembed.cluster.coordinator.absent_holders import AbsentHolders
 from shardembed.cluster.coordinator.adopting_driver import AdoptingDriver
 from shardembed.cluster.coordinator.agent_registry import AgentRegistry
 from shardembed.cluster.coordinator.capacity import UndersizedHostsError
+from shardembed.cluster.coordinator.early_hand_over import EarlyHandOver
 from shardembed.cluster.coordinator.early_repair import EarlyRepair
 from shardembed.cluster.coordinator.exclusions import delay_suspect_joins
 from shardembed.cluster.coordinator.final_repair import FinalRepair
@@ -153,6 +154,9 @@ class Coordinator:
         self._stop_confirmation = StopConfirmation(self._state.registry, settings_hash)
         self._absent_holders = AbsentHolders(host.checkpointer)
         self._longer_histories = LongerHistories(host.checkpointer)
+        self._early_hand_over = EarlyHandOver(
+            host.checkpointer, self._state.registry, lambda: self._events.put(None)
+        )
         self._early_repair = EarlyRepair(host)
         self._final_repair = FinalRepair(host.checkpointer)
         self._watcher = StoreWatcher(metadata, self._events.put)
@@ -212,6 +216,7 @@ class Coordinator:
             self._on_outcome(build_error_outcome(error, is_job_ended=False))
         finally:
             self.close()
+            self._early_hand_over.cancel()
             self._early_repair.cancel()
             self._final_repair.cancel()
             if state.monitor:
@@ -259,6 +264,7 @@ class Coordinator:
         for agent in select_silent_members(observation, policy):
             state.registry.record_silence(agent.agent_id, policy.timeouts.probe_seconds)
         self._early_repair.observe_cluster(observation, policy, connected)
+        self._advance_early_hand_over(observation, policy)
         generation = (
             None if state.last_monitor or state.pending_outcome else state.snapshot.state.generation
         )
@@ -292,6 +298,13 @@ class Coordinator:
         if not isinstance(decision, decisions.PublishOutcome):
             self._publish_responses(connected, observation, policy, decision)
         self.has_read_store = True
+
+    def _advance_early_hand_over(self, observation: Observation, policy: Policy) -> None:
+        monitor, early_hand_over = self._state.monitor, self._early_hand_over
+        heads = self._get_head(), monitor.state.written_head if monitor else None
+        early_hand_over.observe_cluster(observation, policy, *heads, self.tick_time)
+        if monitor:
+            monitor.driver.restrict_publication(early_hand_over.get_publishable_heads())
 
     def _get_head(self) -> CommitHead | None:
         """Return the latest head that may be reported. The store's snapshot may lag behind."""
@@ -461,6 +474,7 @@ class Coordinator:
 
     def _start_hand_over(self, decision: decisions.HandOverFiles) -> None:
         state = self._state
+        self._early_hand_over.cancel()
         if state.hand_over:
             state.hand_over.cancel()
         leaving, remaining = (

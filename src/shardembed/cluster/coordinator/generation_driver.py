@@ -3,7 +3,7 @@
 import contextlib
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -126,6 +126,7 @@ class GenerationDriver:
         self._state = GenerationState()
         self._is_from_local_snapshot = False
         self._fence: RunFence | None = None
+        self._publishable_heads: Collection[CommitHead] | None = None
 
     @property
     def _trusts_snapshots(self) -> bool:
@@ -134,6 +135,11 @@ class GenerationDriver:
 
     def abort(self) -> None:
         self._cancellation.cancel()
+
+    def restrict_publication(self, heads: Collection[CommitHead] | None) -> None:
+        """From any thread, make a new commit wait until its head is in `heads`. None allows all."""
+        self._publishable_heads = heads
+        self._cancellation.notify()
 
     def run(self) -> Outcome | None:
         """Return the outcome of the job, or None if another generation must follow."""
@@ -619,6 +625,10 @@ class GenerationDriver:
         origin_hash = hash_origin(cluster_state)
         head = commits.write_manifest(
             host_commits, self._host.job, dense_layout, content, origin_hash
+        )
+        self._update_state(written_head=head)
+        self._cancellation.wait_until(
+            lambda: (heads := self._publishable_heads) is None or head in heads
         )
         self._publish_head(head)
         self._update_state(skipped_rows=skipped_rows)
