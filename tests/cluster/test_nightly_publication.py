@@ -140,3 +140,19 @@ def test_full_output_ends_the_run_with_status_75(harness, nights):
     digest = command.get_summary()["model_digest"]
     assert shardembed.load_model(harness.output_directory).summary["model_digest"] == digest
     assert "No quality gate is active" in command.stderr
+
+
+@pytest.mark.parametrize("max_steps", [0, 2])
+def test_retry_that_begins_with_fewer_steps_is_finished(harness, nights, max_steps):
+    nights.sections["export"] = {"max_log_loss_increase": "off"}
+    nights.run_night(sample_count=512)
+    harness.job_path = nights.write_job(sample_count=512)
+    digests = []
+    for is_retry in (False, True):
+        shutil.rmtree(harness.state_directory, ignore_errors=True)
+        options = (f"--set=training.max_steps={max_steps}", f"--output={harness.directory}/smoke")
+        harness.start_train(1, *options).wait_for_exit()
+        command = harness.start_train(1)
+        digests.append(command.get_summary()["model_digest"])
+        assert ("Nothing was trained" in command.stderr) == is_retry
+    assert digests == [nights.read_published_digest()] * 2

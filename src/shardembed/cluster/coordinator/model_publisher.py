@@ -43,6 +43,7 @@ from shardembed.export.lineage import (
     describe_lineage_conflict,
     describe_outdated_result,
     find_earlier_result,
+    find_warm_start,
     record_inputs,
     recover_ancestors,
     recover_window,
@@ -132,6 +133,9 @@ class ModelPublisher:
             ancestors=recover_ancestors(host.job, cluster_state.warm_start_id),
             is_sliding_window=None,
         )
+        if result := self._find_ancestor_result(head, stored, cluster_state.warm_start_id):
+            self.provenance = stored  # A repeated commit must keep the old `training_hash`.
+            return result
         is_finished = is_expired or head.step == host.get_prepared_job().step_count
         provenance = self.provenance.copy_predecessors(stored)
         if not (cluster_state.provenance and stored.file_hashes):  # A release before 0.4.1.
@@ -148,6 +152,18 @@ class ModelPublisher:
         if output and is_expired and has_same_deadline:
             return self._find_deadline_result(head, output)
         return None
+
+    def _find_ancestor_result(
+        self, head: CommitHead, stored: Provenance, warm_start_id: str | None
+    ) -> EarlierResult | None:
+        """Recognize a job that became a retry by a change after `head`, as of `max_steps`."""
+        host, prepared = self._host, self._host.get_prepared_job()
+        hashes = {ancestor.training_hash for ancestor in stored.ancestors} - {stored.training_hash}
+        if head.step == prepared.step_count or self.provenance.training_hash not in hashes:
+            return None
+        index = find_warm_start(host.job, warm_start_id)
+        model = (host.job, prepared.dense_layout, prepared.step_count, self.provenance)
+        return find_earlier_result(*model, index, host.settings.output) if index else None
 
     def _find_deadline_result(self, head: CommitHead, output: str) -> EarlierResult | None:
         """Return a result unless the job has yet to publish one."""
