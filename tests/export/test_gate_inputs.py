@@ -430,3 +430,27 @@ def test_pairwise_ranker_is_published_after_a_removed_table_shifts_its_scores(tm
     nights = Nights(tmp_path, model=model | {"kwargs": {"penalty": 1e-5, "scale": 1.0}})
     nights.run_night(tables=[ITEM_TABLE, CITY_TABLE])
     check_published(nights, tables=[ITEM_TABLE])
+
+
+MAY_BE_MASKED_TASK = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the label may be a masked or untrained one"
+)
+
+
+@pytest.mark.parametrize(
+    "label_names", [["label"], pytest.param(["label", "seconds"], marks=MAY_BE_MASKED_TASK)]
+)
+def test_class_weight_does_not_hide_a_lower_auc_after_a_new_table(tmp_path, label_names):
+    source = MEAN_PENALTY_SOURCE.replace("reduction=", "pos_weight=torch.tensor(8.0), reduction=")
+    source = source.replace('"label": logits', f"**dict.fromkeys({label_names}, logits)")
+    (tmp_path / "penalized.py").write_text(source)
+    model = {"factory": "penalized:Model", "loss": "penalized:compute_loss"}
+    model |= {"kwargs": {"penalty": 4.0, "scale": 1.0}, "raw_outputs": label_names[1:]}
+    nights = Nights(tmp_path, model=model, data={"label": label_names})
+    # This table dominates the mean penalty, and the new one lowers that mean.
+    table = CITY_TABLE | {"initializer": "normal", "initializer_scale": 3.0, "frozen": True}
+    nights.run_night(tables=[ITEM_TABLE, table], sample_count=20000)
+    new_table = table | {"name": "region", "feature_names": ["purchase"], "frozen": False}
+    nights.sections["tables"] = [ITEM_TABLE, table, new_table | {"initializer_scale": 0.5}]
+    check_withheld(nights, "AUC of label 'label' fell", {"item": shuffle}, False, 20000)
+    check_published(nights, sample_count=20000)

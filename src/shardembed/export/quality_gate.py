@@ -162,7 +162,13 @@ def find_regression_despite_objective(
     min_decrease = MIN_AUC_SHIFT if len(result.labels) > 1 else 0  # A task may be masked.
     for name, metrics in result.labels.items():
         old = served.labels[name]
-        if has_constant_labels({name: metrics}) or not is_comparable(job, metrics, old):
+        if has_constant_labels({name: metrics}):
+            continue
+        if not is_comparable(job, metrics, old):
+            # With several labels, this one may be masked or untrained, so its AUC is arbitrary.
+            has_lower_auc = old.auc and metrics.auc and old.auc - metrics.auc > MIN_AUC_SHIFT
+            if has_lower_auc and len(result.labels) == 1:
+                return find_auc_decrease(job, result, old, name, 0)
             continue
         if metrics.auc and old.auc and old.auc - metrics.auc <= min_decrease:
             continue
