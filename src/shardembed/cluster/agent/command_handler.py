@@ -351,7 +351,9 @@ class CommandHandler:
         if not host.job.warm_start:
             return RestoreResult(digest)
         names = prepared.workers.describe_model().updated_names
-        warm_start = WarmStart(host.job, prepared.layouts, prepared.dense_layout, None, names)
+        warm_start = WarmStart(
+            host.job, prepared.layouts, prepared.dense_layout, None, names, prepared.loss_probe
+        )
         mark_rows = host.checkpointer.mark_loaded_rows
         load_warm_start(warm_start, prepared.store.shards, mark_rows, self.record_work)
         report = warm_start.report.format_summary() if self.host_index == 0 else ()
