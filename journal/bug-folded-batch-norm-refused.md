@@ -13,3 +13,6 @@ micro-batch, and before the other the initial ones.
 **Test.** `test_normalization_that_the_train_method_folds_scores_like_the_layer` in `tests/models/test_model_state.py`.
 
 **Rejected.** Resetting them before each call of `train`. That would change the fingerprints in existing commits.
+
+**Regression.** The next test found that this accepted a `train` method whose result also affects training, so that digests
+varied. The check now trains once more after that method has seen changed buffers.

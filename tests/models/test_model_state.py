@@ -275,3 +275,15 @@ def test_normalization_that_the_train_method_folds_scores_like_the_layer(tmp_pat
         run_reference(job, directory / "model")
         scores.append(shardembed.load_model(directory / "model").predict(read_columns(directory)))
     np.testing.assert_allclose(*scores, atol=1e-6)
+
+
+def test_train_method_that_derives_a_training_value_from_a_buffer_is_refused(tmp_path):
+    constructor = "self.register_buffer('step', torch.zeros(()))"
+    forward = "self.step += self.training\nextra = self.temperature"
+    methods = """
+def train(self, mode=True):
+    self.temperature = 0.9 ** self.step.item()
+    return super().train(mode)
+"""
+    with pytest.raises(InvalidJobError, match="hidden state"):
+        run_reference(create_model_job(tmp_path, constructor, forward, methods=methods))

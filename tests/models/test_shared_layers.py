@@ -122,6 +122,7 @@ def test_weight_cache_in_a_shared_layer_is_refused(tmp_path):
         run_reference(job)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a factory may write to it")
 def test_instances_do_not_copy_a_module_level_constant(tmp_path):
     constructor = "self.register_buffer('table', TABLE, persistent=False)"
     job = create_model_job(tmp_path, constructor, "extra = self.table[0]", "TABLE = torch.ones(9)")
@@ -131,3 +132,12 @@ def test_instances_do_not_copy_a_module_level_constant(tmp_path):
         addresses.add(runners[-1].module.table.data_ptr())
     assert runners[0].module.table is runners[-1].module.table
     assert len(addresses) == 1
+
+
+def test_factory_that_fills_a_shared_buffer_changes_no_other_instance(tmp_path):
+    constructor = "self.layer = LAYER\nLAYER.omitted.fill_(kwargs.get('offset', 1))"
+    job = create_model_job(tmp_path, constructor, FORWARD, f"{DEFINITIONS}\nLAYER = Correction()")
+    runners = [DenseRunner(job), DenseRunner(job)]  # A load also builds two.
+    runners.append(DenseRunner(replace(job, model=replace(job.model, kwargs={"offset": 2}))))
+    runners[1].state.restore_shared_layers()
+    assert runners[1].module.layer.omitted == 1

@@ -175,7 +175,12 @@ def check_other_history(
     repeated.bind_values(runner.get_initial_values())
     is_equal = hash_array(repeated.run_forward(*synthetic)) in expected_logits
     own, others = summarize_attributes(runner.module), summarize_attributes(repeated.module)
-    if not is_equal or hash_training_result(repeated, synthetic) != expected:
+    is_equal = is_equal and hash_training_result(repeated, synthetic) == expected
+    if is_equal and len(expected_logits) > 1:  # Those buffers must not affect training that way.
+        repeated.module.train(False)
+        is_equal = hash_training_result(repeated, synthetic) == expected
+        others = summarize_attributes(repeated.module)
+    if not is_equal:
         names = [repr(name) for name in own | others if own.get(name) != others.get(name)]
         subject = f"attribute {', '.join(names[:3])}" if names else "its result"
         raise InvalidJobError(

@@ -71,9 +71,8 @@ class DenseRunner:
         self.uses_autograd = self._compiled is None or self.loss_function is not None
         self.uses_user_code = bool(job.model.factory or job.model.loss)
         self.state = ModuleState(self.module, exact_names)
-        self.overrides_eval = type(self.module).eval is not nn.Module.eval
         if job.model.factory:
-            self.state.layers.register_module(self.module, self.overrides_eval)
+            self.state.layers.register_module(self.module)
         self.layout = self.state.layout
         self._initial_values = self.state.values
         self._gradient_buffer, self._pooling_buffer = ReusableBuffer(), ReusableBuffer()
@@ -85,6 +84,7 @@ class DenseRunner:
         self._has_mode_hooks = any(
             type(layer).train is not nn.Module.train for layer in self.module.modules()
         )
+        self.overrides_eval = type(self.module).eval is not nn.Module.eval
         self.is_serving = False
         self.module.train()
 

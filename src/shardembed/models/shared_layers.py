@@ -24,9 +24,9 @@ COMPONENT_ATTRIBUTE = "_shardembed_component"
 class Component:
     """A layer or a tensor of at least one instance."""
 
-    def __init__(self, value: nn.Module | Tensor, restores_copy: bool) -> None:
+    def __init__(self, value: nn.Module | Tensor) -> None:
         self.value = value
-        self.restore_initial_state = take_snapshot(value, restores_copy)
+        self.restore_initial_state = take_snapshot(value, restores_copy=True)
         self.is_shared = False
         self.owner: weakref.ref[InstanceLayers] | None = None  # Its state is the current one.
 
@@ -55,13 +55,10 @@ class InstanceLayers:
         self._components: list[Component] = []
         self.snapshots: dict[Component, Snapshot] = {}  # Of those that another instance has used.
 
-    def register_module(self, module: nn.Module, overrides_eval: bool) -> None:
+    def register_module(self, module: nn.Module) -> None:
         """Become the owner of the components of `module`, a result of `call_isolated_factory`."""
-        saved_ids = {id(tensor) for tensor in module.state_dict(keep_vars=True).values()}
         for key, value in collect_layers_and_tensors(module).items():
-            # Other tensors can be large, and only `eval` may change them for one instance.
-            restores_copy = key in saved_ids or overrides_eval
-            component = components[key] = components.get(key) or Component(value, restores_copy)
+            component = components[key] = components.get(key) or Component(value)
             component.owner = weakref.ref(self)
             self._components.append(component)
 
