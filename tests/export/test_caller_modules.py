@@ -136,6 +136,25 @@ def test_dense_module_with_a_nested_class_can_be_pickled(tmp_path, monkeypatch):
     pickle.dumps(shardembed.load_model(tmp_path / "model").dense_module)
 
 
+@pytest.mark.xfail(strict=True, raises=pickle.PicklingError, reason="functions have no reducer")
+@pytest.mark.parametrize("expression", ["partial(ignore_arguments, 2)", "[ignore_arguments]"])
+def test_dense_module_with_a_wrapped_function_can_be_pickled(tmp_path, monkeypatch, expression):
+    definitions = f"{PICKLED_DEFINITIONS}\nfrom functools import partial"
+    constructor = f"self.callback = {expression}"
+    export_with_caller_import(tmp_path, monkeypatch, constructor, "pass", definitions)
+    pickle.dumps(shardembed.load_model(tmp_path / "model").dense_module)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pickle.UnpicklingError, reason="the pickle refers to functools.partial"
+)
+def test_saved_dense_module_loads_with_its_classes_in_safe_globals(tmp_path, monkeypatch):
+    module = export_with_caller_import(tmp_path, monkeypatch, "", "pass")
+    torch.save(shardembed.load_model(tmp_path / "model").dense_module, tmp_path / "dense.pt")
+    with torch.serialization.safe_globals([module.Model, torch.nn.Linear]):
+        torch.load(tmp_path / "dense.pt", weights_only=True)
+
+
 @pytest.mark.xfail(strict=True, raises=pickle.PicklingError, reason="the next load replaces it")
 def test_class_imported_between_two_loads_can_be_pickled(tmp_path):
     run_reference(create_model_job(tmp_path, "", "pass"), tmp_path / "model")

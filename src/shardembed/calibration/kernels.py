@@ -159,7 +159,7 @@ def build_model_benchmark(context: WorkerContext, vector_rates: Sequence[float])
         arguments = (context, batch, vectors, 0, 0, list(exponents), output)
         try:
             return [time_call(compute_gradients, *arguments)]
-        except (InvalidJobError, SystemExit):  # The input may never have these lengths or values.
+        except InvalidJobError:  # The input may never have these lengths or values.
             runner.module.zero_grad()
             return [math.nan]
 

@@ -140,8 +140,6 @@ def probe_output(
         is_raw = False if is_unused_output_a_logit(name, loss_function, recorded_calls) else None
     elif kinds <= {"logarithm", "other"}:
         is_raw = True
-    elif calls[0][1][name].frac().any():  # The loss rejects the labels 0 and 1, which slopes need.
-        is_raw = False if kinds == {"logistic"} else None
     else:
         terms = measure_loss_terms(name, loss_function, calls)
         if "logistic" in kinds and all(each.is_penalty() for each in terms):

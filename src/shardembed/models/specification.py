@@ -32,7 +32,6 @@ class ModelSpec:
         self.label_names = job.data.label_names
         self.table_names = [table.name for table in job.tables]
         self.length_pattern: LengthPattern = "independent"  # Of the fixed micro-batches.
-        self.has_smoothed_labels = False  # Whether they avoid the labels 0 and 1.
         self._feature_indices: dict[str, list[int]] = {}
         for index, feature in enumerate(self.features):
             self._feature_indices.setdefault(feature.name, []).append(index)

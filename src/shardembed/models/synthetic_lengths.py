@@ -1,6 +1,5 @@
-"""The bag lengths and labels of the fixed micro-batches, for models that accept only some."""
+"""The bag lengths of the fixed micro-batches, for models that accept only some combinations."""
 
-import itertools
 from collections.abc import Callable
 from typing import TypeVar, get_args
 
@@ -27,26 +26,13 @@ def apply_length_pattern(spec: ModelSpec, lengths: NDArray) -> NDArray[np.int64]
     return np.minimum(lengths, limits).astype(np.int64)
 
 
-def create_labels(spec: ModelSpec, draws: NDArray[np.float32]) -> NDArray[np.float32]:
-    """Round `draws` to 0 and 1, or to 0.25 and 0.75 if `spec.has_smoothed_labels`."""
-    labels = np.rint(draws)
-    return (labels / 2 + 0.25).astype(np.float32) if spec.has_smoothed_labels else labels
-
-
-def copy_synthetic_settings(source: ModelSpec, target: ModelSpec) -> None:
-    target.length_pattern = source.length_pattern
-    target.has_smoothed_labels = source.has_smoothed_labels
-
-
 def call_with_accepted_lengths(spec: ModelSpec, function: Callable[[], Result]) -> Result:
     """Call `function` with each `spec.length_pattern` in turn until the model raises no exception.
 
-    The input may pair the IDs of two sequences, or always fill them. Smoothed labels are tried
-    last: a log-normal likelihood, for example, rejects the label 0.
+    The input may pair the IDs of two sequences, or always fill them.
     """
     errors: list[BaseException] = []
-    settings = itertools.product((False, True), get_args(LengthPattern))
-    for spec.has_smoothed_labels, spec.length_pattern in settings:
+    for spec.length_pattern in get_args(LengthPattern):
         try:
             return function()
         except InvalidJobError as error:
