@@ -19,3 +19,4 @@ has no commit, or one before 0.4.0, cannot identify its run, so it resumes the U
 **Limits.** Two heads without an ID still count as one history if a manifest is lost, and in a hand-over that precedes the refusal.
 The second job is refused, not given a new ID: `copy_commit` makes a job that starts now, so the rerun of an old job would get a
 new deadline and could publish over a newer model.
+The first two limits have expected failures in `tests/checkpoint/test_histories_without_id.py`. They were found by reading, and no fix was tried.

@@ -139,3 +139,59 @@ def test_stop_keeps_the_reported_step_of_a_spare(harness, etcd):
     start_control_command(harness, etcd, "stop").wait_for_exit()
     spare.wait_for_exit(75)
     assert read_status_commit(harness.state_directory / "b").step == 4
+
+
+@pytest.mark.parametrize("is_member_present", [True, False])
+def test_stop_does_not_adopt_the_step_of_another_run(harness, etcd, store, is_member_present):
+    harness.write_job(16)
+    harness.start_agent("c", etcd, 1, "--set=seed=77").wait_for_exit()
+    delete_records(etcd)
+    harness.add_step_barrier(6)
+    options = (1, "--max-hosts", 1)
+    member = harness.start_agent("a", etcd, *options)
+    harness.wait_for_fault("barrier")
+    spare = harness.start_agent("b", etcd, *options)
+    wait_until(lambda: read_committed_step(harness, "b") == 4, "the spare's status")
+    spare.kill()
+    member.kill()
+    delete_records(etcd)
+    names = "abc" if is_member_present else "bc"
+    election_count = len(harness.read_events("coordinator_elected"))
+    agents = [harness.start_agent(name, etcd, 4) for name in names]
+    wait_until(lambda: harness.read_events("coordinator_elected")[election_count:], "an election")
+    wait_until(lambda: len(fetch_status(store, JOB_ID, TOKEN).hosts) == len(names), "heartbeats")
+    stop = start_control_command(harness, etcd, "stop").wait_for_exit()
+    for agent in agents:
+        agent.wait_for_exit(75)
+    assert read_status_commit(harness.state_directory / "b").step == 4
+    if is_member_present:
+        assert "Step 4 is committed" in stop.stderr
+        assert agents[0].get_summary(75)["committed_step"] == 4
+        assert fetch_status(store, JOB_ID, TOKEN).committed_step == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`stop` reads only etcd")
+def test_stop_without_agents_reports_the_step_after_the_backup(harness, etcd, store):
+    harness.write_job(16)
+    for step in (6, 10):
+        harness.add_step_barrier(step, f"step-{step}")
+    agent = harness.start_agent("a", etcd, 1)
+    harness.wait_for_event("step_committed", step=4)
+    entries = store.list_prefix(JobMetadata(store, JOB_ID).state_prefix)
+    harness.faults.release("step-6")
+    harness.wait_for_event("step_committed", step=8)
+    agent.kill()
+    delete_records(etcd)
+    store.transact({}, {key: entry.value for key, entry in entries.items()})
+    assert stop_job(store, JOB_ID, 60, requires_agents=False) == 8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a generation compares settings")
+def test_stop_ignores_a_disk_with_other_settings(harness, etcd, store):
+    harness.write_job(4)
+    harness.start_agent("a", etcd, 1, "--set=seed=77").wait_for_exit()
+    delete_records(etcd)
+    harness.start_agent("a", etcd, 2)
+    wait_until(lambda: harness.read_events("coordinator_elected")[1:], "the second election")
+    wait_until(lambda: fetch_status(store, JOB_ID, TOKEN).hosts, "a heartbeat")
+    assert stop_job(store, JOB_ID, 60, requires_agents=False) is None

@@ -101,7 +101,7 @@ class Supervisor:
             self._membership,
             self._set_outcome,
             self._reporter.describe_blocked_disk,
-            self._find_reported_commit,
+            self._build_heartbeat_commit,
         )
         self._departure = Departure(host, self._heartbeat_client, leave_requested)
         self._membership.is_outcome_refuted = self._departure.is_outcome_refuted
@@ -407,6 +407,17 @@ class Supervisor:
             return None
         return get_reported_commit(self._status)
 
+    def _build_heartbeat_commit(self) -> ReportedCommit | None:
+        """Return the reported commit, or the store's head unless both have one `history_id`."""
+        head = self._directory_head or self._host.checkpointer.confirmed_head
+        stored = self._initial_head
+        if stored and not (head and head.history_id == stored.history_id != ""):
+            return ReportedCommit(stored.step, stored.model_digest, stored.history_id, stored.time)
+        commit = get_reported_commit(self._status)
+        if commit and head:
+            return commit._replace(history_id=head.history_id, head_time=head.time)
+        return commit
+
     def _build_signal_outcome(self) -> Outcome:
         """A host has no `confirmed_head` before its first generation, and a spare's may be old."""
         head = self._host.checkpointer.confirmed_head or self._initial_head
@@ -424,7 +435,10 @@ class Supervisor:
         status = status.keep_latest_commit(self._status)
         if not outcome.is_job_ended:
             return status
-        if summary := outcome.summary:
+        summary = outcome.summary
+        # Without `committed_samples`, the step is from a heartbeat and may be another run's.
+        # `read_status_commit` would make it a lower bound for all later generations.
+        if summary and not (outcome.phase == "stopped" and summary.committed_samples is None):
             head = self._initial_head
             status = msgspec.structs.replace(
                 status,
