@@ -6,12 +6,14 @@
 
 **Cause.** A value without numbers has no checksum, and a load compared only the paths that both records had.
 
-**Fix.** A number attribute that is now `None` is restored. `find_changed_constant` refuses any other path that only one side has,
-unless the code does not read it, a pass changes it, or a library's layer has gained or lost it. For this, `varying_numbers` also lists
-uninitialized arrays, tensors that require a gradient, variables that a pass changes, and attributes without numbers. A record of 0.4.0 lacks too many paths for this
-rule, so only its values that are now `None` count.
+**Fix.** `find_changed_constant` refuses a recorded number that is now missing, unless the code does not read it or a library's layer
+has lost it. For this, `varying_numbers` also lists variables that a pass changes, and attributes without numbers.
+
+**Open**, as strict expected failures. A load accepts a constant that is new or was `None`, a missing array, and a missing number
+of a model whose passes change shared state. Records of 0.4.0 are exempt too. The first fix refused these cases, and with them
+[unchanged models](bug-filled-cache-refuses-load.md). A complete fix probably needs a record of an instance built before any pass.
 
 **Test.** `tests/models/test_missing_constants.py`.
 
-**Cost.** Before it refuses, a load calls the factory again and runs a training pass, to recognize a cache that all instances share.
+**Cost.** Before it refuses, a load calls the factory twice and runs both passes, to recognize a cache that all instances share.
 A layer that a setting replaces, such as `Dropout` by `Identity`, is refused even if the scores would be equal.

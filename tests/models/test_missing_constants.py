@@ -7,6 +7,8 @@ from torch import nn
 
 from shardembed.cluster.common.identity import check_same_identity
 from shardembed.errors import InvalidJobError
+from shardembed.models import constants
+from shardembed.models.layout import LEGACY_PROBE_COUNT
 from shardembed.reference.trainer import run_reference
 from tests.models.test_constant_identity import TRAINED_CAP, change_setting, describe_host
 from tests.models.test_object_inspection import LOSS, predict_rows
@@ -60,22 +62,77 @@ def check_scores_are_equal(directory, job, later_setting):
     np.testing.assert_array_equal(predict_rows(directory, dense_0=[2e12]), expected)
 
 
+ACCEPTS_POSSIBLE_CACHE = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="A load cannot distinguish a new constant or a missing array from a cache",
+)
+
+
 @pytest.mark.parametrize("direction", [1, -1], ids=["removed", "added"])
 @pytest.mark.parametrize("name", OPTIONAL_CAPS)
-def test_load_refuses_an_added_or_removed_constant(tmp_path, name, direction):
+def test_load_refuses_an_added_or_removed_constant(tmp_path, request, name, direction):
+    if (direction == -1 and not name.endswith("absent")) or name.startswith("tensor"):
+        request.applymarker(ACCEPTS_POSSIBLE_CACHE)
     *code, settings = OPTIONAL_CAPS[name]
     check_load_is_refused(tmp_path, *code, settings[::direction])
 
 
+@ACCEPTS_POSSIBLE_CACHE
 def test_load_refuses_a_number_attribute_that_was_none(tmp_path):
     constructor = "self.cap = read_setting()"
     check_load_is_refused(tmp_path, "", constructor, "self.cap", [None, TRAINED_CAP])
 
 
-def test_load_restores_a_number_attribute_that_is_none(tmp_path):
-    forward = CAP_FORWARD.format("self.cap")
-    job = create_model_job(tmp_path, "self.cap = read_setting()", forward, setting=TRAINED_CAP)
-    check_scores_are_equal(tmp_path, job, None)
+@pytest.mark.parametrize(
+    "cap",
+    ["self.cap", pytest.param("CACHE.setdefault(0, 1) and self.cap", marks=ACCEPTS_POSSIBLE_CACHE)],
+)
+def test_load_refuses_a_number_attribute_that_is_none(tmp_path, cap):
+    constructor = "self.cap = read_setting()"
+    check_load_is_refused(tmp_path, "CACHE = {}", constructor, cap, [TRAINED_CAP, None])
+
+
+LAZY_CACHES = """
+import copy, functools
+class Config:
+    def __init__(self): self.cap = read_setting()
+    @functools.cached_property
+    def ones(self): return torch.ones(1)
+class Cache(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.length = self.ones = None
+    def forward(self):
+        if self.length is None: self.length, self.ones = 1, torch.ones(1)
+        return self.ones
+CONFIG, LAYER, SCALES = Config(), Cache(), {}
+"""
+# The constructor and the forward pass.
+CACHE_USES = {
+    "shared_layer": ("self.cache = LAYER", "extra = self.cache()"),
+    "copied_layer": ("self.cache = copy.deepcopy(LAYER)", "extra = LAYER() + self.cache()"),
+    "copied_config": ("self.config = copy.deepcopy(CONFIG)", "extra = CONFIG.ones"),
+    "copied_number": (
+        "self.scale = SCALES.get(20)",
+        "extra = self.scale or SCALES.setdefault(20, 0.5)",
+    ),
+}
+
+
+@pytest.mark.parametrize("is_legacy", [False, True])
+@pytest.mark.parametrize("name", CACHE_USES)
+def test_load_accepts_a_cache_that_training_filled(tmp_path, monkeypatch, name, is_legacy):
+    if is_legacy:
+        scales = constants.PROBE_DENSE_SCALES[:LEGACY_PROBE_COUNT]
+        monkeypatch.setattr(constants, "PROBE_DENSE_SCALES", scales)
+    job = create_model_job(tmp_path, *CACHE_USES[name], LAZY_CACHES)
+    check_scores_are_equal(tmp_path, job, 0)
+
+
+def test_cache_of_a_config_does_not_hide_its_missing_number(tmp_path):
+    cap = "len(self.config.ones) and self.config.cap"
+    check_load_is_refused(tmp_path, LAZY_CACHES, "self.config = Config()", cap, [TRAINED_CAP, None])
 
 
 # The definitions, the constructor and the forward pass.
@@ -126,12 +183,14 @@ def test_load_accepts_an_added_or_removed_value_without_an_effect(tmp_path, name
     ],
 )
 @pytest.mark.parametrize("config", [CAP_CONFIG, {"cap": None}])
-def test_config_may_gain_an_unread_key(tmp_path, definitions, constructor, cap, config):
+def test_config_may_gain_an_unread_key(tmp_path, request, definitions, constructor, cap, config):
     forward = CAP_FORWARD.format(cap)
     job = create_model_job(tmp_path, constructor, forward, definitions, setting=config)
     identity = describe_host(job)[1]
     check_scores_are_equal(tmp_path, job, config | {"retry_count": 3})
     check_same_identity(identity, describe_host(job)[1])
+    if config["cap"] is None:
+        request.applymarker(ACCEPTS_POSSIBLE_CACHE)
     change_setting(tmp_path, {"cap": 10**10, "retry_count": 3})
     with pytest.raises(InvalidJobError, match="differs from its value in training"):
         predict_rows(tmp_path)

@@ -4,7 +4,6 @@ A factory can read them from a file or the environment, so the same code may bui
 when a model is loaded. Small constants are restored. Any other change that shows is refused.
 """
 
-import contextlib
 import functools
 import math
 import sys
@@ -34,11 +33,9 @@ from shardembed.models.inspection import (
     is_setting,
     iterate_arrays,
     iterate_leaves,
-    iterate_nodes,
     list_children,
 )
 from shardembed.models.layout import (
-    DERIVED_PREFIX,
     LEGACY_PROBE_COUNT,
     NON_NUMERIC_PREFIX,
     PROBE_KEY,
@@ -51,6 +48,7 @@ from shardembed.models.layout import (
 )
 from shardembed.models.replaced_numbers import affects_result, list_variable_bindings
 from shardembed.models.runner import DenseRunner
+from shardembed.models.synthetic_lengths import call_with_accepted_lengths
 from shardembed.models.unread_values import (
     find_unread_paths,
     has_only_user_methods,
@@ -334,12 +332,6 @@ def record_constants(runner: DenseRunner) -> tuple[ModelConstants | None, dict[s
     values = remove_numbers(remove_unread_values(attributes, unread_paths), ignored_paths)
     hashes, arrays, byte_count = hash_values(values), {}, 0
     varying_numbers |= {NON_NUMERIC_PREFIX + path: 0 for path in values if path not in hashes}
-    varying_numbers |= {
-        DERIVED_PREFIX + path: 0
-        for attribute_path, _, _, value in iterate_attributes(runner.module)
-        for path, node, _ in iterate_nodes(attribute_path, value, skips_scalars=True)
-        if isinstance(node, Tensor) and node.requires_grad
-    }
     for path, array in sorted(collect_arrays(values).items(), key=lambda item: item[1].nbytes):
         byte_count += array.nbytes * (path in attributes)
         arrays[path] = describe_array(array, path in attributes and byte_count <= MAX_STORED_BYTES)
@@ -372,8 +364,6 @@ def restore_constants(runner: DenseRunner, constants: ModelConstants) -> None:
         if path in numbers and is_storable_number(layer, name, value):
             if value != numbers[path]:
                 setattr(layer, name, numbers[path])
-        elif value is None and path in constants.numbers:
-            setattr(layer, name, numbers[path])
         elif (stored := constants.arrays.get(path)) and stored.content is not None:
             current = dict(iterate_arrays(path, value)).get(path)
             if current is not None and describe_array(current, is_stored=True) != stored:
@@ -384,10 +374,10 @@ def restore_constants(runner: DenseRunner, constants: ModelConstants) -> None:
 
 def compare_constants(
     values: dict[str, object], constants: ModelConstants, unread_paths: set[str]
-) -> tuple[str | None, dict[str, bool]]:
-    """Return the path of a different value, and the paths that only one of the arguments has.
+) -> tuple[str | None, list[str]]:
+    """Return the path of a different value, and those of recorded numbers that `values` lacks.
 
-    Each of the latter maps to whether it is that of an array.
+    A new value or a missing array is accepted, since it may be a lazily filled cache.
     """
     varying_paths = set(constants.varying_numbers)
     values = remove_unread_values(values, varying_paths | unread_paths)
@@ -395,27 +385,21 @@ def compare_constants(
     arrays, nested = collect_arrays(values), hash_numbers(values)
     described = {path: describe_array(arrays[path]) for path in arrays if path in constants.arrays}
     difference = constants.find_difference(ModelConstants({}, described, (), nested))
-    stored_paths = constants.get_paths()
     if len(constants.probe_logits) == LEGACY_PROBE_COUNT:  # That release recorded other paths.
-        leaves = (leaf for item in values.items() for leaf in iterate_leaves(*item))
-        paths = stored_paths & {path for path, leaf in leaves if leaf is None}
-    else:
-        paths = stored_paths ^ {*arrays, *nested}
-    checksums = nested | constants.nested
-    return difference, {
-        path: path in arrays or path in constants.arrays
-        for path in sorted(paths)
-        if checksums.get(path) != EMPTY_CHECKSUM
-        and DERIVED_PREFIX + path not in varying_paths
+        return difference, []
+    return difference, [
+        path
+        for path in sorted({*constants.numbers, *constants.nested} - nested.keys())
+        if constants.nested.get(path) != EMPTY_CHECKSUM
         and varying_paths.isdisjoint(list_path_prefixes(path))
         and not any(UNREAD_PREFIX + each in unread_paths for each in list_path_prefixes(path))
-    }
+    ]
 
 
 def remove_library_attributes(
     unmatched_paths: Collection[str], module: nn.Module, constants: ModelConstants
 ) -> list[str]:
-    """Omit the attributes that another release of a library may have added or removed.
+    """Omit the attributes that another release of a library may have removed.
 
     Such a layer keeps other attributes, unlike one that a layer of another class has replaced.
     """
@@ -437,24 +421,35 @@ def remove_library_attributes(
     ]
 
 
-def find_cache_paths(
-    runner: DenseRunner, values: dict[str, object], constants: ModelConstants
-) -> set[str]:
-    """Return the paths in `values` that may depend on the passes of other instances."""
-    paths, hashes = set[str](), hash_values(values)
-    for path, value in collect_values(DenseRunner(runner.job).module).items():
-        array_paths = collect_arrays({path: value}).keys()
-        if value is values.get(path) and array_paths & constants.arrays.keys():
-            paths |= array_paths - constants.arrays.keys()  # This process may have added them.
-    compute_probe_logits(runner)
-    synthetic = create_synthetic_input(runner.spec, get_synthetic_sample_count(runner.job), key=0)
-    with contextlib.suppress(InvalidJobError, SystemExit):
+def may_share_cache(runner: DenseRunner) -> bool:
+    """Return whether a pass may change a variable, or the attributes of a later instance.
+
+    The recorded instance was built after passes, so it may have copied a number from such a cache.
+    """
+
+    def run_passes() -> None:
+        sample_count = get_synthetic_sample_count(runner.job)
+        synthetic = create_synthetic_input(runner.spec, sample_count, key=0)
         runner.train_micro_batch(*synthetic, 0, 0)
-    return paths | {path for path, _ in hashes.items() ^ hash_values(values).items()}
+        runner.predict_logits(*synthetic)
+
+    values = collect_values(DenseRunner(runner.job).module)
+    hashes = hash_values(values)
+    try:
+        call_with_accepted_lengths(runner.spec, run_passes)
+    except (InvalidJobError, SystemExit):
+        return True
+    later_values = collect_values(DenseRunner(runner.job).module)
+    variables = collect_globals(runner.module)
+    return bool(
+        find_changed_variables(variables, select_unchanged_variables(variables))
+        or hash_numbers(values).keys() != hash_numbers(later_values).keys()
+        or hash_values(values) != hashes
+    )
 
 
 def find_changed_constant(runner: DenseRunner, constants: ModelConstants) -> str | None:
-    """Return the path of a constant that has changed, appeared or disappeared since training."""
+    """Return the path of a constant that has changed, or of a number that is now missing."""
     variables = collect_globals(runner.module)
     unchanged = select_unchanged_variables(variables)
     unread_paths = {UNREAD_PREFIX + path for path in find_changed_variables(variables, unchanged)}
@@ -462,18 +457,11 @@ def find_changed_constant(runner: DenseRunner, constants: ModelConstants) -> str
     values |= {path: unchanged[path] for path in unchanged if path in constants.nested}
     path, unmatched = compare_constants(values, constants, unread_paths)
     if path or unmatched:  # The record cannot list an unread key that was added after training.
-        array_paths = {path for path, is_array in unmatched.items() if is_array}
-        number_paths = {
-            path
-            for path in unmatched
-            if path in constants.numbers or isinstance(values.get(path), Number)
-        }
-        unread_paths |= find_unread_paths(runner, number_paths, array_paths)
+        unread_paths |= find_unread_paths(runner, constants.numbers.keys() & unmatched)
         path, unmatched = compare_constants(values, constants, unread_paths)
     if path or not (paths := remove_library_attributes(unmatched, runner.module, constants)):
         return path
-    cache_paths = find_cache_paths(runner, values, constants)
-    return next((path for path in paths if cache_paths.isdisjoint(list_path_prefixes(path))), None)
+    return None if may_share_cache(runner) else paths[0]
 
 
 def check_constants(runner: DenseRunner, constants: ModelConstants) -> None:

@@ -17,8 +17,6 @@ PROBE_KEY = "outputs on fixed samples"
 # Before the path of a value that the code does not read, or of which it reads only the length.
 UNREAD_PREFIX, LENGTH_PREFIX = "unread ", "length "
 NON_NUMERIC_PREFIX = "non-numeric "  # Before that of an attribute without numbers or arrays.
-# Before that of a tensor that requires a gradient. Under `torch.no_grad`, it looks like a constant.
-DERIVED_PREFIX = "derived "
 # The length of `ModelConstants.probe_logits` identifies a record of release 0.4.0.
 LEGACY_PROBE_COUNT = 2
 
@@ -100,7 +98,7 @@ class ModelConstants(Struct, frozen=True, omit_defaults=True):
     # Like `numbers`, but different in each process. They are restored, and never compared.
     # For an element of a container, only the path counts: `nested` omits it.
     # The same holds for an uninitialized array, a variable that a pass changes, and a path after
-    # UNREAD_PREFIX, LENGTH_PREFIX, NON_NUMERIC_PREFIX or DERIVED_PREFIX.
+    # UNREAD_PREFIX, LENGTH_PREFIX or NON_NUMERIC_PREFIX.
     varying_numbers: dict[str, bool | int | float] = {}
 
     def get_paths(self) -> set[str]:

@@ -133,13 +133,10 @@ def collect_accesses(program: ProgramSlice) -> tuple[dict[str, Accesses], dict[s
     return variables, attributes
 
 
-def find_unread_paths(
-    runner: DenseRunner, number_paths: Collection[str] = (), array_paths: Collection[str] = ()
-) -> set[str]:
+def find_unread_paths(runner: DenseRunner, number_paths: Collection[str] = ()) -> set[str]:
     """Return the paths of the unread values, each after UNREAD_PREFIX or LENGTH_PREFIX.
 
-    `number_paths` and `array_paths` are additional attributes to examine, which may be absent.
-    Of the latter, one that only a constructor reads is an initial value, and counts as unread.
+    `number_paths` are additional attributes to examine, which may be absent.
     """
     loss = runner.loss_function if runner.job.model.loss else None
     if not is_inspectable(loss):
@@ -168,11 +165,9 @@ def find_unread_paths(
         if (found := find_variable_owner(path)) and found[1] in variable_accesses:
             candidates.append((path, found[0], value, variable_accesses[found[1]]))
     layers = dict(runner.module.named_modules())
-    runtime_names = {chain.name for chain in program.runtime_chains}
-    for path in (*number_paths, *array_paths):
+    for path in number_paths:
         prefix, _, name = path.rpartition(".")
-        read_names = runtime_names if path in array_paths else attribute_accesses
-        if prefix in layers and name.isidentifier() and name not in read_names:
+        if prefix in layers and name.isidentifier() and name not in attribute_accesses:
             candidates.append((path, layers[prefix], None, set()))
     unread_paths, setup_accesses = set[str](), program.collect_setup_accesses()
     for path, owner, value, accesses in candidates:
