@@ -90,6 +90,11 @@ def test_agent_of_another_job_at_a_member_address_does_not_delay_a_stop(metadata
     assert stop_job(metadata.store, JOB_ID, 0, requires_agents=False) is None
 
 
+@pytest.mark.xfail(strict=True, raises=RecoverableError, reason="any open port counts as a member")
+def test_unrelated_listener_at_a_member_address_does_not_delay_a_stop(metadata, member_port):
+    assert stop_job(metadata.store, JOB_ID, 0, requires_agents=False) is None
+
+
 @pytest.mark.parametrize(("end", "has_backup"), [("stop", True), ("stop", False), ("signal", True)])
 def test_end_before_a_generation_keeps_the_reported_commit(harness, etcd, store, end, has_backup):
     harness.write_job(16)
