@@ -13,3 +13,4 @@ commands in a new state directory trained on the published result again, and rep
 
 **Notes.** The check is skipped if the warm start is unreadable. A resume does not check for added files, because that
 check also refuses the second night of some growing windows.
+`test_resumed_retry_with_a_late_file_publishes_nothing` is an expected failure.

@@ -16,5 +16,5 @@ remaining host can write.
 **Tests.** `tests/cluster/test_stalled_stop.py`. With `fsfreeze` and default timeouts, the hand-over ended 12.6 s after the signal.
 
 **Costs.** The second rule may discard uncommitted steps, and both pauses are logged as faults. One attempt to commit those
-steps still precedes the hand-over, and can stall for another two host timeouts. A hand-over during the generation was not
-tried, since its copies would compete with those of the commit.
+steps still precedes the hand-over, and can stall for another two host timeouts. If a running generation's last commit is overdue, the
+[copies now run beside it](bug-slow-member-delays-hand-over.md).

@@ -275,5 +275,8 @@ It ran no campaign. No comparison of digests or sample counts was relaxed.
 | `test_other_inferred_outputs_do_not_undo_a_rollback` | Yes | Only the simulated 0.4.0 skips the new check |
 | `code_directory` in `compatibility/test_released_formats.py` | Yes | The same scores, without the directory that wrote the archive |
 | Former expected failures of the event log, stragglers and growing windows | Yes | Their successors use a blocking file, the same cases, and the state of 0.4.0 |
+| New constants and missing arrays in `models/test_missing_constants.py` | No | They are strict expected failures since [part of that fix was undone](bug-null-constant.md). A number attribute that became `None` must be refused instead of restored |
+| Losses that reject the label 0, in `export/test_regression.py` | No | The [fix was reverted](bug-loss-for-positive-labels-refused.md). One case is a strict expected failure, and two were deleted with the fix |
+| `test_instances_do_not_copy_a_module_level_constant` | No | It is a strict expected failure since [its fix was reverted](bug-shared-constant-is-copied.md) |
 
 No other review has read the two repairs.

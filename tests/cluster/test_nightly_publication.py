@@ -156,3 +156,19 @@ def test_retry_that_begins_with_fewer_steps_is_finished(harness, nights, max_ste
         digests.append(command.get_summary()["model_digest"])
         assert ("Nothing was trained" in command.stderr) == is_retry
     assert digests == [nights.read_published_digest()] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a resume ignores added files")
+def test_resumed_retry_with_a_late_file_publishes_nothing(harness, nights):
+    nights.sections["export"] = {"max_log_loss_increase": "off"}
+    nights.run_night(sample_count=256)
+    data = {"train": "night-[12]-train.parquet"}
+    harness.job_path = nights.write_job(sample_count=256, data=data)
+    expected_digest = nights.run_job(harness.job_path)["model_digest"]
+    nights.write_job(sample_count=256)
+    options = ("--set=training.max_steps=0", f"--output={harness.directory}/smoke")
+    harness.start_train(1, *options).wait_for_exit()
+    command = harness.start_train(1)
+    command.process.wait(timeout=300)
+    assert nights.read_published_digest() == expected_digest
+    assert "trained on twice" in command.wait_for_exit(2).stderr
