@@ -192,3 +192,21 @@ def test_logit_beside_a_log_normal_head_is_never_raw(tmp_path):
             raise
     else:
         assert raw_labels == ("seconds",)
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "(functional.softplus(output).clamp(max=labels['click']) - label).abs()",
+        "functional.huber_loss(functional.softplus(output).min(labels['click']), label, 'none')",
+    ],
+)
+def test_regression_capped_by_another_label_is_raw(tmp_path, expression):
+    job = create_two_label_job(tmp_path, expression)
+    assert describe_model(DenseRunner(job)).layout.raw_labels == ("seconds",)
+
+
+def test_exponential_capped_by_another_label_is_refused(tmp_path):
+    job = create_two_label_job(tmp_path, "(output.exp().minimum(labels['click']) - label) ** 2")
+    with pytest.raises(InvalidJobError, match=r"'seconds' is a logit.*model\.raw_outputs"):
+        describe_model(DenseRunner(job))

@@ -17,7 +17,11 @@ import torch
 from torch import Tensor
 
 from shardembed.errors import InvalidJobError
-from shardembed.models.auxiliary_labels import bind_auxiliary_labels, count_active_terms
+from shardembed.models.auxiliary_labels import (
+    bind_auxiliary_labels,
+    bind_labels,
+    count_active_terms,
+)
 from shardembed.models.determinism import (
     MAX_SYNTHETIC_SAMPLE_COUNT,
     create_synthetic_input,
@@ -42,6 +46,7 @@ from shardembed.models.thread_limit import limit_thread_count
 
 MIN_SAMPLE_COUNT = 64
 NORMALIZED_SAMPLE_COUNT = 63  # It is odd, so that inverted labels have another sum.
+LARGE_CAP = 1e6  # A value of `duration` at which `minimum(prediction, duration)` has no effect.
 LAYER_PATTERN = re.compile(r"(Addmm|Mm|Bmm)Backward")
 
 
@@ -125,7 +130,21 @@ def is_raw_output(
         if len(calls[0][1]) == 1:
             return default.is_raw
         bound_loss = bind_auxiliary_labels(name, loss_function, calls)
-        return combine_probes(default, probe_output(name, bound_loss, calls, recorded_calls))
+        fixed = probe_output(name, bound_loss, calls, recorded_calls)
+        is_raw = combine_probes(default, fixed)
+        if is_raw is False and may_be_capped(fixed):
+            labels = calls[0][1]
+            caps = {key: torch.full_like(labels[key], LARGE_CAP) for key in labels if key != name}
+            uncapped = probe_output(name, bind_labels(loss_function, caps), calls, recorded_calls)
+            if uncapped.terms and add_terms(uncapped.terms).outward_slopes[0, 1] > 0:
+                return uncapped.is_raw
+        return is_raw
+
+
+def may_be_capped(probe: OutputProbe) -> bool:
+    """Return whether a loss without a sigmoid is flat just above the label 1, penalties aside."""
+    slopes = [each.outward_slopes[0, 1] for each in probe.terms if not each.is_penalty()]
+    return "logistic" not in probe.kinds and bool(slopes) and not any(slopes)
 
 
 def probe_output(
