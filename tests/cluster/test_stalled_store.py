@@ -33,6 +33,7 @@ def test_hand_over_gets_the_pending_head_until_a_generation_has_fenced_it(
         state.apply_event(GenerationChanged(state.last_monitor.driver, changed), 0.0)
     monkeypatch.setattr(control_loop, "HandOver", lambda *arguments: arguments[4])
     coordinator = SimpleNamespace(_state=state, _host=None, _metadata=None)
+    coordinator._early_hand_over = SimpleNamespace(cancel=lambda: None)
     control_loop.Coordinator._start_hand_over(coordinator, decisions.HandOverFiles((), ()))
     assert state.hand_over == expected_head
 

@@ -14,7 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from shardembed.checkpoint.redundancy import maintenance
-from shardembed.cluster.agent import command_handler, main, supervisor
+from shardembed.cluster.agent import command_handler, supervisor, worker_launcher
 from shardembed.cluster.common import clock, host
 from shardembed.config.host_grid import HostGrid
 from shardembed.errors import AbortedError, PeerError
@@ -221,7 +221,7 @@ def replace_training(steps):
     # The idle loops of 1,000 agents would use 10 cores.
     supervisor.PASS_SECONDS = maintenance.POLL_SECONDS = steps.step_seconds
     clock.TICK_SECONDS, clock.MAX_TICK_SECONDS = steps.step_seconds, 5 * steps.step_seconds
-    main.Workers = SimulatedWorkers
+    worker_launcher.Workers = SimulatedWorkers
     command_handler.Mesh = functools.partial(SimulatedMesh, steps)
     command_handler.HostTrainer = SimulatedTrainer
     command_handler.ResourceMeter = lambda *_: None
