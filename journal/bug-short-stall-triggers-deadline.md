@@ -6,6 +6,9 @@
 
 **Cause.** The reserve for the final evaluation used the mean rate of 32 steps, which included the stalled one.
 
-**Fix.** It uses their median, which heartbeats now carry. Until a generation has three steps, no time is reserved for the evaluation.
+**Fix.** Heartbeats carry a second rate, in which no step counts longer than the second slowest of the last 1,024.
+Two stalls within those steps still count as periodic.
+
+**Failed attempt.** The median step omitted the waits for row groups. The next test published an input-bound job 17 s late.
 
 **Test.** `tests/cluster/test_deadline_reserve.py`.

@@ -18,6 +18,8 @@ from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor
         ([45, 0.01, 0.01], False),
         ([0.01] * 40 + [2] * 32, True),
         ([2] * 3, True),
+        (([0.01] * 6 + [9]) * 5, True),
+        (([0.01] * 39 + [45]) * 2, True),
     ],
 )
 def test_only_a_lasting_slowdown_ends_training_early(step_durations, is_due):
@@ -26,7 +28,7 @@ def test_only_a_lasting_slowdown_ends_training_early(step_durations, is_due):
         recorder.record_step(MagicMock(step_seconds=seconds, sample_count=256))
     heartbeat = SimpleNamespace(
         samples_per_second=recorder.get_samples_per_second(),
-        median_samples_per_second=recorder.get_median_samples_per_second(),
+        sustained_samples_per_second=recorder.get_sustained_samples_per_second(),
     )
     monitor = MagicMock()
     monitor.state.deadline.time, monitor.driver.agent_ids = time.time() + 1800, ("a",)

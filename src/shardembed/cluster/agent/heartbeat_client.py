@@ -219,7 +219,7 @@ class HeartbeatClient:
             has_unfinished_work=executor.handler.has_unfinished_work,
             has_live_state=executor.has_live_state,
             samples_per_second=recorder.get_samples_per_second(),
-            median_samples_per_second=recorder.get_median_samples_per_second(),
+            sustained_samples_per_second=recorder.get_sustained_samples_per_second(),
             lookups_per_step=recorder.get_lookups_per_step(),
             times=recorder.get_recent_times(),
             usage=executor.handler.measure_usage(),

@@ -3,7 +3,6 @@
 import time
 from array import array
 from collections import deque
-from statistics import median
 
 import msgspec
 import numpy as np
@@ -22,7 +21,8 @@ from shardembed.telemetry.summary import HostTotals
 from shardembed.training.hooks import StepReport
 
 RECENT_STEP_COUNT = 32
-MIN_MEDIAN_STEP_COUNT = 3
+# A wait that occurs twice within this many steps counts as periodic, like that for a row group.
+PERIODIC_WAIT_STEP_COUNT = 1024
 RECENT_EVALUATION_COUNT = 8
 # A step that exceeds the mean of the recent ones by this much is logged.
 SLOW_STEP_SECONDS = 1.0
@@ -93,11 +93,13 @@ class StepRecorder:
         seconds = sum(report.step_seconds for report in reports)
         return sum(report.sample_count for report in reports) / seconds if seconds else 0.0
 
-    def get_median_samples_per_second(self) -> float:
+    def get_sustained_samples_per_second(self) -> float:
         """Return a rate that one stalled step does not lower, or 0 if it is still unknown."""
         reports = tuple(self._recent_reports)
-        rates = [each.sample_count / each.step_seconds for each in reports if each.step_seconds]
-        return median(rates) if len(rates) >= MIN_MEDIAN_STEP_COUNT else 0.0
+        durations = sorted(self._step_durations[-PERIODIC_WAIT_STEP_COUNT:])
+        max_seconds = durations[-2] if len(durations) > 1 else 0.0
+        seconds = sum(min(report.step_seconds, max_seconds) for report in reports)
+        return sum(report.sample_count for report in reports) / seconds if seconds else 0.0
 
     def get_lookups_per_step(self) -> float:
         reports = tuple(self._recent_reports)

@@ -233,7 +233,7 @@ class GenerationMonitor:
         finish_seconds = estimate_finish_seconds(
             model_bytes / len(self.driver.agent_ids),
             prepared.eval_listing.sample_count,
-            max((beat.median_samples_per_second for beat in heartbeats), default=0.0),
+            max((beat.sustained_samples_per_second for beat in heartbeats), default=0.0),
         )
         return deadline.time - finish_seconds - time.time()
 
