@@ -1,9 +1,12 @@
 """A last commit that advances slowly does not delay the copies of the leaving hosts' files."""
 
+from concurrent.futures import Future
 from dataclasses import replace
+from unittest.mock import Mock
 
 import pytest
 
+from shardembed.cluster.coordinator import early_hand_over
 from shardembed.cluster.coordinator.early_hand_over import is_early_hand_over_due
 from shardembed.cluster.coordinator.observation import GenerationView, HandOverView
 from tests.cluster.test_decisions import POLICY, observe
@@ -75,3 +78,29 @@ def test_commit_survives_three_leaving_hosts_while_the_fourth_writes_slowly(
     finish_job(harness, etcd, agents, "ef")
     if notice_end != "before_last_commit":
         check_no_replay(harness)
+
+
+def observe_endless_copy(monkeypatch, later_agent_ids):
+    """Return the hand-over 25 s after it began to copy to "a", and the mock of its transfers."""
+    transfer_class, registry, head = Mock(), Mock(), Mock(sequence=1)
+    monkeypatch.setattr(early_hand_over, "PieceTransfer", transfer_class)
+    monkeypatch.setattr(early_hand_over, "start_thread", lambda *_: Future())
+    registry.get_heartbeats = lambda ids: [Mock(member=Mock(address=f"{key}:1")) for key in ids]
+    hand_over = early_hand_over.EarlyHandOver(Mock(), registry, lambda: None)
+    for agent_ids, seconds in (("abcd", 5), (later_agent_ids, 30)):
+        changes = {key: {"is_leaving": True, "leaving_seconds": seconds} for key in "bcd"}
+        observation = observe(agent_ids, changes, generation=GenerationView(tuple("abcd")))
+        hand_over.observe_cluster(observation, POLICY, head, Mock(sequence=2), seconds)
+    return hand_over, transfer_class
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a transfer has fixed receivers")
+def test_slow_copy_uses_an_agent_that_joins_during_it(monkeypatch):
+    _, transfer_class = observe_endless_copy(monkeypatch, "abcde")
+    assert "e:1" in transfer_class.call_args.args[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the head waits without a timeout")
+def test_endless_copy_does_not_withhold_the_last_commit(monkeypatch):
+    hand_over, _ = observe_endless_copy(monkeypatch, "abcd")
+    assert hand_over.get_publishable_heads() != ()

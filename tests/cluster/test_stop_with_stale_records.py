@@ -3,10 +3,12 @@
 import contextlib
 import socket
 import threading
+from unittest.mock import Mock
 
 import pytest
 
 from shardembed.cluster.agent.commit_reports import read_status_commit
+from shardembed.cluster.agent.supervisor import Supervisor
 from shardembed.cluster.common.job_metadata import JobMetadata, MemberRecord
 from shardembed.cluster.common.summary import build_summary
 from shardembed.errors import RecoverableError, ShardembedError
@@ -200,3 +202,13 @@ def test_stop_ignores_a_disk_with_other_settings(harness, etcd, store):
     wait_until(lambda: harness.read_events("coordinator_elected")[1:], "the second election")
     wait_until(lambda: fetch_status(store, JOB_ID, TOKEN).hosts, "a heartbeat")
     assert stop_job(store, JOB_ID, 60, requires_agents=False) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="empty history IDs never match")
+def test_agent_of_a_job_without_a_history_id_reports_a_later_step_than_the_backup():
+    agent = Mock(
+        _initial_head=Mock(step=4, history_id=""),
+        _directory_head=Mock(step=8, history_id=""),
+        _status=Mock(committed_step=8),
+    )
+    assert Supervisor._build_heartbeat_commit(agent).step == 8
