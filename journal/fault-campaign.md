@@ -455,5 +455,5 @@ Each size ran once. [The manual](../docs/fault-testing.md#large-clusters-on-one-
 
 ## The whole script
 
-`check_faults.sh` first ran to its end on `dddb62f`, with 7 parallel jobs and no violation.
-[The manual](../docs/fault-testing.md#results) has the figures. The result of an earlier run was lost after 14 of its 16 stages had passed.
+`check_faults.sh` first ran to its end on `dddb62f`, with 7 parallel jobs, 1,228 faults, 9,473 commits and no violation.
+[The manual](../docs/fault-testing.md#results) has the latest figures. The result of an earlier run was lost after 14 of its 16 stages had passed.

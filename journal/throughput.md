@@ -16,6 +16,16 @@
 The median is 6% lower, which is within the range of 0.4.0. The median step is longer in each pair, by 4% to 10%.
 All six runs have the digest `4a02ccbae133d06e`. A run of 100 steps also has equal digests, and both exports pass `verify`.
 
+A second series, with pre-images as the default, ran while the hypervisor took CPU time:
+
+| Revision | Each run | Median | Step p50 of each run, ms | Stolen CPU time, % |
+|---|---|---|---|---|
+| 0.4.0 (`77a41d4`) | 27,212; 28,387; 34,209 | 28,387 | 135; 133; 115 | 4.2; 4.4; 0.0 |
+| `957f2a7` | 28,419; 30,266; 28,977 | 28,977 | 134; 130; 125 | 2.3; 1.2; 0.0 |
+
+The stolen time favours `957f2a7`, so the medians understate the cost. In the only pair without it, the rate is 15% lower
+and the median step 9% longer; that run also has four commits instead of three. All digests are equal, and both exports pass `verify`.
+
 ## 0.4.0 against TorchRec and 0.2.0
 
 Seed 140871, on 32-core virtual machines. Two cases ran at once, each on 16 cores, and they shared one disk.
