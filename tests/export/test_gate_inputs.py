@@ -365,9 +365,6 @@ def test_moved_or_renamed_input_is_not_a_removed_one(tmp_path, monkeypatch, sect
     assert baselines[0].export_result and not baselines[0].has_changed_loss
 
 
-HIDES_CALIBRATION = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="step 0 is worse, and the AUC is unchanged"
-)
 FEWER_POSITIVES = {"label": lambda values: values * (np.arange(len(values)) % 3 > 0)}
 
 
@@ -376,7 +373,7 @@ FEWER_POSITIVES = {"label": lambda values: values * (np.arange(len(values)) % 3 
     [
         ({"item": shuffle}, False, "initialize", "log loss of label 'label' rose"),
         (FEWER_POSITIVES, True, "auto", r"mean of model\.loss rose"),
-        pytest.param(FEWER_POSITIVES, True, "initialize", "rose from", marks=HIDES_CALIBRATION),
+        (FEWER_POSITIVES, True, "initialize", "without penalties rose from"),
     ],
 )
 def test_new_table_that_lowers_a_mean_penalty_does_not_hide_a_worse_model(
@@ -432,15 +429,11 @@ def test_pairwise_ranker_is_published_after_a_removed_table_shifts_its_scores(tm
     check_published(nights, tables=[ITEM_TABLE])
 
 
-MAY_BE_MASKED_TASK = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the label may be a masked or untrained one"
-)
-
-
 @pytest.mark.parametrize(
-    "label_names", [["label"], pytest.param(["label", "seconds"], marks=MAY_BE_MASKED_TASK)]
+    ("label_names", "message"),
+    [(["label"], "AUC of label 'label' fell"), (["label", "seconds"], "without penalties rose")],
 )
-def test_class_weight_does_not_hide_a_lower_auc_after_a_new_table(tmp_path, label_names):
+def test_class_weight_does_not_hide_a_lower_auc_after_a_new_table(tmp_path, label_names, message):
     source = MEAN_PENALTY_SOURCE.replace("reduction=", "pos_weight=torch.tensor(8.0), reduction=")
     source = source.replace('"label": logits', f"**dict.fromkeys({label_names}, logits)")
     (tmp_path / "penalized.py").write_text(source)
@@ -452,5 +445,5 @@ def test_class_weight_does_not_hide_a_lower_auc_after_a_new_table(tmp_path, labe
     nights.run_night(tables=[ITEM_TABLE, table], sample_count=20000)
     new_table = table | {"name": "region", "feature_names": ["purchase"], "frozen": False}
     nights.sections["tables"] = [ITEM_TABLE, table, new_table | {"initializer_scale": 0.5}]
-    check_withheld(nights, "AUC of label 'label' fell", {"item": shuffle}, False, 20000)
+    check_withheld(nights, message, {"item": shuffle}, False, 20000)
     check_published(nights, sample_count=20000)

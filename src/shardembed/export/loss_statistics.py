@@ -71,6 +71,12 @@ def get_objective(result: EvaluationResult, has_custom_loss: bool) -> MeanLoss |
     return compute_mean_loss(losses.custom, losses.weights) if losses.custom else None
 
 
+def get_unpenalized_loss(result: EvaluationResult) -> MeanLoss | None:
+    if not (result.losses and result.losses.unpenalized):
+        return None
+    return compute_mean_loss(result.losses.unpenalized, result.losses.weights)
+
+
 def get_normalized_loss(metrics: LabelMetrics) -> float | None:
     """Return the loss divided by that of always predicting the mean label."""
     return metrics.normalized_entropy if metrics.r_squared is None else 1 - metrics.r_squared

@@ -26,6 +26,7 @@ from shardembed.export.mapped_tables import MappedTables
 from shardembed.export.reader import create_table_readers
 from shardembed.export.requests import CHUNK_ROW_COUNT, RequestDecoder, compute_predictions
 from shardembed.export.row_ids import decode_row_ids
+from shardembed.models.evaluation_result import LOSS_COLUMN_COUNT
 from shardembed.models.layout import DenseLayout
 from shardembed.models.sources import verify_sources
 from shardembed.models.vectors import index_engine_vectors
@@ -144,7 +145,7 @@ class ExportedModel:
     ) -> NDArray[np.float32]:
         """Return [sample_count, label_count], in micro-batches of the size used in training.
 
-        `includes_loss` adds a column with the values of `model.loss`, if the job has one.
+        `includes_loss` adds the loss columns of `predict_with_loss`, if the job has `model.loss`.
         """
         includes_loss &= self.job.model.loss is not None
         predict = partial(self._predict_micro_batches, includes_loss=includes_loss)
@@ -185,7 +186,8 @@ class ExportedModel:
     ) -> NDArray[np.float32]:
         from shardembed.models.objective import predict_with_loss
 
-        logits = np.empty((batch.sample_count, len(self.label_names) + includes_loss), np.float32)
+        column_count = len(self.label_names) + LOSS_COLUMN_COUNT * includes_loss
+        logits = np.empty((batch.sample_count, column_count), np.float32)
         runner, size = self._dense_model.runner, self.job.training.micro_batch_size
         predict = partial(predict_with_loss, runner) if includes_loss else runner.predict_logits
         with isolate_torch_state(is_seeded):

@@ -17,6 +17,7 @@ from shardembed.export.loss_statistics import (
     get_loss_value,
     get_normalized_loss,
     get_objective,
+    get_unpenalized_loss,
     has_constant_labels,
 )
 from shardembed.models.evaluation_result import EvaluationResult, LabelMetrics
@@ -203,6 +204,18 @@ def find_regression(job: Job, result: EvaluationResult, baseline: Baseline) -> s
     return find_label_regression(job, result, baseline, has_objective) or increase
 
 
+def find_unpenalized_increase(job: Job, result: EvaluationResult, baseline: Baseline) -> str | None:
+    """Each model computes its own penalties, so a lower one can offset worse predictions."""
+    may_change_penalty = baseline.may_rescale_penalty or baseline.has_changed_loss
+    # If `model.loss` ignores the labels, its main term cannot be distinguished from a penalty.
+    is_applicable = baseline.has_same_objective and baseline.requires_varied_labels
+    if not (baseline.export_result and may_change_penalty and is_applicable):
+        return None
+    loss, old_loss = map(get_unpenalized_loss, (result, baseline.export_result))
+    subject = "the mean of model.loss without penalties"
+    return find_increase(job, subject, loss, old_loss) if loss and old_loss else None
+
+
 def compute_relative_error(
     result: EvaluationResult, name: str, recorded: RecordedEvaluation
 ) -> float:
@@ -331,6 +344,8 @@ def find_gate_failure(
     if problem := find_missing_evidence(job, result):
         return f"the quality gate cannot judge it, because {problem}"
     if reason := find_regression(job, result, baseline):
+        return reason
+    if reason := find_unpenalized_increase(job, result, baseline):
         return reason
     if not baseline.scoring_error:
         if reason := find_data_shift(job, baseline):

@@ -35,6 +35,8 @@ METRIC_TITLES = {
 
 # Consecutive samples that share a partition. Those of one session or user are correlated.
 RUN_LENGTHS = (1, 64)
+# The columns that `predict_with_loss` appends: `LossSums.custom` and `LossSums.unpenalized`.
+LOSS_COLUMN_COUNT = 2
 
 
 class LossSums(Struct, frozen=True):
@@ -48,6 +50,8 @@ class LossSums(Struct, frozen=True):
     # Of `model.loss`. Empty without it, or if it was not finite for some sample.
     custom: tuple[float, ...]
     squared_weight: float  # Over all samples.
+    # Like `custom`, for `compute_unpenalized_losses`. Empty before release 0.4.1.
+    unpenalized: tuple[float, ...] = ()
 
 
 class EvaluationResult(Struct, frozen=True):

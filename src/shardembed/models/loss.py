@@ -49,16 +49,22 @@ def extract_logits(outputs: object, label_names: tuple[str, ...], sample_count: 
     return torch.cat(columns, dim=1)
 
 
+def build_loss_arguments(
+    outputs: object, batch: SampleBatch, label_names: tuple[str, ...]
+) -> tuple[dict[str, Tensor], dict[str, Tensor]]:
+    logits = extract_logits(outputs, label_names, batch.sample_count)
+    named_outputs = dict(outputs) if isinstance(outputs, Mapping) else {}
+    named_outputs.update(zip(label_names, logits.unbind(1), strict=True))
+    return named_outputs, dict(zip(label_names, map(torch.tensor, batch.labels.T), strict=True))
+
+
 def compute_sample_losses(
     outputs: object, batch: SampleBatch, label_names: tuple[str, ...], loss_function: LossFunction
 ) -> Tensor:
     """Return the unweighted values of `model.loss`, with the shape [sample_count, 1]."""
-    logits = extract_logits(outputs, label_names, batch.sample_count)
-    named_outputs = dict(outputs) if isinstance(outputs, Mapping) else {}
-    named_outputs.update(zip(label_names, logits.unbind(1), strict=True))
-    labels = dict(zip(label_names, map(torch.tensor, batch.labels.T), strict=True))
+    arguments = build_loss_arguments(outputs, batch, label_names)
     subject = 'the result of model.loss, which must use reduction="none",'
-    return check_shape(loss_function(named_outputs, labels), (batch.sample_count, 1), subject)
+    return check_shape(loss_function(*arguments), (batch.sample_count, 1), subject)
 
 
 def compute_default_loss(

@@ -1,5 +1,6 @@
 """What the quality gate needs to know about `model.loss`, from calls on fixed arguments."""
 
+import contextlib
 import zlib
 
 import torch
@@ -12,6 +13,9 @@ from shardembed.models.loss import LossFunction
 from shardembed.models.output_types import MIN_SAMPLE_COUNT, LossArguments, record_loss_arguments
 from shardembed.models.runner import DenseRunner
 from shardembed.models.user_code import report_model_errors
+
+# Relative to the largest loss of a comparison. It covers float32 rounding in sums over samples.
+LOSS_TOLERANCE = 1e-5
 
 
 @torch.enable_grad()
@@ -26,17 +30,17 @@ def probe_loss(runner: DenseRunner) -> LossProbe:
     )
 
 
+def copy_tensors(values: dict[str, Tensor]) -> dict[str, Tensor]:
+    return {key: each.clone() if isinstance(each, Tensor) else each for key, each in values.items()}
+
+
 def compute_losses(
     loss_function: LossFunction, outputs: dict[str, Tensor], labels: dict[str, Tensor]
 ) -> Tensor:
     """The loss may change its arguments, and draw random numbers."""
-    copies = [
-        {name: each.clone() if isinstance(each, Tensor) else each for name, each in values.items()}
-        for values in (outputs, labels)
-    ]
     with torch.random.fork_rng(devices=[]), report_model_errors("model.loss"):
         torch.default_generator.manual_seed(0)
-        return loss_function(*copies).detach().float().flatten()
+        return loss_function(copy_tensors(outputs), copy_tensors(labels)).detach().float().flatten()
 
 
 def detect_label_usage(loss_function: LossFunction, calls: list[LossArguments]) -> bool:
@@ -77,3 +81,37 @@ def record_values(loss_function: LossFunction, calls: list[LossArguments]) -> by
         except (InvalidJobError, SystemExit):  # It may need the gradients of the outputs.
             return b""
     return torch.cat(losses)[:MIN_SAMPLE_COUNT].numpy().tobytes()
+
+
+def is_rounding_error(differences: Tensor, *losses: Tensor) -> bool:
+    """Return False if one of `losses` is not finite."""
+    magnitude = torch.cat(losses).abs().max()
+    return bool(magnitude.isfinite() and differences.abs().max() <= LOSS_TOLERANCE * magnitude)
+
+
+def compute_unpenalized_losses(
+    loss_function: LossFunction, outputs: dict[str, Tensor], labels: dict[str, Tensor]
+) -> Tensor:
+    """Return the losses with each penalty in `outputs` set to 0, or NaN if they are not comparable.
+
+    A penalty is an additional output whose term depends on neither `labels` nor their outputs.
+    """
+    fixed_outputs = {name: draw_tensor(f"output {name}", outputs[name], 0) for name in labels}
+    fixed_labels = {name: draw_tensor(f"label {name}", labels[name], 0).round() for name in labels}
+
+    def compute_loss_pair(values: dict[str, Tensor]) -> Tensor:
+        calls = ((values, labels), (values | fixed_outputs, fixed_labels))
+        return torch.stack([compute_losses(loss_function, *call) for call in calls])
+
+    losses = compute_loss_pair(outputs)
+    for name, value in list(outputs.items()):
+        if name in labels or not (isinstance(value, Tensor) and value.is_floating_point()):
+            continue
+        reduced_outputs = outputs | {name: torch.zeros_like(value)}
+        with contextlib.suppress(InvalidJobError, SystemExit):  # The loss may reject the value 0.
+            reduced_losses = compute_loss_pair(reduced_outputs)
+            term, fixed_term = losses - reduced_losses
+            if is_rounding_error(term - fixed_term, losses, reduced_losses):
+                outputs, losses = reduced_outputs, reduced_losses
+    # The normalizer of a likelihood passes the same test, and the remainder has no lower bound.
+    return losses[0] if losses.min() >= 0 else torch.full_like(losses[0], torch.nan)

@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 from shardembed.data.batch import SampleBatch
 from shardembed.errors import NumericError, PeerError
 from shardembed.models.evaluation_result import (
+    LOSS_COLUMN_COUNT,
     RUN_LENGTHS,
     EvaluationResult,
     LabelMetrics,
@@ -30,8 +31,8 @@ BIN_COUNT = 2**17
 BIN_LOGIT_SCALE = 4.0
 # Run `i` is in partition `i % PARTITION_COUNT`. A prime is unlikely to be a period of the input.
 PARTITION_COUNT = 61
-# The weight, the squared weight, `model.loss`, and the weight of the samples that lack that loss.
-SHARED_COLUMN_COUNT = 4
+# The weight, the squared weight, the loss columns, and the weights of the samples that lack them.
+SHARED_COLUMN_COUNT = 2 + 2 * LOSS_COLUMN_COUNT
 # Of the mean squared label. A smaller variance is rounding error.
 MIN_RELATIVE_VARIANCE = 1e-12
 
@@ -117,7 +118,9 @@ class MetricAccumulator:
         """
         label_count, weights = len(self.label_names), batch.sample_weights
         losses = self.add(outputs[:, :label_count], batch.labels, weights)
-        custom = outputs[:, -1] if outputs.shape[1] > label_count else np.full(len(weights), np.nan)
+        custom = outputs[:, label_count:]
+        if not custom.shape[1]:
+            custom = np.full((len(weights), LOSS_COLUMN_COUNT), np.nan, np.float32)
         is_finite = np.isfinite(custom)
         shared = [np.ones(len(weights)), weights, np.where(is_finite, custom, 0), ~is_finite]
         terms = np.column_stack([*shared, losses]).astype(np.float64) * weights[:, None]
@@ -174,7 +177,8 @@ class MetricAccumulator:
         columns = (
             self._partitions.get_sums().reshape(len(RUN_LENGTHS) * PARTITION_COUNT, -1).T.tolist()
         )
-        weights, squared_weights, custom, missing_weights, *losses = map(tuple, columns)
+        weights, squared_weights, custom, unpenalized, *other_columns = map(tuple, columns)
+        missing_weights, missing_unpenalized_weights, *losses = other_columns
         if not any(weights):
             return UNSET
         labels = dict(zip(self.label_names, losses, strict=True))
@@ -183,6 +187,7 @@ class MetricAccumulator:
             labels,
             () if any(missing_weights) else custom,
             sum(squared_weights[:PARTITION_COUNT]),
+            () if any(missing_unpenalized_weights) else unpenalized,
         )
 
 

@@ -12,6 +12,7 @@ from shardembed.engine.task import Task
 from shardembed.exchange.graph import Dependencies, ExchangeGraph
 from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.requester import RequestBuilder
+from shardembed.models.evaluation_result import LOSS_COLUMN_COUNT
 from shardembed.system.arena import GrowingBuffer
 from shardembed.training.forward import ModelNodes, add_replies
 from shardembed.training.indexing import IndexNodes
@@ -30,7 +31,7 @@ class EvaluationGraph:
         vectors: GrowingBuffer,
         locations: RowLocationTable | None,
     ) -> None:
-        self._output_count = len(job.data.label_names) + (job.model.loss is not None)
+        self._output_count = len(job.data.label_names) + LOSS_COLUMN_COUNT * bool(job.model.loss)
         size = job.training.micro_batch_size
         builder = RequestBuilder(graph.routing, size, vectors, graph.worker_count, 0, 0)
         self._index = index = IndexNodes(
