@@ -10,5 +10,5 @@
 
 **Test.** `test_class_weight_does_not_hide_a_lower_auc_after_a_new_table` in `tests/export/test_gate_inputs.py`.
 
-**Open.** Smaller decreases, and jobs with several labels (a strict xfail). The metrics do not distinguish a weighted
-label from a masked or untrained one, whose AUC varies in valid nights, so the rule was not extended to them.
+**Notes.** The metrics do not distinguish a weighted label from a masked or untrained one, whose AUC varies in valid nights.
+Smaller decreases and jobs with several labels are judged by [the loss without penalties](bug-lower-penalty-hides-worse-predictions.md).

@@ -13,9 +13,8 @@ the model is also compared with step 0, which has the new penalty, and a label f
 
 **Test.** `test_removed_table_changes_a_penalty_of_the_embeddings` and the two tests after it in `tests/export/test_gate_inputs.py`.
 
-**Not fixed.** If step 0 is poor because dense tensors are initialized, a penalty that a new feature lowers can still offset a worse
-calibration, or with several labels an AUC that falls by less than 0.05. The gate sees only the total of `model.loss`, and
-cannot tell that from the variation of a masked or ranking output. One case of the last test is an expected failure.
+**Notes.** These rules missed a worse calibration after initialized dense tensors, and small decreases of the AUC with several
+labels. [The loss without penalties](bug-lower-penalty-hides-worse-predictions.md) shows both.
 
 **Cost.** A night that removes a feature from a model with additional outputs is judged like one with a new loss, and may need a
 higher limit if a task is masked.

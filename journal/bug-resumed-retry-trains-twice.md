@@ -11,6 +11,8 @@ commands in a new state directory trained on the published result again, and rep
 
 **Test.** `test_retry_that_begins_with_fewer_steps_is_finished` in `tests/cluster/test_nightly_publication.py`.
 
-**Notes.** The check is skipped if the warm start is unreadable. A resume does not check for added files, because that
-check also refuses the second night of some growing windows.
-`test_resumed_retry_with_a_late_file_publishes_nothing` is an expected failure.
+**Late file.** It changes the `training_hash`, so that retry still trained twice. A resume with steps left now calls
+`check_new_files` if its `settings_hash` has changed: `test_resumed_retry_with_a_late_file_publishes_nothing`.
+
+**Cost.** The second night of a [growing window that equals such a retry](bug-sliding-window-refused-after-missing-day.md)
+is refused at that resume, as it is at a start, and has the same remedy. Both checks are skipped if the warm start is unreadable.

@@ -16,6 +16,8 @@ chain for one that repeats its files by design.
 **Cost.** At first, a window that really grows was refused on its second night after the upgrade. Now
 `find_unlisted_window` proves the shared files: it takes as many files from the start of the listing as give the export's
 sample count, and recomputes its `training_hash` from them. `test_growing_directory_continues_an_export_without_file_hashes` shows it.
-The refusal remains if that job stopped early, or if new files sort first. One night with other settings, such as a
+New files can also sort first, or between the others as `day-10` does, so it tries the last and the oldest files too:
+`test_growing_directory_continues_an_upgrade_if_new_files_sort_first` and the test before it.
+The refusal remains if that job stopped early, or if new files sort between the others and their change times give no order,
+as on S3. Trying every subset takes exponential time. One night with other settings, such as a
 `training.max_steps` that it never reaches, then records the shared files, and the refusal names that remedy.
-`test_growing_directory_continues_an_upgrade_if_new_files_sort_first` is an expected failure.

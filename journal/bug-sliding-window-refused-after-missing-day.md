@@ -21,4 +21,11 @@ separates them:
 | The next night of a window under a constant pattern | Its retry with a late file | Accepted. Such a chain repeats its files by design |
 | A job that adds files to those of a job that repeated none, as on the second night of a window that began from another model | The retry of that job with a late file | Refused. Until then the chain had applied each sample once |
 
+**Why no fix exists.** Let a job train `M1` from `M0` on the files `F`, and publish it. The file `x` arrives, and the same
+command runs with a new state directory. In one history the scheduler retries the night, and the right result is `M0`
+trained on `F` and `x`. In the other it starts the next night, and the right result is `M1` trained on them. With
+`eval_fraction` or a fixed holdout, the job file, the input and the output have the same bytes in both, and a retry can
+run at any time. Any rule gives both the same outcome, so it is wrong for one or refuses both. This holds for both
+rows, which differ only in whether `M0` trained on a part of `F`. Only a new input, such as a name for each night, separates them.
+
 **Test.** `tests/export/test_night_sequences.py`. Each row has an expected failure there.

@@ -158,7 +158,6 @@ def test_retry_that_begins_with_fewer_steps_is_finished(harness, nights, max_ste
     assert digests == [nights.read_published_digest()] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a resume ignores added files")
 def test_resumed_retry_with_a_late_file_publishes_nothing(harness, nights):
     nights.sections["export"] = {"max_log_loss_increase": "off"}
     nights.run_night(sample_count=256)
@@ -172,3 +171,6 @@ def test_resumed_retry_with_a_late_file_publishes_nothing(harness, nights):
     command.process.wait(timeout=300)
     assert nights.read_published_digest() == expected_digest
     assert "trained on twice" in command.wait_for_exit(2).stderr
+    assert "trained on twice" in harness.start_train(1).wait_for_exit(2).stderr
+    summary = harness.start_train(1, "--set=training.max_steps=1000").get_summary()
+    assert summary["committed_samples"] == 512

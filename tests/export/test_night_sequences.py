@@ -167,9 +167,15 @@ def test_growing_directory_may_begin_from_a_model_of_other_files(nights):
     run_constant_pattern(nights, [(0,), (1,), (1, 2)])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=InvalidJobError, reason="Only a prefix of the listing is compared"
-)
+def test_growing_directory_continues_an_upgrade_if_new_files_sort_between_others(upgraded_nights):
+    (directory := upgraded_nights.directory / "window").mkdir()
+    for night_index, name in enumerate("aebdc"):
+        job_path = upgraded_nights.write_job(sample_count=256, data={"train": "window"})
+        source = upgraded_nights.directory / f"night-{night_index}-train.parquet"
+        shutil.copy(source, directory / f"{name}.parquet")
+        assert upgraded_nights.run_job(job_path)["committed_samples"] == 256 * (night_index + 1)
+
+
 def test_growing_directory_continues_an_upgrade_if_new_files_sort_first(upgraded_nights):
     run_constant_pattern(upgraded_nights, [range(start, 5) for start in (4, 3, 2, 1)])
 

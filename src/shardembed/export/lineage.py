@@ -4,6 +4,7 @@ import contextlib
 import datetime
 import itertools
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -162,25 +163,35 @@ def record_inputs(
     return record_window(job, provenance, listing, warm_start) if warm_start else provenance
 
 
-def find_unlisted_window(listing: Listing, index: ExportIndex) -> TrainingWindow | None:
-    """Return the window of an export of release 0.4.0, if its files are the first of `listing`.
-
-    That export has only one hash of all its files. Its sample count shows how many to compare.
-    """
-    if index.provenance is None or index.provenance.file_hashes:
-        return None
+def select_first_files(
+    listing: Listing, order: Sequence[int], index: ExportIndex
+) -> Listing | None:
+    """Return the files of a prefix of `order`, if they have the sample count of `index`."""
     fraction, sample_count = index.job.data.eval_fraction or 0, index.progress.sample_count
-    row_counts = itertools.accumulate(file.row_count for file in listing.files)
+    row_counts = itertools.accumulate(listing.files[each].row_count for each in order)
     for file_count, row_count in enumerate(row_counts, 1):
         row_stop = row_count - round(row_count * fraction)
         if row_stop * index.job.training.epochs == sample_count:
-            files = listing.files[:file_count]
-            prefix = msgspec.structs.replace(listing, files=files, row_stop=row_stop)
-            expected = build_provenance(index.job, index.dense_layout, (prefix, prefix), 0, b"")
-            if expected.training_hash != index.provenance.training_hash:
-                return None
-            window = build_window(index.job, expected)
-            return msgspec.structs.replace(window, is_sliding_window=None)
+            files = tuple(listing.files[each] for each in sorted(order[:file_count]))
+            return msgspec.structs.replace(listing, files=files, row_stop=row_stop)
+    return None
+
+
+def find_unlisted_window(listing: Listing, index: ExportIndex) -> TrainingWindow | None:
+    """Return the window of an export of release 0.4.0, which has only one hash of all its files.
+
+    They must be the first, the last or the oldest files of `listing`.
+    """
+    if index.provenance is None or index.provenance.file_hashes:
+        return None
+    file_indexes = range(len(listing.files))
+    time_order = sorted(file_indexes, key=lambda each: listing.files[each].change_time)
+    for order in (file_indexes, file_indexes[::-1], time_order):
+        if subset := select_first_files(listing, order, index):
+            expected = build_provenance(index.job, index.dense_layout, (subset, subset), 0, b"")
+            if expected.training_hash == index.provenance.training_hash:
+                window = build_window(index.job, expected)
+                return msgspec.structs.replace(window, is_sliding_window=None)
     return None
 
 
@@ -202,6 +213,13 @@ def find_warm_start(job: Job, warm_start_id: str | None) -> ExportIndex | None:
     return None
 
 
+def find_warm_start_with_timeout(job: Job, warm_start_id: str | None) -> ExportIndex | None:
+    future = start_thread("warm start", find_warm_start, job, warm_start_id)
+    with contextlib.suppress(TimeoutError):
+        return future.result(OPTIONAL_READ_TIMEOUT_SECONDS)
+    return None
+
+
 def recover_ancestors(job: Job, warm_start_id: str | None) -> tuple[Ancestor, ...]:
     """Return the ancestors of a commit without a provenance."""
     index = find_warm_start(job, warm_start_id)
@@ -212,11 +230,8 @@ def recover_window(
     job: Job, provenance: Provenance, listing: Listing, warm_start_id: str | None
 ) -> Provenance:
     """Apply `record_window` to a job that began before 0.4.1, if its warm start is found."""
-    future = start_thread("warm start", find_warm_start, job, warm_start_id)
-    with contextlib.suppress(TimeoutError):
-        if index := future.result(OPTIONAL_READ_TIMEOUT_SECONDS):
-            return record_window(job, provenance, listing, index)
-    return provenance
+    index = find_warm_start_with_timeout(job, warm_start_id)
+    return record_window(job, provenance, listing, index) if index else provenance
 
 
 def build_earlier_result(index: ExportIndex, message: str) -> EarlierResult:

@@ -39,11 +39,13 @@ from shardembed.export.lineage import (
     EarlierResult,
     add_predecessors,
     build_earlier_result,
+    check_new_files,
     check_warm_start_unchanged,
     describe_lineage_conflict,
     describe_outdated_result,
     find_earlier_result,
     find_warm_start,
+    find_warm_start_with_timeout,
     record_inputs,
     recover_ancestors,
     recover_window,
@@ -137,6 +139,10 @@ class ModelPublisher:
             self.provenance = stored  # A repeated commit must keep the old `training_hash`.
             return result
         is_finished = is_expired or head.step == host.get_prepared_job().step_count
+        # A changed `max_steps` or `epochs` can give the job the settings of its warm start's job.
+        has_new_settings = stored.settings_hash not in (None, self.provenance.settings_hash)
+        if has_new_settings and not is_finished:
+            self._check_new_files(cluster_state.warm_start_id)
         provenance = self.provenance.copy_predecessors(stored)
         if not (cluster_state.provenance and stored.file_hashes):  # A release before 0.4.1.
             listing = host.get_prepared_job().listing
@@ -152,6 +158,10 @@ class ModelPublisher:
         if output and is_expired and has_same_deadline:
             return self._find_deadline_result(head, output)
         return None
+
+    def _check_new_files(self, warm_start_id: str | None) -> None:
+        if index := find_warm_start_with_timeout(self._host.job, warm_start_id):
+            check_new_files(self._host.job, self.provenance, index, self._host.settings.output)
 
     def _find_ancestor_result(
         self, head: CommitHead, stored: Provenance, warm_start_id: str | None
