@@ -122,7 +122,7 @@ class MetricAccumulator:
         if not custom.shape[1]:
             custom = np.full((len(weights), LOSS_COLUMN_COUNT), np.nan, np.float32)
         is_finite = np.isfinite(custom)
-        shared = [np.ones(len(weights)), weights, np.where(is_finite, custom, 0), ~is_finite]
+        shared = (np.ones(len(weights)), weights, np.where(is_finite, custom, 0), ~is_finite)
         terms = np.column_stack([*shared, losses]).astype(np.float64) * weights[:, None]
         for division, run_length in enumerate(RUN_LENGTHS):
             partitions = division * PARTITION_COUNT + positions // run_length % PARTITION_COUNT
