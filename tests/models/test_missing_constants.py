@@ -62,32 +62,19 @@ def check_scores_are_equal(directory, job, later_setting):
     np.testing.assert_array_equal(predict_rows(directory, dense_0=[2e12]), expected)
 
 
-ACCEPTS_POSSIBLE_CACHE = pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="A load cannot distinguish a new constant or a missing array from a cache",
-)
-
-
 @pytest.mark.parametrize("direction", [1, -1], ids=["removed", "added"])
 @pytest.mark.parametrize("name", OPTIONAL_CAPS)
-def test_load_refuses_an_added_or_removed_constant(tmp_path, request, name, direction):
-    if (direction == -1 and not name.endswith("absent")) or name.startswith("tensor"):
-        request.applymarker(ACCEPTS_POSSIBLE_CACHE)
+def test_load_refuses_an_added_or_removed_constant(tmp_path, name, direction):
     *code, settings = OPTIONAL_CAPS[name]
     check_load_is_refused(tmp_path, *code, settings[::direction])
 
 
-@ACCEPTS_POSSIBLE_CACHE
 def test_load_refuses_a_number_attribute_that_was_none(tmp_path):
     constructor = "self.cap = read_setting()"
     check_load_is_refused(tmp_path, "", constructor, "self.cap", [None, TRAINED_CAP])
 
 
-@pytest.mark.parametrize(
-    "cap",
-    ["self.cap", pytest.param("CACHE.setdefault(0, 1) and self.cap", marks=ACCEPTS_POSSIBLE_CACHE)],
-)
+@pytest.mark.parametrize("cap", ["self.cap", "CACHE.setdefault(0, 1) and self.cap"])
 def test_load_refuses_a_number_attribute_that_is_none(tmp_path, cap):
     constructor = "self.cap = read_setting()"
     check_load_is_refused(tmp_path, "CACHE = {}", constructor, cap, [TRAINED_CAP, None])
@@ -183,14 +170,12 @@ def test_load_accepts_an_added_or_removed_value_without_an_effect(tmp_path, name
     ],
 )
 @pytest.mark.parametrize("config", [CAP_CONFIG, {"cap": None}])
-def test_config_may_gain_an_unread_key(tmp_path, request, definitions, constructor, cap, config):
+def test_config_may_gain_an_unread_key(tmp_path, definitions, constructor, cap, config):
     forward = CAP_FORWARD.format(cap)
     job = create_model_job(tmp_path, constructor, forward, definitions, setting=config)
     identity = describe_host(job)[1]
     check_scores_are_equal(tmp_path, job, config | {"retry_count": 3})
     check_same_identity(identity, describe_host(job)[1])
-    if config["cap"] is None:
-        request.applymarker(ACCEPTS_POSSIBLE_CACHE)
     change_setting(tmp_path, {"cap": 10**10, "retry_count": 3})
     with pytest.raises(InvalidJobError, match="differs from its value in training"):
         predict_rows(tmp_path)
@@ -229,3 +214,65 @@ def test_load_accepts_tensors_derived_from_parameters(tmp_path, constructor, cre
     run_reference(job, tmp_path / "model")
     with create_context():
         assert np.isfinite(predict_rows(tmp_path)).all()
+
+
+SEQUENCE_TABLE = {"name": "history", "num_embeddings": 9, "embedding_dim": 8, "pooling": "none"}
+SEQUENCE_OPTIONS = {"tables": [SEQUENCE_TABLE | {"max_length": 20}]}
+ENCODER = (
+    "layer = nn.TransformerEncoderLayer(8, 2, 32, batch_first=True)\n"
+    "self.encoder = nn.TransformerEncoder(layer, 3)\n"
+)
+LIMIT_FORWARD = """vectors, mask = (each[:, {}] for each in embeddings.get_sequence('history'))
+is_padding = ~mask & (torch.arange(mask.shape[1]) > 0)
+extra = self.encoder(vectors, src_key_padding_mask=is_padding)[:, 0, 0]"""
+
+
+@pytest.mark.parametrize("limits", [(None, 5), (5, None), (5, 10)])
+@pytest.mark.parametrize(
+    ("definitions", "constructor", "index"),
+    [
+        ("CONFIG = {'limit': read_setting()}", "", ":CONFIG['limit']"),
+        ("LIMIT = read_setting()", "", ":LIMIT"),
+        ("", "self.window = slice(read_setting())", "self.window"),
+    ],
+)
+def test_load_refuses_another_length_limit(tmp_path, definitions, constructor, index, limits):
+    statements = (ENCODER + constructor, LIMIT_FORWARD.format(index), definitions)
+    job = create_model_job(tmp_path, *statements, setting=limits[0], job_options=SEQUENCE_OPTIONS)
+    check_scores_are_equal(tmp_path, job, limits[0] or 20)  # `max_length` is equivalent to None.
+    change_setting(tmp_path, limits[1])
+    with pytest.raises(InvalidJobError, match="differs from its value in training"):
+        predict_rows(tmp_path)
+
+
+def test_extreme_dense_values_enter_no_other_branch(tmp_path):
+    forward = "if dense.abs().max() > 1e13: Path(__file__).with_name('alert').touch()"
+    check_scores_are_equal(tmp_path, create_model_job(tmp_path, "", forward), 0)
+    assert not (tmp_path / "alert").exists()
+
+
+def test_extreme_dense_values_are_not_compared_with_other_arithmetic(tmp_path):
+    """The setting simulates a CPU with other rounding errors, whose integer casts saturate."""
+    forward = "extra = (1e-5 + (dense[:, 0] > 1e13)) * IS_OTHER_CPU\ndense = dense.tanh()"
+    job = create_model_job(tmp_path, "", forward, "IS_OTHER_CPU = read_setting()")
+    run_reference(job, tmp_path / "model")
+    expected = predict_rows(tmp_path)
+    change_setting(tmp_path, 1)
+    np.testing.assert_allclose(predict_rows(tmp_path), expected, atol=1e-5)
+
+
+def test_load_accepts_a_cache_that_only_full_sequences_extend(tmp_path):
+    forward = (
+        "length = int(embeddings.get_lengths('history').max())\n"
+        "if length >= len(CACHE['positions']): CACHE['positions'] = torch.arange(length + 1)\n"
+        "extra = CACHE['positions'][embeddings.get_lengths('history')]"
+    )
+    definitions = "CACHE = {'positions': torch.arange(8)}"
+    job = create_model_job(tmp_path, "", forward, definitions, job_options=SEQUENCE_OPTIONS)
+    check_scores_are_equal(tmp_path, job, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no probe has this value")
+def test_load_refuses_a_new_constant_that_affects_one_input_value(tmp_path):
+    cap = "float((dense == (self.code or math.nan)).any())"
+    check_load_is_refused(tmp_path, "", "self.code = read_setting()", cap, [None, 77])

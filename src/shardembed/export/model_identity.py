@@ -60,7 +60,8 @@ def hash_definition(job: Job, dense_layout: DenseLayout) -> str:
     layout = msgspec.to_builtins(remove_late_ties(dense_layout))
     if code := dense_layout.code:  # Comments and formatting change no score.
         layout["code"]["sources"] = {name: each.syntax_hash for name, each in code.sources.items()}
-        (layout["code"]["constants"] or {}).pop("varying_numbers", None)
+        for field_name in ("varying_numbers", "boundary_logits"):
+            (layout["code"]["constants"] or {}).pop(field_name, None)
     scoring = {k: text for k, text in settings.items() if not k.startswith(TRAINING_ONLY_SETTINGS)}
     # `settings` lacks `raw_outputs`, because a resumed job may change it. `data.id_notations` does
     # not count: a warm start inherits it, so only a retry has equal weights and another value.

@@ -7,7 +7,7 @@ when a model is loaded. Small constants are restored. Any other change that show
 import functools
 import math
 import sys
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from types import ModuleType
 from weakref import WeakKeyDictionary
 
@@ -20,6 +20,7 @@ from torch import Tensor, nn
 from shardembed.errors import InvalidJobError
 from shardembed.models.attributes import collect_globals, iterate_attributes
 from shardembed.models.determinism import (
+    SyntheticInput,
     create_synthetic_input,
     draw_synthetic_input,
     draw_values,
@@ -37,6 +38,7 @@ from shardembed.models.inspection import (
 )
 from shardembed.models.layout import (
     LEGACY_PROBE_COUNT,
+    LOGIT_TOLERANCE,
     NON_NUMERIC_PREFIX,
     PROBE_KEY,
     UNREAD_PREFIX,
@@ -46,7 +48,12 @@ from shardembed.models.layout import (
     has_same_logits,
     list_path_prefixes,
 )
-from shardembed.models.replaced_numbers import affects_result, list_variable_bindings
+from shardembed.models.replaced_numbers import (
+    DivergenceError,
+    affects_result,
+    count_instructions,
+    list_variable_bindings,
+)
 from shardembed.models.runner import DenseRunner
 from shardembed.models.synthetic_lengths import call_with_accepted_lengths
 from shardembed.models.unread_values import (
@@ -69,6 +76,12 @@ CHUNK_VALUE_COUNT = 2**20
 PROBE_SAMPLE_COUNT = 8
 PROBE_DENSE_SCALES = (1.0, 1000.0, -1000.0, 1e6)  # Records before 0.4.1 have the first two.
 PROBE_VECTOR_SCALE = 0.5
+BOUNDARY_DENSE_SCALES = (1e15, -1e15)  # Their squares are finite in float32.
+BOUNDARY_BAG_LENGTH = 512  # Bounds the memory of attention if `max_length` is larger.
+# A probe is recorded if this relative change of its input, which also changes roundings to
+# bfloat16, moves its logits by at most BOUNDARY_NOISE. A load accepts 30 times as much.
+BOUNDARY_PERTURBATION, BOUNDARY_NOISE = 2**-14, 1e-3
+BOUNDARY_TOLERANCE = 30 * BOUNDARY_NOISE
 MAX_SEPARATE_NUMBER_COUNT = 1024  # Of one attribute.
 EMPTY_CHECKSUM = xxhash.xxh3_64_hexdigest(b"[]")  # Of an empty container, in `hash_numbers`.
 
@@ -102,32 +115,99 @@ def describe_array(array: NDArray, is_stored: bool = False) -> ArrayConstant:
     return ArrayConstant(str(array.dtype), array.shape, content, checksum.hexdigest(), summary)
 
 
-def compute_probe_logits(runner: DenseRunner, input_factor: float = 1.0) -> list[NDArray]:
-    """Run fixed inputs on a fixed dense table, which `runner` remains bound to.
+def bind_probe_values(runner: DenseRunner, has_small_biases: bool = False) -> None:
+    """The initial values are not used: they may come from a file that the trained ones replace.
 
-    The initial values are not used: they may come from a file that the trained ones replace.
+    With `has_small_biases`, gains are near 1 too, so that a deep model still responds to its input.
     """
-    layout, spec = runner.layout, runner.spec
-    values = np.zeros_like(runner.bound_values)
+    layout, values = runner.layout, np.zeros_like(runner.bound_values)
     for key, tensor in enumerate(layout.tensors):
         if np.dtype(tensor.dtype).kind == "f" and (count := math.prod(tensor.shape)):
             draws = draw_values(count, key)
             if tensor.row_start < layout.buffer_row_start and len(tensor.shape) > 1:
                 draws = (4 * draws - 2) / np.float32(math.sqrt(count // tensor.shape[0]))
+            elif has_small_biases:
+                is_offset = tensor.name.endswith(("bias", "running_mean"))
+                draws = draws / np.float32(10) + np.float32(not is_offset)
             tensor.write(values, draws)
     runner.bind_values(values)
+
+
+def compute_probe_logits(runner: DenseRunner, input_factor: float = 1.0) -> list[NDArray]:
+    """Run fixed inputs on a fixed dense table, which `runner` remains bound to."""
+    bind_probe_values(runner)
+    spec = runner.spec
     sample_count = min(PROBE_SAMPLE_COUNT, runner.job.training.micro_batch_size)
     limits = np.array([min(feature.max_length or 3, 3) for feature in spec.features])
     lengths = np.minimum(1 + np.arange(sample_count) % 3, limits[:, None])
-    batch, vectors = draw_synthetic_input(spec, lengths, 0, PROBE_VECTOR_SCALE * input_factor)
-    results = []
-    for scale in PROBE_DENSE_SCALES:
-        scaled = batch._replace(dense=batch.dense * np.float32(scale * input_factor))
+    synthetic = draw_synthetic_input(spec, lengths, 0, PROBE_VECTOR_SCALE * input_factor)
+    return [
+        predict_scaled_input(runner, synthetic, scale * input_factor)
+        for scale in PROBE_DENSE_SCALES
+    ]
+
+
+def predict_scaled_input(runner: DenseRunner, synthetic: SyntheticInput, scale: float) -> NDArray:
+    """Multiply the dense features by `scale`. The result is empty if the model rejects them."""
+    batch = synthetic.batch._replace(dense=synthetic.batch.dense * np.float32(scale))
+    try:
+        return runner.predict_logits(batch, synthetic.vectors).ravel()
+    except (InvalidJobError, SystemExit):
+        return np.empty(0, np.float32)
+
+
+def compute_boundary_logits(runner: DenseRunner, input_factor: float = 1.0) -> list[NDArray]:
+    """Run full bags and extreme dense values, on which a length limit or a cap has an effect.
+
+    An extreme value that leads the user's code into another branch or a much longer loop gives an
+    empty result.
+    """
+    bind_probe_values(runner, has_small_biases=True)
+    limits = [
+        min(each.max_length or BOUNDARY_BAG_LENGTH, BOUNDARY_BAG_LENGTH)
+        for each in runner.spec.features
+    ]
+    sample_count = min(PROBE_SAMPLE_COUNT, runner.job.training.micro_batch_size)
+    lengths = np.array(limits)[:, None].repeat(sample_count, axis=1)
+    synthetic = draw_synthetic_input(runner.spec, lengths, 0, PROBE_VECTOR_SCALE * input_factor)
+    with count_instructions() as counts:
+        results = [predict_scaled_input(runner, synthetic, input_factor)]
+    for scale in BOUNDARY_DENSE_SCALES:
         try:
-            results.append(runner.predict_logits(scaled, vectors).ravel())
-        except (InvalidJobError, SystemExit):  # The model does not accept these values.
+            with count_instructions(counts):
+                results.append(predict_scaled_input(runner, synthetic, scale * input_factor))
+        except DivergenceError:
             results.append(np.empty(0, np.float32))
     return results
+
+
+def record_stable_logits(
+    runner: DenseRunner,
+    compute_logits: Callable[[DenseRunner, float], list[NDArray]],
+    perturbation: float = 2**-20,
+    tolerance: float = LOGIT_TOLERANCE,
+) -> tuple[bytes, ...]:
+    """Omit logits that rounding errors can change, since they would differ on another CPU."""
+    probes = zip(*(compute_logits(runner, each) for each in (1, 1 + perturbation)), strict=True)
+    return tuple(
+        logits.tobytes()
+        if has_same_logits(logits, perturbed, relative_tolerance=tolerance)
+        else b""
+        for logits, perturbed in probes
+    )
+
+
+def has_same_boundary_logits(runner: DenseRunner, contents: tuple[bytes, ...]) -> bool:
+    """Compare only the logits that are finite both in `contents` and for `runner`."""
+    if not any(contents):
+        return True
+    for content, logits in zip(contents, compute_boundary_logits(runner), strict=False):
+        expected, is_finite = np.frombuffer(content, np.float32), np.isfinite(logits)
+        if expected.shape == logits.shape and not has_same_logits(
+            expected[is_finite], logits[is_finite], relative_tolerance=BOUNDARY_TOLERANCE
+        ):
+            return False
+    return True
 
 
 def collect_values(module: nn.Module) -> dict[str, object]:
@@ -344,14 +424,16 @@ def record_constants(runner: DenseRunner) -> tuple[ModelConstants | None, dict[s
     variables = remove_numbers(variables, ignored_paths)
     arrays |= {path: describe_array(array) for path, array in collect_arrays(variables).items()}
     nested |= hash_numbers(variables)
-    # Logits that rounding errors can change would differ on another CPU.
-    probes = zip(*(compute_probe_logits(runner, each) for each in (1, 1 + 2**-20)), strict=True)
-    probe_logits = tuple(
-        logits.tobytes() if has_same_logits(logits, perturbed) else b""
-        for logits, perturbed in probes
-    )
+    probe_logits = record_stable_logits(runner, compute_probe_logits)
+    boundary_logits: tuple[bytes, ...] = ()
+    # Without the first probe, nothing shows that this instance's caches equal a loaded model's.
+    if probe_logits[0]:
+        boundary_logits = record_stable_logits(
+            runner, compute_boundary_logits, BOUNDARY_PERTURBATION, BOUNDARY_NOISE
+        )
     hashes[PROBE_KEY] = xxhash.xxh3_64_hexdigest(b"".join(probe_logits))
-    return ModelConstants(numbers, arrays, probe_logits, nested, varying_numbers), hashes
+    record = ModelConstants(numbers, arrays, probe_logits, nested, varying_numbers, boundary_logits)
+    return record, hashes
 
 
 def restore_constants(runner: DenseRunner, constants: ModelConstants) -> None:
@@ -478,9 +560,18 @@ def check_constants(runner: DenseRunner, constants: ModelConstants) -> None:
         raise InvalidJobError(
             f"{describe_constant(path)} differs from its value in training. {remedy}."
         )
-    for content, logits in zip(constants.probe_logits, compute_probe_logits(runner), strict=False):
+    probes = list(zip(constants.probe_logits, compute_probe_logits(runner), strict=False))
+    for content, logits in probes:
         if content and not has_same_logits(np.frombuffer(content, np.float32), logits):
             raise InvalidJobError(
                 "The model computes other outputs than in training, although its source files "
                 f"are the same. {remedy}."
             )
+    # Cancellation and integer overflow of extreme values depend on the CPU and on PyTorch.
+    has_same_arithmetic = all(content == logits.tobytes() != b"" for content, logits in probes)
+    contents = constants.boundary_logits if has_same_arithmetic else constants.boundary_logits[:1]
+    if not has_same_boundary_logits(runner, contents):
+        raise InvalidJobError(
+            "A constant that changes the model's outputs for full bags or large dense values, such "
+            f"as a length limit or a cap, differs from its value in training. {remedy}."
+        )

@@ -100,6 +100,8 @@ class ModelConstants(Struct, frozen=True, omit_defaults=True):
     # The same holds for an uninitialized array, a variable that a pass changes, and a path after
     # UNREAD_PREFIX, LENGTH_PREFIX or NON_NUMERIC_PREFIX.
     varying_numbers: dict[str, bool | int | float] = {}
+    # Like `probe_logits`, for full bags and extreme dense values. Only a load compares them.
+    boundary_logits: tuple[bytes, ...] = ()
 
     def get_paths(self) -> set[str]:
         return {*self.numbers, *self.arrays, *self.nested}
@@ -192,10 +194,12 @@ class ModelDescription(Struct, frozen=True):
     updated_names: tuple[str, ...] = ()
 
 
-def has_same_logits(expected: NDArray, actual: NDArray) -> bool:
+def has_same_logits(
+    expected: NDArray, actual: NDArray, *, relative_tolerance: float = LOGIT_TOLERANCE
+) -> bool:
     """Logits that are not finite in `expected` are ignored."""
     is_finite = np.isfinite(expected)
-    tolerance = LOGIT_TOLERANCE * np.abs(expected[is_finite]).max(initial=1)
+    tolerance = relative_tolerance * np.abs(expected[is_finite]).max(initial=1)
     return expected.shape == actual.shape and np.allclose(
         actual[is_finite], expected[is_finite], rtol=0, atol=tolerance
     )
