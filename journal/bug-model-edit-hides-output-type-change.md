@@ -11,5 +11,8 @@ setting, another inferred type shows a change of the loss that the probe has mis
 
 **Test.** `test_edit_outside_the_loss_does_not_change_the_type` in `tests/export/test_warm_start_output_types.py`.
 
-**Open.** An export of 0.4.0 has no such values (a strict xfail), nor has a loss that rejects the probe. Refusing every
-implicit change would also refuse a new loss that changes the type on purpose.
+**Notes.** An export of 0.4.0 has no such values, nor has a loss that rejects the probe. An equal `model.loss` setting then
+identifies the loss.
+
+**Cost.** Without those values, a night that rewrites the loss under its old name and drops the setting on purpose cannot be
+distinguished from the mistake. It is refused until it states the new types, which one night suffices for.

@@ -55,12 +55,7 @@ def test_regression_output_that_becomes_a_logit_is_withheld(nights):
     check_withheld(nights, "label 'seconds' is a logit", model={"raw_outputs": []})
 
 
-LACKS_LOSS_VALUES = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="nothing shows that the loss is unchanged"
-)
-
-
-@pytest.mark.parametrize("has_loss_values", [True, pytest.param(False, marks=LACKS_LOSS_VALUES)])
+@pytest.mark.parametrize("has_loss_values", [True, False])
 def test_edit_outside_the_loss_does_not_change_the_type(nights, monkeypatch, has_loss_values):
     with monkeypatch.context() as patch:
         if not has_loss_values:  # As in an export of release 0.4.0.
@@ -77,4 +72,14 @@ def test_loss_with_other_values_may_replace_an_explicit_type(nights):
     source = LOSS_SOURCE.replace("F.relu(1 - ", "-F.logsigmoid(")
     (nights.directory / "typed_losses.py").write_text(source)
     check_published(nights, export={"max_log_loss_increase": "off"})
+    assert load_model(nights.output_directory).raw_labels == ()
+
+
+def test_other_loss_setting_may_replace_an_explicit_type_without_loss_values(nights, monkeypatch):
+    monkeypatch.setattr("shardembed.models.loss_probe.record_values", lambda *_: b"")
+    nights.run_night(model={"raw_outputs": ["label"]})
+    source = LOSS_SOURCE.replace("F.relu(1 - ", "-F.logsigmoid(")
+    (nights.directory / "logistic_losses.py").write_text(source)
+    model = {"loss": "logistic_losses:compute_loss"}
+    check_published(nights, model=model, export={"max_log_loss_increase": "off"})
     assert load_model(nights.output_directory).raw_labels == ()

@@ -153,12 +153,17 @@ def may_end_unrecorded_tie(job: Job, layout: DenseLayout, index: ExportIndex) ->
     )
 
 
-def has_explicit_types_for_loss(index: ExportIndex, probe: LossProbe | None) -> bool:
-    """Return whether `index` has `model.raw_outputs`, and a loss with the values of `probe`."""
-    stored_values = index.provenance.loss_values if index.provenance else b""
-    if not (probe and probe.values and stored_values):
+def has_explicit_types_for_loss(job: Job, index: ExportIndex, probe: LossProbe | None) -> bool:
+    """Return whether `index` has `model.raw_outputs`, and a loss with the values of `probe`.
+
+    If either side lacks such values, an equal `model.loss` setting identifies the loss.
+    """
+    if index.job.model.raw_outputs is None or probe is None:
         return False
-    return index.job.model.raw_outputs is not None and not probe.differs_from(stored_values)
+    stored_values = index.provenance.loss_values if index.provenance else b""
+    if not (probe.values and stored_values):
+        return job.model.loss == index.job.model.loss
+    return not probe.differs_from(stored_values)
 
 
 def check_output_types(
@@ -174,7 +179,8 @@ def check_output_types(
     ]
     is_implicit_change = job.model.raw_outputs is None and inferred != stored
     if is_implicit_change and (
-        has_same_loss_code(job, layout, index) or has_explicit_types_for_loss(index, loss_probe)
+        has_same_loss_code(job, layout, index)
+        or has_explicit_types_for_loss(job, index, loss_probe)
     ):
         raise InvalidJobError(
             f"warm_start: the export has the raw outputs {list(index.dense_layout.raw_labels)}, "
