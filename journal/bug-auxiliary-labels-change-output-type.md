@@ -24,6 +24,10 @@ All 12 were wrong before. 0.4.0 has one of them right, a cross-entropy with the 
 **Cost.** With three labels, the check takes 125 ms per output instead of 50. Ten of these losses had the right type and are
 now refused, five of them also in 0.4.0. Most are regressions against the label of another output.
 
-**Open.** A branch for a category above 16 is still missed: no fixed list has every value, and the check sees no data.
-Refusing each unused output would refuse every weight column. `test_regression_in_a_branch_for_a_large_category_is_no_logit`
-is expected to fail.
+**Large categories.** No fixed list has every value, so one call of the loss records the operands of its equality tests, which
+become further candidates. They come last, and are chosen only if they activate more terms. Of 189 masked losses, 124 were right,
+18 refused and 47 wrong; now all are right.
+
+**Open.** A range of categories above 16, a test in plain Python, and a test inside another such branch are still missed: the check
+sees no data. Refusing each unused output would refuse every weight column.
+`test_regression_in_a_branch_without_a_tensor_equality_is_no_logit` is expected to fail.

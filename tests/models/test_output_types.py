@@ -120,6 +120,7 @@ LOGIT_LOSSES = [
     "(click == 2) * bce(x, y)",
     "(click == 2) * bce(x, y) + 0.001 * x**2",
     "(click == 77) * bce(x, y)",
+    "(click == 77) * bce(x, y) + 0.001 * x**2",
     "bce(x, y) + 0.1 * (x - 2 * click) ** 2",
     "bce(x, y) + 0.1 * (1 - (2 * y - 1) * x).relu()",
     f"bce(x, y) + {SQUARED_MARGIN}",
@@ -131,7 +132,7 @@ LOGIT_LOSSES = [
 ]
 UNCLEAR_LOSSES = [
     LISTNET,  # It fits the differences of the outputs to those of the labels, at any level.
-    "(click == 77) * bce(x, y) + 0.001 * x**2",  # No synthetic sample shows the masked term.
+    "(click > 70) * (click < 80) * bce(x, y) + 0.001 * x**2",  # No sample shows the masked term.
     # Each is a cross-entropy with a penalty, and also an error with a smooth penalty.
     "F.softplus(x) - y * x + 0.2 * x**2",
     "(2 - y) * (F.softplus(x) - y * x + 0.2 * x**2)",
@@ -342,6 +343,9 @@ def test_conflicting_probes_are_refused(loss):
         "({}) / (1 - click) + 1e-3 * x**2",
         "(click == 2) * ({}) if (click == 2).any() else 0 * y",
         "((click == 7) * ({}) if (click == 7).any() else 0) + 1e-3 * x**2",
+        "({}) if click.long().eq(1234).any() else 0 * y",
+        "({}) if torch.isin(click, torch.tensor([77, 78])).any() else 0 * y",
+        "(({}) if 77 in click else 0) + 1e-3 * x**2",
     ],
 )
 def test_propensities_and_category_masks_keep_the_output_type(template):
@@ -370,9 +374,14 @@ def test_losses_of_positive_labels_are_raw(loss, term):
     assert infer_is_raw(f"{loss} + {term}", 64) is True
 
 
-@pytest.mark.xfail(strict=True, reason="No probe has this category, so the output seems unused.")
 def test_regression_in_a_branch_for_a_large_category_is_no_logit():
-    assert infer_is_raw("(x - y) ** 2 if (click == 77).any() else 0 * y", 64) is not False
+    assert infer_is_raw("(x - y) ** 2 if (click == 77).any() else 0 * y", 64) is True
+
+
+@pytest.mark.xfail(strict=True, reason="No probe has this category, so the output seems unused.")
+@pytest.mark.parametrize("test", ["((click > 70) & (click < 80)).any()", "77 in click.tolist()"])
+def test_regression_in_a_branch_without_a_tensor_equality_is_no_logit(test):
+    assert infer_is_raw(f"(x - y) ** 2 if {test} else 0 * y", 64) is not False
 
 
 def test_loss_may_reject_more_samples_than_micro_batch_size():

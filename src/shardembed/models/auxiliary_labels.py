@@ -4,10 +4,13 @@ Such auxiliary labels may be weights, offsets or categories. The default values,
 1, can cause a division by zero, imitate a regression target, or select no sample.
 """
 
+import contextlib
 from collections.abc import Iterator
+from typing import Any
 
 import torch
 from torch import Tensor
+from torch.overrides import TorchFunctionMode
 
 from shardembed.models.determinism import draw_values
 from shardembed.models.loss import LossFunction
@@ -17,6 +20,37 @@ from shardembed.models.loss_slopes import LossArguments, compute_term_gradients
 MASK_VALUES = (*range(2, 17), 1000)
 # No error has its minimum here, and no loss on the labels 0 and 1 is symmetric around it.
 PROBE_OUTPUT = 0.37
+COMPARISON_NAMES = ("eq", "ne", "isin", "contains")
+MAX_CATEGORY_COUNT = 256
+
+
+class CategoryRecorder(TorchFunctionMode):
+    """Collects the operands of equality tests, such as 77 in `labels["domain"] == 77`."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.values: set[float] = set()
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if getattr(func, "__name__", "").strip("_") in COMPARISON_NAMES:
+            for operand in args:
+                with contextlib.suppress(RuntimeError, TypeError, ValueError):  # It is no number.
+                    values = torch.as_tensor(operand, dtype=torch.float64)
+                    self.values.update(values.flatten().tolist())
+        return func(*args, **kwargs or {})
+
+
+def find_compared_categories(loss_function: LossFunction, call: LossArguments) -> list[float]:
+    """Return the integers that the loss tests for, and that the other candidates lack."""
+    outputs, labels = (
+        {key: each.clone() if isinstance(each, Tensor) else each for key, each in values.items()}
+        for values in call
+    )
+    recorder = CategoryRecorder()
+    with contextlib.suppress(Exception, SystemExit), torch.enable_grad(), recorder:
+        loss_function(outputs, labels)
+    values = recorder.values.difference((0, 1), MASK_VALUES)
+    return sorted(value for value in values if value % 1 == 0)[:MAX_CATEGORY_COUNT]
 
 
 def bind_labels(loss_function: LossFunction, fixed_labels: dict[str, Tensor]) -> LossFunction:
@@ -27,14 +61,16 @@ def bind_labels(loss_function: LossFunction, fixed_labels: dict[str, Tensor]) ->
     return compute_loss
 
 
-def iterate_candidate_labels(names: list[str], sample_count: int) -> Iterator[dict[str, Tensor]]:
+def iterate_candidate_labels(
+    names: list[str], sample_count: int, categories: list[float]
+) -> Iterator[dict[str, Tensor]]:
     ones = torch.ones(sample_count)
     for value in (1, 0.5, 0):
         yield dict.fromkeys(names, value * ones)
     for name in names:  # One probability beside binary masks.
         yield dict.fromkeys(names, ones) | {name: 0.5 * ones}
     draws = torch.tensor(draw_values(len(names) * sample_count, 2)).reshape(-1, sample_count)
-    for value in MASK_VALUES:
+    for value in (*MASK_VALUES, *categories):
         columns = torch.where(draws < 0.5, value, (draws < 0.75).float())
         yield dict(zip(names, columns, strict=True))
 
@@ -55,7 +91,9 @@ def bind_auxiliary_labels(
 ) -> LossFunction:
     """Fix all labels but `name` at the first candidate values that give the most active terms."""
     labels = calls[0][1]
-    candidates = iterate_candidate_labels([key for key in labels if key != name], len(labels[name]))
+    names = [key for key in labels if key != name]
+    categories = find_compared_categories(loss_function, calls[0])
+    candidates = iterate_candidate_labels(names, len(labels[name]), categories)
     return max(
         (bind_labels(loss_function, each) for each in candidates),
         key=lambda each: count_active_terms(name, each, calls),
