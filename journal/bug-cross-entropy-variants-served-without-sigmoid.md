@@ -21,7 +21,7 @@ samples with fixed labels, unless it rejects that size. With 64, exactly half we
 | Extreme offsets and auxiliary terms (144) | 105, 18, 21 | 99, 8, 37 | 115, 19, 10 |
 | Losses of the earlier tests (123) | 106, 9, 8 | 123, 0, 0 | 123, 0, 0 |
 
-The remaining wrong types are those of 0.4.0, for a shifted or scaled output. A few of them, such as the absolute error of
+The remaining wrong types are those of 0.4.0, for a [shifted or scaled output](bug-scaled-output-served-with-sigmoid.md). A few of them, such as the absolute error of
 `softplus(x - 2.3)`, were right before this fix. A shorter rule, which refused every partial fit beside a saturating term,
 refused 15 losses that 0.4.0 has right, so the code did not become smaller.
 

@@ -69,6 +69,7 @@ OTHER_RAW_LOSSES = [
     f"(differences(x) - differences(y)).square().mean(1) + {BPR}",
     HINGE_MARGIN,
     "log_cosh(x - 1000 * y)",
+    "(F.softplus(x / 4) - y).abs() / click",
     "(x - y.sqrt()) ** 2 + 3 * y * (x.exp().sum().log() - x)",
     "(x - y) ** 2 + 0.1 * x**2 + F.softplus(-x)",
     "(x - y.log1p()) ** 2 + F.softplus(-x)",
@@ -328,7 +329,6 @@ def test_offset_from_a_label_keeps_a_logit(loss, penalty):
         "bce(x - click, 0 * y + 0.9)",
         "-F.logsigmoid(x - click) - F.logsigmoid(click - x)",
         "F.softplus(click - x) + F.softplus(x.roll(1))",
-        "(F.softplus(x / 4) - y).abs() / click",
     ],
 )
 def test_conflicting_probes_are_refused(loss):
@@ -388,9 +388,21 @@ def test_loss_may_reject_more_samples_than_micro_batch_size():
     assert infer_is_raw("torch.ones(16)[: len(x)] * (x.exp() - y * x)", 16) is True
 
 
+@pytest.mark.parametrize("term", ["0", "1e-3 * x**2", f"0.1 * {BPR}"])
+@pytest.mark.parametrize("argument", ["x - 2.3", "x - 6", "x / 4", "x / 20"])
+@pytest.mark.parametrize("loss", ["(F.softplus({}) - y).abs()", "huber(F.softplus({}), y)"])
+def test_absolute_error_of_a_shifted_or_scaled_softplus_is_raw(loss, argument, term):
+    assert infer_is_raw(f"{loss.format(argument)} + {term}", 64) is True
+
+
 @pytest.mark.xfail(strict=True, reason="Near [0, 1], these have the slopes of a cross-entropy.")
 @pytest.mark.parametrize(
-    "loss", ["(F.softplus(x / 4) - y).abs()", "(x / 4 - y) ** 2 + 0.1 * bce(x, (y > 0).float())"]
+    "loss",
+    [
+        "F.softplus(x / 4) - y * F.softplus(x / 4).log()",
+        "(F.softplus(x - 2.3) - y.log1p()).abs()",
+        "(x / 4 - y) ** 2 + 0.1 * bce(x, (y > 0).float())",
+    ],
 )
 def test_regression_of_a_scaled_output_is_no_logit(loss):
     assert infer_is_raw(loss, 64) is not False

@@ -129,6 +129,15 @@ class LossTerm:
         small, near, far = (totals[get_index(*point)] for point in points)
         return bool(small > 0 > near and far > 0)
 
+    def is_absolute_error(self) -> bool:
+        """Return whether the slope is bounded, and the label 1e6 moves its sign change above 1e4.
+
+        The slope of a loss on logits is constant there, and a quadratic penalty is not bounded.
+        """
+        points = ((20, 1e4), (1e6, 1e4), (1e6, 1e15))
+        small, near, far = (self.get_slopes(*point)[1] for point in points)
+        return "logistic" not in self.kinds and bool(near < 0 < far <= 1.5 * small < torch.inf)
+
     def has_moving_step(self) -> bool:
         """Return whether the label moves the slope's step between two constants, as in log-cosh.
 

@@ -218,6 +218,9 @@ def is_raw_by_terms(fitting: list[LossTerm], terms: list[LossTerm]) -> bool | No
     monotonic = [each for each in bounded if each.is_monotonic() and each not in fitting]
     if fit.has_moving_step() and not add_terms(fitting + monotonic).is_monotonic():
         return True
+    # The error of a shifted or scaled `softplus` has the slopes of a cross-entropy near [0, 1].
+    if all(each.is_absolute_error() if each in fitting else each.is_penalty() for each in terms):
+        return True
     has_classifier = any(map(LossTerm.is_classifier, fitting))
     if fit.kinds == {"logistic"} or (has_classifier and whole.is_outward()):
         return False
