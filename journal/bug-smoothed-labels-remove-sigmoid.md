@@ -7,6 +7,6 @@
 **Cause.** The [retry of the model check](bug-loss-for-positive-labels-refused.md) smoothed all labels, so `label == 1` selected
 no sample, and the inference of output types saw only the penalty.
 
-**Fix.** The retry was reverted. Such a job is refused before training, as in 0.4.0.
+**Fix.** The retry was reverted. Its successor changes only the rejected label.
 
 **Test.** `test_logit_beside_a_log_normal_head_is_never_raw` in `tests/export/test_regression.py`.

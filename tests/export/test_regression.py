@@ -14,6 +14,7 @@ from shardembed.reference.preflight import run_checks
 from shardembed.reference.trainer import run_reference
 from tests.support.exports import run_command, write_sharded_export
 from tests.support.jobs import create_job
+from tests.support.stateful_models import create_model_job
 
 LOSS_SOURCE = """
 import functools
@@ -170,7 +171,6 @@ def test_cluster_reference_and_commands_agree(tmp_path):
     assert "has changed" in run_command("evaluate", model_path, expected_status=2).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidJobError, reason="the model check uses the label 0")
 def test_loss_that_rejects_the_label_zero_trains(tmp_path):
     job = create_two_label_job(tmp_path, "-distributions.LogNormal(output, 1).log_prob(label)")
     for path in tmp_path.glob("*/*.parquet"):
@@ -182,16 +182,49 @@ def test_loss_that_rejects_the_label_zero_trains(tmp_path):
     assert shardembed.load_model(tmp_path / "model").raw_labels == ("seconds",)
 
 
+def test_output_of_a_positive_label_is_never_inferred_as_a_logit(tmp_path):
+    expression = "-distributions.InverseGamma(2.0, functional.softplus(output)).log_prob(label)"
+    with pytest.raises(InvalidJobError, match=r"'seconds' is a logit.*model\.raw_outputs"):
+        describe_model(DenseRunner(create_two_label_job(tmp_path, expression)))
+    job = create_two_label_job(tmp_path, expression, raw_outputs=["seconds"])
+    assert describe_model(DenseRunner(job)).layout.raw_labels == ("seconds",)
+
+
+@pytest.mark.parametrize("mean", ["output", "output - output.mean()"])
+def test_sample_mixing_is_detected_with_a_positive_label(tmp_path, mean):
+    job = create_two_label_job(tmp_path, f"-distributions.LogNormal({mean}, 1).log_prob(label)")
+    assert describe_model(DenseRunner(job)).mixes_samples == (mean != "output")
+
+
+def test_factory_with_a_positive_label_is_exported_and_loaded(tmp_path):
+    definitions = (
+        "def compute_loss(outputs, labels):\n"
+        "    return -torch.distributions.LogNormal(outputs['label'], 1).log_prob(labels['label'])"
+    )
+    model = {"loss": "stateful_ranking:compute_loss"}
+    job = create_model_job(
+        tmp_path, "self.scale = 2", "extra = self.scale", definitions, model=model
+    )
+    for path in tmp_path.glob("*/*.parquet"):
+        table = pq.read_table(path)
+        labels = 2 + np.tanh(table["dense_0"].to_numpy())
+        pq.write_table(table.drop_columns("label").append_column("label", [labels]), path)
+    run_reference(job, tmp_path / "model")
+    model = shardembed.load_model(tmp_path / "model")
+    assert model.raw_labels == ("label",)
+    assert model.predict(pq.read_table(tmp_path / "eval")).max() > 1
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidJobError, reason="no fixed label is above 1")
+def test_loss_that_rejects_all_labels_up_to_one_is_accepted(tmp_path):
+    expression = "-distributions.Pareto(2.0, output.exp()).log_prob(label)"
+    describe_model(DenseRunner(create_two_label_job(tmp_path, expression, raw_outputs=["seconds"])))
+
+
 def test_logit_beside_a_log_normal_head_is_never_raw(tmp_path):
     job = create_two_label_job(tmp_path, "0")
     (tmp_path / "task_loss.py").write_text(RANKING_AND_LOG_NORMAL_SOURCE)
-    try:
-        raw_labels = describe_model(DenseRunner(job)).layout.raw_labels
-    except InvalidJobError as error:
-        if "LogNormal" not in str(error):
-            raise
-    else:
-        assert raw_labels == ("seconds",)
+    assert describe_model(DenseRunner(job)).layout.raw_labels == ("seconds",)
 
 
 @pytest.mark.parametrize(

@@ -7,7 +7,7 @@ from shardembed.models.layout import DenseLayout, ModelCode
 from shardembed.models.output_types import find_raw_labels
 from shardembed.models.runner import DenseRunner
 from shardembed.models.sources import find_sources, get_entry_modules, is_local_module
-from shardembed.models.synthetic_lengths import call_with_accepted_lengths
+from shardembed.models.synthetic_lengths import call_with_accepted_lengths, copy_synthetic_settings
 from shardembed.models.user_code import register_sources
 
 
@@ -29,7 +29,7 @@ def describe_code(runner: DenseRunner) -> tuple[DenseLayout, dict[str, str]]:
     register_sources(sources, directory, are_current=True)
     fingerprints = {name: source.fingerprint for name, source in sources.items()}
     new_runner = DenseRunner(runner.job) if runner.job.model.factory else runner
-    new_runner.spec.length_pattern = runner.spec.length_pattern
+    copy_synthetic_settings(runner.spec, new_runner.spec)
     constants, hashes = record_constants(new_runner)
     code = ModelCode(fingerprints, find_raw_labels(runner), constants)
     layout = msgspec.structs.replace(runner.layout, code=code, late_ties=runner.state.late_ties)

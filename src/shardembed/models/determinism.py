@@ -24,7 +24,11 @@ from shardembed.models.module_state import build_parameter_write_error
 from shardembed.models.parameter_access import check_parameter_access
 from shardembed.models.runner import DenseRunner
 from shardembed.models.specification import ModelSpec
-from shardembed.models.synthetic_lengths import apply_length_pattern
+from shardembed.models.synthetic_lengths import (
+    apply_length_pattern,
+    copy_synthetic_settings,
+    create_labels,
+)
 from shardembed.models.user_code import import_function, read_normalized_sources
 from shardembed.models.vectors import index_engine_vectors
 from shardembed.numerics.rows import write_initial_rows
@@ -68,10 +72,10 @@ def draw_synthetic_input(
     """`lengths` has the length of each bag: [feature_count, sample_count]."""
     sample_count = lengths.shape[1]
     offsets = np.cumsum(np.append(0, lengths), dtype=np.int32)
-    labels = np.rint(draw_values(sample_count * spec.label_count, key + 1))
+    labels = draw_values(sample_count * spec.label_count, key + 1)
     dense = draw_values(sample_count * spec.dense_feature_count, key + 2)
     batch = SampleBatch(
-        labels=labels.reshape(sample_count, spec.label_count),
+        labels=create_labels(spec, labels.reshape(sample_count, spec.label_count)),
         sample_weights=np.ones(sample_count, np.float32),
         dense=dense.reshape(sample_count, spec.dense_feature_count),
         offsets=offsets,
@@ -202,7 +206,7 @@ def check_first_draws(
 def check_late_ties(runner: DenseRunner, synthetic: SyntheticInput, logits: str) -> None:
     """A loaded model never trains, so its first prediction must tie the same parameters."""
     loaded = DenseRunner(runner.job)
-    loaded.spec.length_pattern = runner.spec.length_pattern
+    copy_synthetic_settings(runner.spec, loaded.spec)
     is_equal = hash_array(loaded.run_forward(*synthetic)) == logits
     hash_training_result(loaded, synthetic)  # Refuses a tie that only training makes.
     if not is_equal:

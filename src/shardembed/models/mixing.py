@@ -18,7 +18,7 @@ from shardembed.models.compiled import compute_gradient_values
 from shardembed.models.determinism import SyntheticInput, draw_values
 from shardembed.models.runner import DenseRunner
 from shardembed.models.specification import ModelSpec
-from shardembed.models.synthetic_lengths import apply_length_pattern
+from shardembed.models.synthetic_lengths import apply_length_pattern, create_labels
 from shardembed.models.vectors import index_engine_vectors
 
 MAX_SAMPLE_COUNT = 16
@@ -52,7 +52,7 @@ def create_grouped_input(
         apply_length_pattern(spec, np.full((len(spec.features), 1), BAG_LENGTH)) * has_bags
     ).ravel()
     batch = SampleBatch(
-        labels=np.rint(draw_columns(spec.label_count, 1)),
+        labels=create_labels(spec, draw_columns(spec.label_count, 1)),
         sample_weights=np.ones(count, np.float32),
         dense=draw_columns(spec.dense_feature_count, 2),
         offsets=np.cumsum(np.append(0, lengths), dtype=np.int32),

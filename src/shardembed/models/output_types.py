@@ -42,6 +42,7 @@ from shardembed.models.loss_slopes import (
     measure_loss_terms,
 )
 from shardembed.models.runner import DenseRunner
+from shardembed.models.synthetic_lengths import MIN_POSITIVE_LABEL
 from shardembed.models.thread_limit import limit_thread_count
 
 MIN_SAMPLE_COUNT = 64
@@ -66,7 +67,10 @@ def find_raw_labels(runner: DenseRunner, is_strict: bool = True) -> tuple[str, .
     if job.model.raw_outputs is not None or loss_function is None:
         return job.model.raw_outputs or ()
     calls = record_loss_arguments(runner, loss_function)
+    loss_function = clamp_labels(loss_function, runner.spec.positive_label_names)
     results = {name: is_raw_output(name, loss_function, calls) for name in job.data.label_names}
+    for name in runner.spec.positive_label_names:  # No classifier rejects the label 0.
+        results[name] = results[name] or None
     if is_strict and (unknown := [name for name, is_raw in results.items() if is_raw is None]):
         raise InvalidJobError(
             f"model.loss does not show whether the output {unknown[0]!r} is a logit, which is "
@@ -76,12 +80,22 @@ def find_raw_labels(runner: DenseRunner, is_strict: bool = True) -> tuple[str, .
     return tuple(name for name, is_raw in results.items() if is_raw)
 
 
+def clamp_labels(loss_function: LossFunction, names: tuple[str, ...]) -> LossFunction:
+    """Return a loss that first raises the labels `names` to MIN_POSITIVE_LABEL."""
+
+    def compute_loss(outputs: dict[str, Tensor], labels: dict[str, Tensor]) -> Tensor:
+        clamped = {name: labels[name].clamp(min=MIN_POSITIVE_LABEL) for name in names}
+        return loss_function(outputs, labels | clamped)
+
+    return compute_loss if names else loss_function
+
+
 def record_loss_arguments(runner: DenseRunner, loss_function: LossFunction) -> list[LossArguments]:
     """Return the arguments of the loss on fixed micro-batches, with any additional outputs."""
     calls: list[LossArguments] = []
 
     def record_call(outputs: dict[str, Tensor], labels: dict[str, Tensor]) -> Tensor:
-        calls.append((dict(outputs), {name: values.clone() for name, values in labels.items()}))
+        calls.append((dict(outputs), {name: values.round() for name, values in labels.items()}))
         return torch.zeros(sample_count)
 
     training = runner.job.training

@@ -32,6 +32,7 @@ class ModelSpec:
         self.label_names = job.data.label_names
         self.table_names = [table.name for table in job.tables]
         self.length_pattern: LengthPattern = "independent"  # Of the fixed micro-batches.
+        self.positive_label_names: tuple[str, ...] = ()  # Those micro-batches avoid 0 for these.
         self._feature_indices: dict[str, list[int]] = {}
         for index, feature in enumerate(self.features):
             self._feature_indices.setdefault(feature.name, []).append(index)

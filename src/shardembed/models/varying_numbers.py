@@ -21,6 +21,7 @@ from shardembed.models.determinism import (
 from shardembed.models.inspection import Number, is_inspectable, iterate_leaves
 from shardembed.models.replaced_numbers import affects_result, list_variable_bindings
 from shardembed.models.runner import DenseRunner
+from shardembed.models.synthetic_lengths import copy_synthetic_settings
 
 # Evaluated at import, since a forked process inherits the modules of its parent.
 INITIAL_PROCESS_ID = os.getpid()
@@ -105,7 +106,7 @@ def classify_varying_numbers(
     if not (numbers := format_numbers(values)):
         return set(), set()
     repeated = DenseRunner(runner.job)
-    repeated.spec.length_pattern = runner.spec.length_pattern
+    copy_synthetic_settings(runner.spec, repeated.spec)
     paths = select_different_paths(numbers, format_model_numbers(repeated))
     paths |= select_process_paths(numbers)
     if not (paths and affects_results(repeated, paths)):
