@@ -13,3 +13,8 @@ table with two million transactions.
 **Test.** `test_hive_table_with_loaded_files_is_refused` in `tests/data/test_file_selection.py`.
 
 **Cost.** Plain directories with other seven-digit numbers are refused, which is an expected failure there.
+
+**Notes.** No further mark can remove that cost. In Hive's `Hive.java`, `loadPartition` moves an overwriting load of an insert-only table
+to `base_N`, and `copyFiles` renames the files to `000000_0` only for a full ACID table, which is ORC. That path of `loadPartition` writes
+no marker file, and two overwrites leave no delta directory. Such a Parquet table therefore has the same listing as plain directories,
+and only the metastore distinguishes them. Listing the directories by name in `data.train` works.

@@ -22,7 +22,11 @@ programs whose changed threshold it accepted, such as `CAP = CONFIG["cap"]`, a b
 **Still open.** A config that is passed on or assigned is compared in full (an expected failure shows it), and so is an array
 from `numpy.empty` that the forward pass overwrites. Nothing shows that it is written before it is read, and NumPy has no mode
 that marks uninitialized memory. A number attribute such as `self.run_id`, a named tuple and the order of a list are compared too,
-although 0.4.0 accepted their changes. No fix was tried. `tests/models/test_refused_valid_models.py` has these expected failures.
+although 0.4.0 accepted their changes. `tests/models/test_refused_valid_models.py` has these expected failures.
+
+**Failed attempt.** Omitting the number attributes that the slice does not read accepted `self.run_id`. It also let hosts with different
+models join: an unread `self.limit` can be the only compared trace of a setting that acts through a `slice` or a module's single number
+(`test_unread_attribute_reveals_a_changed_slice`). That is worse than the refusal. No fix was tried for tuples and lists.
 
 **Cost.** The slice matches names, and is no proof for all Python programs. A key whose value reaches the model by a route that
 it does not follow, such as a library's global state, is compared only

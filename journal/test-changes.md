@@ -279,4 +279,6 @@ It ran no campaign. No comparison of digests or sample counts was relaxed.
 | Losses that reject the label 0, in `export/test_regression.py` | No | The [fix was reverted](bug-loss-for-positive-labels-refused.md). One case is a strict expected failure, and two were deleted with the fix |
 | `test_instances_do_not_copy_a_module_level_constant` | No | It is a strict expected failure since [its fix was reverted](bug-shared-constant-is-copied.md) |
 
-No other review has read the two repairs.
+No other review has read the two repairs. Nor has one read two later changes in `models/test_output_types.py`: the mask `click == 77`
+and `(softplus(x / 4) - y).abs() / click` must now get their right types instead of a refusal. The expected failures for
+new constants and for the label 0 pass again.

@@ -51,3 +51,16 @@ def test_load_accepts_a_reordered_list_with_equal_scores(tmp_path):
     expected = predict_rows(tmp_path)
     change_setting(tmp_path, 1)
     np.testing.assert_array_equal(predict_rows(tmp_path), expected)
+
+
+def test_unread_attribute_reveals_a_changed_slice(tmp_path):
+    constructor = (
+        "config = {'limit': read_setting()}\n"
+        "self.limit = config['limit']\nself.window = slice(config['limit'])"
+    )
+    forward = "extra = (torch.arange(20)[self.window] < embeddings.get_lengths('item')[:, None])"
+    job = create_model_job(tmp_path, constructor, f"{forward}.sum(1)", setting=5)
+    identity = describe_host(job)[1]
+    change_setting(tmp_path, 10)
+    with pytest.raises(InvalidJobError, match="'limit'"):
+        check_same_identity(identity, describe_host(job)[1])
