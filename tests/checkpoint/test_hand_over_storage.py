@@ -15,6 +15,7 @@ from shardembed.cluster.common.settings import Timeouts
 from shardembed.cluster.coordinator.hand_over import HandOver
 from tests.checkpoint.test_hand_over import check_restore_without
 from tests.support.checkpoints import CheckpointCluster, build_job, inject_faults
+from tests.support.clusters import wait_until
 
 TIMEOUT_SECONDS = 60
 
@@ -25,8 +26,9 @@ class HandOverRun:
     def __init__(self, cluster, leaving, remaining, host_seconds=60):
         self._members = {
             n: MemberRecord(str(n), cluster.hosts[n].server.address, str(n), str(n))
-            for n in (*leaving, *remaining)
+            for n in cluster.hosts
         }
+        self._leaving = leaving
         self._started, self._changed = threading.Event(), threading.Semaphore(0)
         host = SimpleNamespace(
             checkpointer=cluster.hosts[leaving[0]].checkpointer,
@@ -52,6 +54,24 @@ class HandOverRun:
                 for n in slow
             ],
         )
+
+    def has_changed(self):
+        return self._changed.acquire(blocking=False)
+
+    def observe_until(self, numbers, is_expected):
+        """Report the hosts `numbers` as connected until the view `is_expected`."""
+        heartbeats = [
+            Heartbeat(member=self._members[n], worker_count=1, is_leaving=n in self._leaving)
+            for n in numbers
+        ]
+
+        def observe_agents():
+            self._hand_over.observe_receivers(heartbeats, ())
+            return is_expected(self._hand_over.build_view())
+
+        self._started.set()
+        wait_until(observe_agents, "the expected view of the hand-over")
+        return self._hand_over.build_view()
 
     def wait_for_view(self, is_expected=lambda view: not view.is_running):
         self._started.set()
@@ -144,3 +164,16 @@ def test_cached_files_are_copied_while_the_url_is_unreadable(tmp_path, monkeypat
         assert view.error_message is None
         cluster.job = build_job()
         check_restore_without(cluster, [0])
+
+
+def test_hung_deletion_at_the_url_does_not_block_a_receiver(tmp_path):
+    blocked = threading.Event()
+    with CheckpointCluster(tmp_path, build_job(url=str(tmp_path / "shared"))) as cluster:
+        cluster.begin_generation(range(3))
+        cluster.train(fraction=1.0)
+        cluster.list_files()
+        with block_operations("commit.delete", "shared", blocked.set):
+            cluster.train(fraction=1.0)
+            assert blocked.wait(TIMEOUT_SECONDS)
+            assert HandOverRun(cluster, [1, 2], [0]).wait_for_view().error_message is None
+        check_restore_without(cluster, [1, 2])

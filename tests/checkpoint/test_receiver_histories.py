@@ -14,6 +14,7 @@ from shardembed.cluster.common.identity import JobIdentity
 from shardembed.cluster.coordinator.unrelated_histories import exclude_unrelated_histories
 from shardembed.data.listing import Listing
 from shardembed.planner.statistics import Statistics
+from tests.checkpoint.test_early_copies import EarlyHandOverRun
 from tests.checkpoint.test_hand_over import check_restore_without, hand_over_files
 from tests.support.checkpoints import CheckpointCluster, Host
 
@@ -150,3 +151,11 @@ def test_lowered_step_count_does_not_make_a_successor_another_job(cluster, relea
         get_prepared_job=lambda: SimpleNamespace(step_count=restored_head.step + 1),
     )
     assert exclude_unrelated_histories(host, restored_head, inventories) == inventories
+
+
+def test_spare_archives_another_job_for_an_early_hand_over(cluster, release):
+    other_head = add_longer_history(cluster, "other", [9], [9])
+    train_members(cluster, range(3))
+    EarlyHandOverRun(cluster, "012").wait_until_publishable("0129", cluster.head)
+    check_restore_without(cluster, range(3))
+    check_commit(list_archives(cluster), other_head)

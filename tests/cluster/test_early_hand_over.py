@@ -80,27 +80,20 @@ def test_commit_survives_three_leaving_hosts_while_the_fourth_writes_slowly(
         check_no_replay(harness)
 
 
-def observe_endless_copy(monkeypatch, later_agent_ids):
-    """Return the hand-over 25 s after it began to copy to "a", and the mock of its transfers."""
-    transfer_class, registry, head = Mock(), Mock(), Mock(sequence=1)
-    monkeypatch.setattr(early_hand_over, "PieceTransfer", transfer_class)
+def observe_endless_copy(monkeypatch):
+    """Return the hand-over 25 s after it began to copy to "a"."""
+    registry, head = Mock(), Mock(sequence=1)
+    monkeypatch.setattr(early_hand_over, "PieceTransfer", Mock())
     monkeypatch.setattr(early_hand_over, "start_thread", lambda *_: Future())
     registry.get_heartbeats = lambda ids: [Mock(member=Mock(address=f"{key}:1")) for key in ids]
     hand_over = early_hand_over.EarlyHandOver(Mock(), registry, lambda: None)
-    for agent_ids, seconds in (("abcd", 5), (later_agent_ids, 30)):
+    for seconds in (5, 30):
         changes = {key: {"is_leaving": True, "leaving_seconds": seconds} for key in "bcd"}
-        observation = observe(agent_ids, changes, generation=GenerationView(tuple("abcd")))
+        observation = observe("abcd", changes, generation=GenerationView(tuple("abcd")))
         hand_over.observe_cluster(observation, POLICY, head, Mock(sequence=2), seconds)
-    return hand_over, transfer_class
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a transfer has fixed receivers")
-def test_slow_copy_uses_an_agent_that_joins_during_it(monkeypatch):
-    _, transfer_class = observe_endless_copy(monkeypatch, "abcde")
-    assert "e:1" in transfer_class.call_args.args[1]
+    return hand_over
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the head waits without a timeout")
 def test_endless_copy_does_not_withhold_the_last_commit(monkeypatch):
-    hand_over, _ = observe_endless_copy(monkeypatch, "abcd")
-    assert hand_over.get_publishable_heads() != ()
+    assert observe_endless_copy(monkeypatch).get_publishable_heads() != ()

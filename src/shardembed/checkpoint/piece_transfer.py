@@ -51,7 +51,7 @@ class PieceTransfer:
     ) -> None:
         self._includes_leaving = includes_leaving  # See `CopyRequest`.
         self._checkpointer = checkpointer
-        self._remaining_addresses = remaining_addresses
+        self.remaining_addresses = remaining_addresses
         self._leaving_addresses = set(leaving_addresses)
         self._timeout = timeout
         self._cancellation = cancellation
@@ -66,6 +66,7 @@ class PieceTransfer:
         self._blocked_addresses: Collection[str] = ()
         self._slow_addresses: Collection[str] = ()
         self._overdue_addresses: set[str] = set()  # The slow ones that `_send_requests` has found.
+        self._only_receiver: str | None = None
         self.inventories: dict[str, Inventory] = {}
         # Why each of these addresses can receive no more copies.
         self.receiver_errors: dict[str, str] = {}
@@ -80,6 +81,10 @@ class PieceTransfer:
         """
         self._blocked_addresses, self._slow_addresses = blocked_addresses, slow_addresses
 
+    def uses_receiver(self, address: str) -> bool:
+        """Return whether a copy request to `address` could cancel one of this transfer."""
+        return address in self._receivers or address in self._busy_addresses
+
     def collect_inventories(self) -> None:
         def fetch_inventory(address: str) -> Inventory | None:
             if address in self.receiver_errors and self._is_abandoned(address):
@@ -90,7 +95,7 @@ class PieceTransfer:
                 self.receiver_errors.setdefault(address, str(error))
                 return None
 
-        addresses = dict.fromkeys([*self._remaining_addresses, *sorted(self._leaving_addresses)])
+        addresses = dict.fromkeys([*self.remaining_addresses, *sorted(self._leaving_addresses)])
         replies = map_in_threads(fetch_inventory, addresses, THREAD_COUNT, self._cancellation)
         self.inventories = {inventory.address: inventory for inventory in filter(None, replies)}
 
@@ -112,7 +117,7 @@ class PieceTransfer:
 
     def omit_agent(self, address: str, reason: str) -> None:
         """From now on, the agent is neither a source nor a receiver."""
-        self._remaining_addresses = [each for each in self._remaining_addresses if each != address]
+        self.remaining_addresses = [each for each in self.remaining_addresses if each != address]
         self._leaving_addresses.discard(address)
         self._omission_reasons.append(reason)
         del self.inventories[address]
@@ -144,6 +149,21 @@ class PieceTransfer:
             checks = planner.list_checks(files, self._verified_copies)
             if not self._send_checks([*checks, *self._list_suspects(files, ())], sequence):
                 return True
+
+    def copy_files(
+        self, files: Sequence[StoredFile], address: str, head: CommitHead, sequence: int
+    ) -> bool:
+        """Return whether the remaining hosts list pieces that give all `files`.
+
+        Only `address` gets copy requests, and no existing piece is verified.
+        """
+        self._only_receiver = address
+        while self._receivers:
+            planner = self._create_planner(head)
+            is_readable = planner.protect_files(files, tolerates_loss=False)
+            if not self._send_copies(planner, head, sequence):
+                return is_readable
+        return False
 
     def copy_all_pieces(
         self, head: CommitHead | None, sequence: int, min_sequence: int = 0
@@ -194,11 +214,12 @@ class PieceTransfer:
 
     @property
     def _receivers(self) -> list[str]:
-        return [a for a in self._remaining_addresses if a not in self.receiver_errors]
+        addresses = (a for a in self.remaining_addresses if self._only_receiver in (None, a))
+        return [address for address in addresses if address not in self.receiver_errors]
 
     def _is_abandoned(self, address: str) -> bool:
         blocked = self._blocked_addresses
-        is_blocked = address in blocked and address in self._remaining_addresses
+        is_blocked = address in blocked and address in self.remaining_addresses
         return is_blocked and any(each not in blocked for each in self._receivers)
 
     def _create_planner(self, head: CommitHead | None, is_urgent: bool = False) -> CopyPlanner:

@@ -31,7 +31,9 @@ class FileMaintainer:
         self._corrupt_files: frozenset[str] = frozenset()
         self._reported_files: frozenset[str] = frozenset()
         self._is_closed = threading.Event()
-        self._deleter = ThreadPoolExecutor(1, "commit-delete")
+        self._local_deleter = ThreadPoolExecutor(1, "commit-delete")
+        # A hung deletion at `commit.url` must not block `retain_files`.
+        self._shared_deleter = ThreadPoolExecutor(1, "commit-delete-shared")
         self._deletion_errors: dict[str, str] = {}  # The last one by location, to log it once.
         self._deletions: dict[str, Future[None]] = {}
         self._retained_sequence = -1
@@ -114,7 +116,8 @@ class FileMaintainer:
             if is_allowed and not self._is_closed.is_set():
                 if previous := self._deletions.get(store.location):
                     previous.cancel()
-                self._deletions[store.location] = self._deleter.submit(
+                deleter = self._local_deleter if store is self._directory else self._shared_deleter
+                self._deletions[store.location] = deleter.submit(
                     self._delete_files, store, head, referenced_files, candidates
                 )
 
@@ -122,18 +125,23 @@ class FileMaintainer:
         return head.sequence <= self._retained_sequence
 
     def retain_files(self, sequence: int) -> None:
-        """Delete no piece from now on, until a commit later than `sequence` is confirmed."""
+        """Delete no local piece from now on, until a commit later than `sequence` is confirmed."""
         with self._lock:
             self._retained_sequence = max(self._retained_sequence, sequence)
-        self.wait_for_deletions()
+        self.wait_for_local_deletions()
+
+    def wait_for_local_deletions(self) -> None:
+        self._local_deleter.submit(lambda: None).result()
 
     def wait_for_deletions(self) -> None:
-        self._deleter.submit(lambda: None).result()
+        self.wait_for_local_deletions()
+        self._shared_deleter.submit(lambda: None).result()
 
     def close(self) -> None:
         with self._lock:
             self._is_closed.set()
-        self._deleter.shutdown()
+        self._local_deleter.shutdown()
+        self._shared_deleter.shutdown()
 
     def _delete_files(self, store: ManagedFileStore, *arguments: Any) -> None:
         try:

@@ -118,7 +118,7 @@ class PeerHandOver:
             is_current &= {m.agent_id for m in leaving} <= view.leaving_ids | view.remaining_ids
             if view.error_message:
                 self._log_message(f"cannot take the commit yet: {view.error_message}")
-            elif is_current:
+            elif is_current and not view.is_superseded:
                 if not view.is_running:
                     self._log_message("have copied the commit")
                 return

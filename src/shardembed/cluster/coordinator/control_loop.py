@@ -294,7 +294,9 @@ class Coordinator:
             self._yield_time = math.inf
         self._apply_decision(decision, connected, policy)
         if state.hand_over:
-            state.hand_over.observe_receivers(connected, observation.agents)
+            state.hand_over.observe_receivers(
+                connected, observation.agents, observation.transfer_seconds
+            )
         if not isinstance(decision, decisions.PublishOutcome):
             self._publish_responses(connected, observation, policy, decision)
         self.has_read_store = True

@@ -3,16 +3,21 @@
 No agent is released. See journal/bug-slow-member-delays-hand-over.md.
 """
 
+import math
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from typing import NamedTuple
 
-from shardembed.checkpoint.coordinator import CommitCoordinator
 from shardembed.checkpoint.format.records import CommitHead, select_latest_head
 from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.checkpoint.piece_transfer import PieceTransfer
 from shardembed.checkpoint.redundancy.locations import REDUNDANT_HOST_COUNT
 from shardembed.cluster.coordinator.agent_registry import AgentRegistry
+from shardembed.cluster.coordinator.hedged_copies import (
+    CopiedCommit,
+    HedgedCopies,
+    prepare_transfer,
+)
 from shardembed.cluster.coordinator.observation import (
     AgentView,
     Observation,
@@ -50,19 +55,25 @@ def is_early_hand_over_due(observation: Observation, policy: Policy) -> bool:
     )
 
 
+def has_silent_member(observation: Observation, seconds: float) -> bool:
+    """Return whether a member of the generation has sent no heartbeat in the last `seconds`."""
+    agent_ids = {a.agent_id for a in observation.agents if a.heartbeat_age_seconds < seconds}
+    generation = observation.generation
+    return generation is not None and not agent_ids.issuperset(generation.agent_ids)
+
+
 def copy_commit(
     checkpointer: HostCheckpointer,
     transfer: PieceTransfer,
-    head: CommitHead,
-    reported_head: CommitHead,
+    commit: CopiedCommit,
     cancellation: Cancellation,
 ) -> bool:
-    """Return whether the remaining hosts have the files of `head`. They store `reported_head`."""
+    """Return whether the remaining hosts have the files of `commit`."""
     try:
-        transfer.collect_inventories()
-        inventories = list(transfer.inventories.values())
-        files = CommitCoordinator(checkpointer, head, inventories, None, cancellation).list_files()
-        is_readable = transfer.protect_files(files, False, reported_head, head.sequence)
+        files = prepare_transfer(checkpointer, transfer, commit, cancellation)
+        is_readable = transfer.protect_files(
+            files, False, commit.reported_head, commit.head.sequence
+        )
     except RecoverableError:
         return False
     reach_fault_point("cluster.early_hand_over", is_readable=is_readable)
@@ -78,6 +89,8 @@ class Attempt(NamedTuple):
     transfer: PieceTransfer
     cancellation: Cancellation
     task: Future[bool]
+    hedges: HedgedCopies
+    failure_time: float = math.inf
 
 
 class EarlyHandOver:
@@ -90,7 +103,7 @@ class EarlyHandOver:
         self._registry = registry
         self._on_change = on_change
         self._attempt: Attempt | None = None
-        # Of the latest attempt that has ended, if any. One that failed delays no commit.
+        # Of the latest attempt that has succeeded, or has failed while all members were running.
         self._attempted_heads: tuple[CommitHead, ...] = ()
 
     def get_publishable_heads(self) -> tuple[CommitHead, ...] | None:
@@ -113,10 +126,22 @@ class EarlyHandOver:
         leaving_ids = frozenset(agent.agent_id for agent in select_holders(agents))
         is_due = attempt is not None or is_early_hand_over_due(observation, policy)
         if not (is_due and reported_head and receiver_ids and leaving_ids):
-            self.cancel()
+            # The pieces of the withheld head may have been lost with that member.
+            if not has_silent_member(observation, timeout):
+                self.cancel()
             return
+        if attempt and (successful_hedges := attempt.hedges.list_successful_hedges()):
+            attempt.cancellation.cancel()
+            attempt = self._attempt = attempt._replace(task=successful_hedges[0].task)
+        addresses = self._list_addresses(receiver_ids), self._list_addresses(leaving_ids)
         head = reported_head
         if attempt and attempt.task.done():
+            if attempt.head != reported_head and not attempt.task.result():
+                # If the notice has ended, only `reported_head` has copies. Await later heartbeats.
+                failure_time = min(attempt.failure_time, now)
+                self._attempt = attempt._replace(failure_time=failure_time)
+                if has_silent_member(observation, now - failure_time - timeout / 4):
+                    return
             self._attempted_heads = (attempt.head,)
             head = select_latest_head([reported_head, written_head]) or head
             is_current = (attempt.head, attempt.reported_head) == (head, reported_head)
@@ -129,16 +154,25 @@ class EarlyHandOver:
             and attempt.receiver_ids & receiver_ids
         ):
             self._avoid_receivers(attempt, receivers)
+            attempt.hedges.observe_agents(*addresses, observation.transfer_seconds, now)
             return
         self.cancel()
-        cancellation = Cancellation()
-        addresses = self._list_addresses(receiver_ids), self._list_addresses(leaving_ids)
+        commit, cancellation = CopiedCommit(head, reported_head), Cancellation()
         transfer = PieceTransfer(self._checkpointer, *addresses, timeout, cancellation)
-        arguments = (self._checkpointer, transfer, head, reported_head, cancellation)
-        task = start_thread("early-hand-over", copy_commit, *arguments)
+        arguments = (self._checkpointer, transfer, commit)
+        task = start_thread("early-hand-over", copy_commit, *arguments, cancellation)
         task.add_done_callback(lambda _: self._on_change())
+        hedges = HedgedCopies(*arguments, timeout, now, cancellation, self._on_change)
         self._attempt = Attempt(
-            head, reported_head, leaving_ids, receiver_ids, now, transfer, cancellation, task
+            head,
+            reported_head,
+            leaving_ids,
+            receiver_ids,
+            now,
+            transfer,
+            cancellation,
+            task,
+            hedges,
         )
 
     def cancel(self) -> None:

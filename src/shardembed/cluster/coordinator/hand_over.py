@@ -20,6 +20,7 @@ from shardembed.checkpoint.piece_transfer import PieceTransfer
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.job_metadata import JobMetadata, MemberRecord
 from shardembed.cluster.common.messages import Heartbeat
+from shardembed.cluster.coordinator.hedged_copies import CopiedCommit, HedgedCopies
 from shardembed.cluster.coordinator.observation import AgentView, HandOverView
 from shardembed.cluster.coordinator.receiver_histories import separate_histories
 from shardembed.errors import RecoverableError
@@ -105,6 +106,7 @@ class HandOver:
         )
         self._end_time = math.inf
         self._is_first_stage, self._has_copied_all = True, False
+        self._hedges: HedgedCopies | None = None
         self._on_change = on_change
         self._task = start_thread("hand-over", self._run)
         self._task.add_done_callback(self._record_end)
@@ -113,15 +115,24 @@ class HandOver:
         self._cancellation.cancel()
 
     def observe_receivers(
-        self, heartbeats: Sequence[Heartbeat], agents: Sequence[AgentView]
+        self,
+        heartbeats: Sequence[Heartbeat],
+        agents: Sequence[AgentView],
+        transfer_seconds: float = 0.0,
     ) -> None:
         """Keep a host with a blocked disk or a slow link from delaying the copies of the others."""
         if not self._task.done():
             slow_ids = {agent.agent_id for agent in agents if agent.delays_commits}
+            blocked = select_blocked_addresses(heartbeats, self._host.timeouts.host_seconds)
             self._transfer.avoid_receivers(
-                select_blocked_addresses(heartbeats, self._host.timeouts.host_seconds),
+                blocked,
                 {member.address for member in self._remaining if member.agent_id in slow_ids},
             )
+            if self._hedges and self._is_first_stage:
+                leaving = {beat.member.address for beat in heartbeats if beat.is_leaving}
+                remaining = sorted({beat.member.address for beat in heartbeats} - leaving - blocked)
+                now = self._host.clock.get_time()
+                self._hedges.observe_agents(remaining, leaving, transfer_seconds, now)
 
     def build_view(self) -> HandOverView:
         """Raises an error of the attempt that is not recoverable."""
@@ -133,13 +144,17 @@ class HandOver:
             error_message = str(error)
             if self._shared_store and self._shared_store.error:
                 error_message += f" (cannot read commit.url: {self._shared_store.error})"
+        is_first_stage = is_running and self._is_first_stage
+        hedges = self._hedges.list_successful_hedges() if self._hedges and is_first_stage else []
         return HandOverView(
             leaving_ids=frozenset(member.agent_id for member in self._leaving),
             remaining_ids=frozenset(member.agent_id for member in self._remaining),
             is_running=is_running,
             error_message=error_message,
             ended_seconds=max(0.0, self._host.clock.get_time() - self._end_time),
-            is_first_stage=is_running and self._is_first_stage,
+            is_first_stage=is_first_stage,
+            # Once the commit is readable, a hedge copies no byte, so further joins restart nothing.
+            is_superseded=any(hedge.transfer.copied_bytes for hedge in hedges),
             has_copied_all=error_message is not None and self._has_copied_all,
         )
 
@@ -188,6 +203,17 @@ class HandOver:
             if head and job_head
         )
         sequence = max(0, get_next_sequence(select_latest_head([head, proposed_head])) - 1)
+        if head:
+            is_head_stored = stored_head is not None and stored_head.history_id == head.history_id
+            self._hedges = HedgedCopies(
+                self._checkpointer,
+                transfer,
+                CopiedCommit(head, head, is_head_stored),
+                self._host.timeouts.host_seconds,
+                self._host.clock.get_time(),
+                self._cancellation,
+                self._on_change,
+            )
         transfer.retain_files(sequence)
         try:
             files = self._list_files(head)

@@ -128,6 +128,8 @@ class HandOverView:
     ended_seconds: float = 0.0
     # Whether it is still making the commit readable, rather than redundant.
     is_first_stage: bool = False
+    # Whether an agent that is not among its receivers has made the commit readable before them.
+    is_superseded: bool = False
     # Whether it failed although the remaining hosts have every intact piece of the leaving ones.
     has_copied_all: bool = False
 

@@ -117,8 +117,14 @@ def decide_hand_over(
     hand_over = find_current_hand_over(observation, connected)
     if hand_over is None and is_first_stage_advancing(observation, connected):
         hand_over = observation.hand_over
-    if hand_over is None or (
-        is_blocked and hand_over.error_message and hand_over.ended_seconds > HAND_OVER_RETRY_SECONDS
+    if (
+        hand_over is None
+        or hand_over.is_superseded
+        or (
+            is_blocked
+            and hand_over.error_message
+            and hand_over.ended_seconds > HAND_OVER_RETRY_SECONDS
+        )
     ):
         return HandOverFiles(tuple(agent.agent_id for agent in leaving), remaining_ids)
     if hand_over.is_running:
