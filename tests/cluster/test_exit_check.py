@@ -254,3 +254,21 @@ def test_disk_is_expendable_only_while_the_url_has_the_commit(tmp_path):
         assert is_head_at_url(checkpointer)
         next(url.glob("*-h0-*")).unlink()
         assert not is_head_at_url(checkpointer)
+
+
+@pytest.mark.parametrize(
+    ("worker_count", "cut_off_ids", "has_successor"),
+    [(0, "e", False), (1, "e", True), (0, "efg", True)],
+)
+def test_leaving_coordinator_without_a_successor_releases_the_other_hosts(
+    worker_count, cut_off_ids, has_successor
+):
+    changes = {key: {"is_leaving": True, "leaving_seconds": 8} for key in "abc"}
+    changes |= {key: {"heartbeat_age_seconds": 9} for key in cut_off_ids}
+    changes["d"] = {"worker_count": worker_count}
+    hand_over = HandOverView(frozenset("abc"), frozenset("d"))
+    observation = observe(f"abcd{cut_off_ids}", changes, hand_over=hand_over)
+    assert isinstance(decide_action(observation, POLICY), decisions.Resign) == has_successor
+    if not has_successor:
+        assert list_released(observation) == "bc"
+        assert is_end(decide_action(replace(observation, idle_seconds=5000), POLICY))

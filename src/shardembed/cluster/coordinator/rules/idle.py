@@ -28,7 +28,11 @@ from shardembed.cluster.coordinator.rules.members import (
     select_members,
     verify_connectivity,
 )
-from shardembed.cluster.coordinator.rules.resignation import handle_partition, is_mostly_cut_off
+from shardembed.cluster.coordinator.rules.resignation import (
+    handle_partition,
+    is_mostly_cut_off,
+    resign_after_signal,
+)
 from shardembed.cluster.coordinator.rules.returning import (
     defer_joins,
     is_restart_awaited,
@@ -126,7 +130,7 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
     if partition := handle_partition(observation, policy, connected, seconds_since_change):
         return partition
     if any(a.is_leaving and a.agent_id == observation.coordinator_id for a in connected):
-        return Resign("the coordinator received a signal")
+        return resign_after_signal(observation, policy, connected)
     for agent in connected:
         if agent.agent_id == observation.coordinator_id and agent.lacks_storage:
             return Resign(agent.exclusion_reason)

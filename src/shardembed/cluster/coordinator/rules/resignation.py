@@ -10,6 +10,7 @@ from shardembed.cluster.coordinator.observation import (
     Policy,
     select_ready,
 )
+from shardembed.cluster.coordinator.rules.leaving import find_current_hand_over
 
 MIN_UNAVAILABLE_ATTEMPT_COUNT = 2
 # Of the host timeout. After this silence, the coordinator has seen a lost host's lease expire.
@@ -71,6 +72,18 @@ def may_others_have_commit(observation: Observation, connected: Sequence[AgentVi
         and retry_state.exit_status
         and count_unconnected_agents(observation, connected) >= min_count > 0
     )
+
+
+def resign_after_signal(
+    observation: Observation, policy: Policy, connected: Sequence[AgentView]
+) -> Resign | Wait:
+    """A successor that is leaving too would only repeat the hand-over, and release no host."""
+    hand_over = find_current_hand_over(observation, connected)
+    has_successor = any(agent.worker_count and not agent.is_leaving for agent in connected)
+    has_successor |= count_unconnected_agents(observation, connected) >= policy.required_host_count
+    if hand_over and not hand_over.error_message and not has_successor:
+        return Wait("a host with workers and no signal, which can replace the leaving coordinator")
+    return Resign("the coordinator received a signal")
 
 
 def announce_resignation(resignation: Resign, due_seconds: float, policy: Policy) -> Resign | Wait:
