@@ -1,0 +1,15 @@
+# Leaving coordinators repeated the hand-over every 4 s
+
+**Found by** independent model-run tests of the core and of the cluster.
+
+**Symptom.** The only receiver had `--workers 0`, and a member was cut off. The hand-over succeeded six times in 30 s,
+and the leaving agents did not all exit. The commit was restorable after the first.
+
+**Cause.** The leaving coordinator resigned before it released a host. Only another leaving agent could be elected, which did the same.
+
+**Fix.** After a hand-over, it resigns only if a connected agent has workers and no signal, or enough agents to train are cut off.
+Otherwise it releases the other hosts and waits.
+
+**Cost.** That coordinator stays until such an agent connects, the cut-off one loses its lease, or the wait timeout expires.
+
+**Test.** `test_leaving_coordinator_without_a_successor_releases_the_other_hosts` in `tests/cluster/test_exit_check.py`.
