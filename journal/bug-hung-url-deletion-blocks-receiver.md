@@ -2,7 +2,7 @@
 
 **Found by** a test that was written for this suspicion.
 
-**Symptom.** While a deletion at the URL hung, a hand-over to the coordinator did not end.
+**Symptom.** While a deletion at the URL hung, a hand-over to the coordinator took 25 s instead of 1 s.
 
 **Cause.** A receiver first waits for its pending deletions, and one thread made those on its disk and those at the URL.
 

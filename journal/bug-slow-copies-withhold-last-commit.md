@@ -16,4 +16,4 @@ and usually needs most of that commit's files besides its own. The agents know n
 | Publish while the reported commit has no complete copy | The same loss, since that copy may still finish within the notice |
 | Store a tentative head, which a restore uses only if it is complete | Not built. It changes the commit point and the format |
 
-**Test.** The expected failure in `tests/cluster/test_early_hand_over.py`.
+**Test.** The expected failure `test_endless_copy_does_not_withhold_the_last_commit` in `tests/cluster/test_early_hand_over.py`.

@@ -6,9 +6,10 @@ from unittest.mock import Mock
 
 import pytest
 
-from shardembed.cluster.coordinator import early_hand_over
+from shardembed.cluster.coordinator import decisions, early_hand_over
 from shardembed.cluster.coordinator.early_hand_over import is_early_hand_over_due
 from shardembed.cluster.coordinator.observation import GenerationView, HandOverView
+from shardembed.cluster.coordinator.rules.action import decide_action
 from tests.cluster.test_decisions import POLICY, observe
 from tests.cluster.test_preemption import (
     OPTIONS,
@@ -97,3 +98,12 @@ def observe_endless_copy(monkeypatch):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the head waits without a timeout")
 def test_endless_copy_does_not_withhold_the_last_commit(monkeypatch):
     assert observe_endless_copy(monkeypatch).get_publishable_heads() != ()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an advancing commit has no timeout")
+def test_last_commit_does_not_occupy_the_link_of_the_only_receiver():
+    changes = {key: {"is_leaving": True, "leaving_seconds": 20} for key in "bcd"}
+    changes |= {"a": {"heartbeat_age_seconds": 0.8}, "e": {"has_recent_disk_stall": True}}
+    generation = GenerationView(tuple("abcd"), is_stopping=True, stopping_seconds=20)
+    observation = observe("abcde", changes, generation=generation, transfer_seconds=4)
+    assert decide_action(observation, POLICY) != decisions.Continue()
