@@ -6,8 +6,7 @@
 
 **Cause.** The reserve for the final evaluation used the mean rate of 32 steps, which included the stalled one.
 
-**Fix.** Heartbeats carry a second rate, in which no step counts longer than the second slowest of the last 1,024.
-Two stalls within those steps still count as periodic.
+**Fix.** Heartbeats carry a second rate, which [omits isolated stalls](bug-two-stalls-trigger-deadline.md).
 
 **Failed attempt.** The median step omitted the waits for row groups. The next test published an input-bound job 17 s late.
 

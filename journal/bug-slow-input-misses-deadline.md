@@ -6,6 +6,6 @@
 
 **Cause.** The median step omits the periodic waits for row groups.
 
-**Fix.** The reserve [ignores only a single stall](bug-short-stall-triggers-deadline.md).
+**Fix.** The reserve [counts periodic waits](bug-two-stalls-trigger-deadline.md).
 
 **Test.** The periodic cases in `tests/cluster/test_deadline_reserve.py`.

@@ -8,6 +8,8 @@ import pytest
 
 from shardembed.cluster.common.step_recorder import StepRecorder
 from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor
+from shardembed.config.progress import TrainingProgress
+from shardembed.training.hooks import StepReport
 
 
 @pytest.mark.parametrize(
@@ -20,12 +22,19 @@ from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor
         ([2] * 3, True),
         (([0.01] * 6 + [9]) * 5, True),
         (([0.01] * 39 + [45]) * 2, True),
+        (([0.01] * 300 + [45]) * 2, False),
+        (([0.01] * 300 + [45]) * 3, False),
+        ([0.01] * 2000 + [45, 45], False),
+        ([0.01] * 5000 + [2] * 32, True),
+        ([0.01] * 5000 + ([0.01] * 6 + [9]) * 4, True),
+        ([0.01] * 5000 + ([45] + [0.01] * 39) * 3, True),
+        (([1500] + [0.01] * 1499) * 2, True),
     ],
 )
 def test_only_a_lasting_slowdown_ends_training_early(step_durations, is_due):
     recorder = StepRecorder(MagicMock())
     for seconds in step_durations:
-        recorder.record_step(MagicMock(step_seconds=seconds, sample_count=256))
+        recorder.record_step(StepReport(TrainingProgress(), 256, seconds, *[0] * 8))
     heartbeat = SimpleNamespace(
         samples_per_second=recorder.get_samples_per_second(),
         sustained_samples_per_second=recorder.get_sustained_samples_per_second(),
