@@ -10,7 +10,8 @@
 **Fix.** The interval is at most 0.6 s, which is above that of the default timeout on 1,000 hosts. The same job then had one
 generation. The limit of 500 direct heartbeats a second still applies.
 
-**Limit.** A coordinator with a timeout below 1.2 s can still miss an agent with a long one. Sending the coordinator's timeout
-in its replies would cover that, and was not built.
+**Timeouts below 1.2 s** were listed as a known issue, but the [interval in the coordinator's reply](bug-longer-host-timeout-loses-member.md)
+covers them. The expected failure computed the agent's interval without that reply. Its replacement runs the agent's heartbeat loop.
+Real coordinators with 0.5 s and 1 s each kept an agent with 120 s for the 15 s of a trial, in one generation.
 
-**Test.** `tests/cluster/test_mixed_host_timeouts.py`. The limit is an expected failure there.
+**Test.** `tests/cluster/test_mixed_host_timeouts.py`.
