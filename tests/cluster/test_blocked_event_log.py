@@ -29,6 +29,21 @@ def test_abort_returns_while_the_event_log_blocks(monkeypatch, tmp_path):
         start_thread("events", append_events).result(timeout=30)
     finally:
         descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
-    host.events.flush()
+    host.events.flush(timeout=30)
     with open(descriptor, "rb") as lines:
         assert [json.loads(line)["reason"] for line in lines] == reasons
+
+
+def test_agent_exits_while_its_event_log_is_blocked(harness, etcd):
+    harness.write_job(4)
+    harness.add_step_barrier(2)
+    agent = harness.start_agent("a", etcd, 1, "--progress-timeout", 20)
+    harness.wait_for_fault("barrier")
+    os.mkfifo(fifo_path := harness.directory / "fifo")  # Without a reader, `open` blocks.
+    path = fifo_path.replace(harness.state_directory / "a" / "events.jsonl")
+    try:
+        harness.faults.release("barrier")
+        summary = agent.get_summary()
+    finally:
+        path.unlink()
+    assert summary["model_digest"] == harness.reference[0]["model_digest"]

@@ -3,6 +3,7 @@
 import contextlib
 import logging
 import re
+import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -238,9 +239,12 @@ class EventLog:
             except TimeoutError:
                 self._overdue_write = write
 
-    def flush(self) -> None:
-        """Wait until all appended events are written."""
-        self._writer.submit(lambda: None).result()
+    def flush(self, timeout: float) -> None:
+        """Wait up to `timeout` seconds until all appended events are written."""
+        try:
+            self._writer.submit(lambda: None).result(min(timeout, threading.TIMEOUT_MAX))
+        except TimeoutError:
+            logger.warning("Cannot append the last events to %s in %g s", self._path, timeout)
 
     def _write_line(self, event: Event, line: bytes) -> None:
         try:

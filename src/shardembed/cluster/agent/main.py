@@ -51,7 +51,7 @@ def run_agent(
         check_directory_kind(directory, is_of_agent=True)
         disk_id = load_disk_id(directory, settings.job_id)
         events = EventLog(directory)
-        stack.callback(events.flush)
+        stack.callback(events.flush, settings.timeouts.progress_seconds)
         events.append(AgentStartedEvent(pid=os.getpid()))
         if load_environment_handlers():
             events.append(FaultHandlerLoadedEvent(handler=os.environ[FAULT_HANDLER_VARIABLE]))
