@@ -16,5 +16,4 @@ client in `call_with_current_keys`.
 **Rejected.** Reading the file for each request. `aws configure set` writes the key and the secret separately, so a job
 whose old keys still work would fail between the two.
 
-**Not covered.** The keys of the `source_profile` of an assumed role are still read once.
-`tests/data/test_assumed_role.py` is an expected failure.
+The `source_profile` of an assumed role has [its own fix](bug-rotated-source-profile-not-read.md).

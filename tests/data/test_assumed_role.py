@@ -53,11 +53,6 @@ def role_server(tmp_path, monkeypatch):
         server.shutdown()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=(AssertionError, botocore.exceptions.ClientError),
-    reason="boto3 reads those keys only once",
-)
 def test_role_is_renewed_with_the_rotated_keys_of_its_source_profile(tmp_path, role_server):
     def rotate_keys(access_key):
         role_server.access_key = access_key
@@ -72,3 +67,17 @@ def test_role_is_renewed_with_the_rotated_keys_of_its_source_profile(tmp_path, r
     time.sleep(ROLE_SECONDS)  # The role's credentials expire.
     client.head_bucket(Bucket="bucket")
     assert session.get_credentials().access_key == "ROLESECOND"
+
+
+@pytest.mark.parametrize("content", ["", "[sour", "[source]\naws_access_key_id=SECOND\n"])
+def test_incomplete_source_profile_keeps_the_denial_and_the_keys(tmp_path, role_server, content):
+    path = tmp_path / "credentials"
+    path.write_text("[source]\naws_access_key_id=FIRST\naws_secret_access_key=secret\n")
+    session = create_session()
+    client = register_key_reload(session, session.client("s3"))
+    role_server.access_key = "SECOND"
+    path.write_text(content)
+    with pytest.raises(botocore.exceptions.ClientError, match="InvalidClientTokenId"):
+        client.head_bucket(Bucket="bucket")
+    role_server.access_key = "FIRST"
+    assert session.get_credentials()._refresh_using()["access_key"] == "ROLEFIRST"

@@ -15,6 +15,7 @@ WITHOUT_CONFIG_FILE = {"config_file": NO_FILE}
 WITHOUT_PROFILES = {"config_file": NO_FILE, "credentials_file": NO_FILE, "profile": (None,) * 4}
 # The sources of credentials that boto3 reads only once.
 FILE_METHODS = ("shared-credentials-file", "config-file")
+ROLE_METHOD = "assume-role"
 # An expired token has the status 400. The reply to a HEAD request has no error code.
 DENIAL_HTTP_STATUSES = (400, 401, 403)
 SIGNING_KEYS_NAME = "shardembed_signing_keys"
@@ -48,12 +49,38 @@ def create_reading_session() -> boto3.Session:
     return boto3.Session(botocore_session=session)
 
 
+def register_source_key_reload(credentials: Any) -> None:
+    """Repeat a denied renewal of a role's `credentials` with the current `source_profile` keys."""
+    fetch_keys = credentials._refresh_using
+
+    def renew_role() -> Any:
+        nonlocal fetch_keys
+        try:
+            return fetch_keys()
+        except botocore.exceptions.ClientError as error:
+            if error.response["ResponseMetadata"]["HTTPStatusCode"] not in DENIAL_HTTP_STATUSES:
+                raise
+            reloaded = None
+            with contextlib.suppress(botocore.exceptions.BotoCoreError):  # A file is being written.
+                resolver = create_session()._session.get_component("credential_provider")
+                reloaded = resolver.get_provider(ROLE_METHOD).load()
+            if reloaded is None:
+                raise
+        keys = reloaded._refresh_using()
+        fetch_keys = reloaded._refresh_using
+        return keys
+
+    credentials._refresh_using = renew_role
+
+
 def register_key_reload(session: boto3.Session, client: Any) -> Any:
     """Make `client` repeat a denied request if its credentials file now has other keys.
 
     Keys that work are kept, since `aws configure set` writes the parts of new ones separately.
     """
     credentials = session.get_credentials()
+    if credentials and credentials.method == ROLE_METHOD:
+        register_source_key_reload(credentials)
     if credentials is None or credentials.method not in FILE_METHODS:
         return client
     provider = session._session.get_component("credential_provider").get_provider(
