@@ -37,6 +37,7 @@ def add_longer_history(cluster, fingerprint, numbers, started_numbers):
         set_model(other, fingerprint)
         other.begin_generation(numbers)
         other.train(4, fraction=1.0)
+    cluster.models |= other.models
     for number in started_numbers:
         cluster.hosts[number] = Host(
             cluster.job, cluster.layouts, cluster.directory / f"host-{number}"

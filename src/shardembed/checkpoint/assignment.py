@@ -6,7 +6,14 @@ from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from shardembed.checkpoint.format.records import HostCommit, Manifest, Segment, StoredFile
+from shardembed.checkpoint.format.records import (
+    SHARED_ADDRESS,
+    HostCommit,
+    Inventory,
+    Manifest,
+    Segment,
+    StoredFile,
+)
 from shardembed.checkpoint.redundancy.stripes import get_piece_size
 from shardembed.storage.plan import Plan, Shard, TablePlan
 from shardembed.storage.slots import has_relocation
@@ -45,6 +52,14 @@ class PieceIndex:
             if piece.name in self._entries
             and self._entries[piece.name][1] != get_piece_size(file, index)
         }
+
+
+def build_piece_index(
+    inventories: Iterable[Inventory], shared_sizes: Mapping[str, int]
+) -> PieceIndex:
+    """Index the pieces that the agents serve, also from archives, and those at `commit.url`."""
+    listings = {each.address: each.archived_files | each.files for each in inventories}
+    return PieceIndex([*listings.items(), (SHARED_ADDRESS, shared_sizes)])
 
 
 def drop_absent_pieces(segment: Segment, address: str, names: Collection[str]) -> Segment:

@@ -7,8 +7,8 @@ from collections.abc import Callable, Sequence
 from msgspec.structs import replace
 
 from shardembed.checkpoint.assignment import (
-    PieceIndex,
     assign_segments,
+    build_piece_index,
     group_pieces,
     merge_segments,
 )
@@ -113,7 +113,7 @@ class CommitCoordinator:
         self._manifest_file: StoredFile | None = None
         self._proposal: tuple[CommitHead, Manifest, list[list[Segment]]] | None = None
         if head:
-            index = PieceIndex(listings.items())
+            index = build_piece_index(inventories, self._shared_names)
             file = self._manifest_file = index.locate_file(head.manifest)
             reader = checkpointer.create_reader()
             future = start_thread("commit-manifest", lambda: read_manifest(reader, head, file))
@@ -130,6 +130,7 @@ class CommitCoordinator:
         self._set_members(generation, plan, member_addresses)
         if self.manifest:
             self.manifest = self._repair.drop_surplus_copies(self.manifest)
+        piece_names = frozenset(piece.name for file in self.list_files() for piece in file.pieces)
         failures = self._call_agents(
             START_METHOD,
             lambda address: GenerationStart(
@@ -137,6 +138,7 @@ class CommitCoordinator:
                 generation=generation,
                 head=self.head,
                 is_unrelated=self._inventories[address].is_unrelated,
+                unarchived_files=piece_names & set(self._inventories[address].archived_files),
             ),
         )
         if self._shared_store:

@@ -4,9 +4,10 @@ A history is a sequence of commits, each of which continues the previous one. A 
 one if it starts, or resumes an old commit, while no copy of its latest head is reachable.
 """
 
+import contextlib
 import os
 import secrets
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
 from msgspec import Struct
@@ -111,7 +112,7 @@ def select_restored_head(
 
 
 def archive_history(directory: CommitDirectory, head: CommitHead) -> Path:
-    """Move the job's files, whose latest head is `head`, to a subdirectory that no agent reads."""
+    """Move the job's files, whose latest head is `head`, to a subdirectory without deletions."""
     target = directory.path / f"history-{head.history_id}-c{head.sequence}-g{head.generation}"
     create_directory(target, sync_directory)
     names = select_job_files(directory.list_files(), get_job_tag(head.job_id))
@@ -120,6 +121,46 @@ def archive_history(directory: CommitDirectory, head: CommitHead) -> Path:
         for name in sorted(names):
             if (names[name].label == HEAD_LABEL) == is_head:
                 os.rename(directory.path / name, target / name)
+                # `rename` keeps both names if `link_archived_files` has linked them.
+                (directory.path / name).unlink(missing_ok=True)
         sync_directory(target)
         sync_directory(directory.path)
     return target
+
+
+class ArchivingDirectory(CommitDirectory):
+    """An agent's directory. Reads also find the pieces that `archive_history` has moved.
+
+    The names of pieces are unique across histories, unlike those of heads.
+    """
+
+    def list_archived_files(self, job_tag: str) -> dict[str, int]:
+        sizes: dict[str, int] = {}
+        for archive in self._list_archives():
+            with contextlib.suppress(OSError):
+                sizes |= archive.list_files()
+        names = select_job_files(sizes, job_tag)
+        return {name: sizes[name] for name in names if names[name].label != HEAD_LABEL}
+
+    def link_archived_files(self, names: Iterable[str]) -> None:
+        """Hard links keep the archive complete. `FileMaintainer` reports a link that has failed."""
+        for name in names:
+            for archive in self._list_archives():
+                with contextlib.suppress(OSError):
+                    os.link(archive.path / name, self.path / name)
+                    sync_directory(self.path)
+
+    def read_range(self, name: str, offset: int, byte_count: int) -> memoryview:
+        try:
+            return super().read_range(name, offset, byte_count)
+        except FileNotFoundError:
+            if not name.endswith(HEAD_LABEL):
+                for archive in self._list_archives():
+                    with contextlib.suppress(OSError):
+                        return archive.read_range(name, offset, byte_count)
+            raise
+
+    def _list_archives(self) -> list[CommitDirectory]:
+        with contextlib.suppress(OSError):
+            return [CommitDirectory(path) for path in sorted(self.path.glob("history-*"))]
+        return []

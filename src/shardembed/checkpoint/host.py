@@ -13,7 +13,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.checkpoint.committer import HostCommitter
-from shardembed.checkpoint.directory import CommitDirectory
 from shardembed.checkpoint.early_segments import CommitRequest, EarlySegment
 from shardembed.checkpoint.errors import (
     CommitUnavailableError,
@@ -33,7 +32,12 @@ from shardembed.checkpoint.format.records import (
     get_next_sequence,
     select_latest_head,
 )
-from shardembed.checkpoint.histories import ArchiveRequest, archive_history, is_other_history
+from shardembed.checkpoint.histories import (
+    ArchiveRequest,
+    ArchivingDirectory,
+    archive_history,
+    is_other_history,
+)
 from shardembed.checkpoint.kernel_loading import load_checkpoint_kernels
 from shardembed.checkpoint.local_snapshots import (
     SNAPSHOT_ADDRESS,
@@ -132,7 +136,7 @@ class HostCheckpointer:
         # Gets the head of another history, and the directory that now has its files.
         self.on_archived: Callable[[CommitHead, Path], object] = lambda head, path: None
         self.cancellation = Cancellation()
-        self._directory = CommitDirectory(Path(state_directory) / COMMIT_DIRECTORY_NAME)
+        self._directory = ArchivingDirectory(Path(state_directory) / COMMIT_DIRECTORY_NAME)
         shared_store = open_store(config.url) if config.url else None
         if shared_store:
             check_separate_location(shared_store, Path(state_directory))
@@ -220,6 +224,7 @@ class HostCheckpointer:
             read_error=read_error,
             reported_step=max(self.reported_step, self.logged_step),
             logged_step=self.logged_step,
+            archived_files=self._directory.list_archived_files(self.job_tag),
         )
 
     def replace_shared_store(self, store: ManagedFileStore) -> "HostCheckpointer":
@@ -610,6 +615,7 @@ class HostCheckpointer:
             delete_abandoned_files(self._directory, self.job_tag, sequence, start.generation)
         had_head = start.head == own_head  # Then a full disk is no obstacle.
         result = self._store_head(start.head)
+        self._directory.link_archived_files(start.unarchived_files)
         return DiskResult() if had_head else result
 
     def _archive_history(self, head: CommitHead) -> None:

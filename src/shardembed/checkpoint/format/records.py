@@ -148,6 +148,8 @@ class Inventory(Struct, frozen=True, kw_only=True):
     logged_step: int = -1
     # Set by the coordinator, which has then removed the head and files: they are another job's.
     is_unrelated: bool = False
+    # The sizes of the pieces that `archive_history` has moved. The agent serves reads of them.
+    archived_files: dict[str, int] = {}
 
 
 class HostCommit(Struct, frozen=True, kw_only=True):
@@ -169,6 +171,8 @@ class GenerationStart(Struct, frozen=True, kw_only=True):
     generation: int
     head: CommitHead | None
     is_unrelated: bool = False  # See `Inventory`. The agent must archive its files.
+    # The names in `Inventory.archived_files` that `head` references.
+    unarchived_files: frozenset[str] = frozenset()
 
 
 class HostView(Struct, frozen=True, kw_only=True):

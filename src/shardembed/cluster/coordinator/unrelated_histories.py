@@ -7,10 +7,9 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from shardembed.checkpoint.assignment import PieceIndex
+from shardembed.checkpoint.assignment import build_piece_index
 from shardembed.checkpoint.errors import CommitUnavailableError, CorruptFileError
 from shardembed.checkpoint.format.records import (
-    SHARED_ADDRESS,
     CommitHead,
     Inventory,
     Manifest,
@@ -118,8 +117,7 @@ def has_same_origin(
 def fetch_manifest(
     checkpointer: HostCheckpointer, head: CommitHead, inventories: Sequence[Inventory]
 ) -> Manifest:
-    listings = {each.address: each.files for each in inventories}
-    index = PieceIndex((listings | {SHARED_ADDRESS: checkpointer.list_shared_files()}).items())
+    index = build_piece_index(inventories, checkpointer.list_shared_files())
     return read_manifest(checkpointer.create_reader(), head, index.locate_file(head.manifest))
 
 
