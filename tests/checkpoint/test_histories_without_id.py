@@ -38,7 +38,6 @@ def test_spare_archives_an_older_history_with_fewer_steps(cluster, monkeypatch, 
     check_commit(list_archives(cluster), other_head)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only manifests have `start_time`")
 def test_other_run_is_detected_without_a_manifest():
     def fetch_manifest(head):
         raise CommitUnavailableError(f"no host has the manifest of step {head.step}")

@@ -10,7 +10,7 @@ from shardembed.checkpoint.reader import find_stores, list_heads, open_commit
 from shardembed.checkpoint.redundancy.retention import get_head_name, write_head
 from shardembed.launcher.local_cluster import METADATA_FILE_NAME
 from tests.support.checkpoints import read_latest_head
-from tests.support.clusters import JobHarness
+from tests.support.clusters import JobHarness, wait_until
 
 
 @pytest.fixture
@@ -31,7 +31,7 @@ def delete_history_ids(harness):
     for store in find_stores(harness.state_directory):
         for head in list_heads(store, None):
             store.delete_file(get_head_name(head))
-            write_head(store, replace(head, history_id=""))
+            write_head(store, replace(head, history_id="", start_time=None))
     for path in harness.state_directory.glob(f"{METADATA_FILE_NAME}*"):
         path.unlink()
 
@@ -53,6 +53,26 @@ def test_other_run_is_refused_and_changes_no_commit(harness, other, step_count, 
     assert read_latest_head(url) == head
     harness.start_command("verify", url).wait_for_exit()
     assert start_train(other, other_step_count).get_summary()["committed_step"] == other_step_count
+
+
+@pytest.mark.parametrize(("step_count", "other_step_count"), [(4, 12), (12, 4)])
+def test_lost_manifest_does_not_merge_two_runs(harness, other, step_count, other_step_count):
+    url = harness.directory / "url"
+    for job, count in ((harness, step_count), (other, other_step_count)):
+        start_train(job, count).wait_for_exit()
+        delete_history_ids(job)
+    start_train(harness, step_count, url).wait_for_exit()
+    write_head(find_stores(url)[0], replace(read_latest_head(url), start_time=None))
+    for path in (url if step_count == 4 else other.state_directory).rglob("*-manifest-*"):
+        path.unlink()
+    paths = [*url.glob("*-c0*"), *other.state_directory.glob("*/commits/*-c0*")]
+    command = other.start_train(1, f"--set=commit.url={url}")
+    wait_until(
+        lambda: "are of one run" in command.stderr or command.process.poll() is not None,
+        "the comparison of the heads",
+    )
+    assert all(path.exists() for path in paths)
+    assert "are of one run" in command.stderr
 
 
 def test_reader_of_a_state_directory_ignores_another_run_at_its_url(harness, other):

@@ -48,6 +48,7 @@ from shardembed.checkpoint.shared_location import check_mount, find_mount, list_
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_job
 from shardembed.errors import PeerError
+from shardembed.export.provenance import decode_provenance
 from shardembed.faults import reach_fault_point
 from shardembed.models.layout import DenseLayout
 from shardembed.numerics.digest import format_digest
@@ -219,6 +220,7 @@ class CommitCoordinator:
             cluster_state=cluster_state,
         )
         self._check_shared_segments(segments)
+        provenance = decode_provenance(cluster_state)
         head = CommitHead(
             job_id=self._checkpointer.job_id,
             sequence=sequence,
@@ -232,6 +234,7 @@ class CommitCoordinator:
             history_id=self.head.history_id if self.head else create_history_id(origin_hash),
             shared_mount=find_mount(self._shared_store),
             commit_url=manifest.job.commit.url,
+            start_time=provenance.start_time if provenance else None,
         )
         self._proposal = head, manifest, assignments
         return head

@@ -15,12 +15,21 @@ from msgspec import Struct
 from shardembed.checkpoint.directory import CommitDirectory, sync_directory
 from shardembed.checkpoint.errors import CommitUnavailableError, CorruptFileError
 from shardembed.checkpoint.format.names import HEAD_LABEL, get_job_tag
-from shardembed.checkpoint.format.records import CommitHead, Inventory, Manifest, select_latest_head
+from shardembed.checkpoint.format.records import (
+    SHARED_ADDRESS,
+    CommitHead,
+    Inventory,
+    Manifest,
+    select_latest_head,
+)
 from shardembed.checkpoint.redundancy.retention import select_job_files
 from shardembed.errors import InvalidJobError
 from shardembed.export.provenance import decode_provenance
 from shardembed.outages import is_outage
 from shardembed.system.durability import create_directory
+
+# Between two coordinators of one run. Times are compared only if a manifest of 0.4.0 is missing.
+MAX_CLOCK_SKEW_SECONDS = 3600
 
 
 class ArchiveRequest(Struct, frozen=True):
@@ -48,23 +57,58 @@ def is_other_history(other: CommitHead | None, head: CommitHead | None) -> bool:
     return other.history_id != head.history_id or (is_later and other.step < head.step)
 
 
+def read_start_time(
+    head: CommitHead, fetch_manifest: Callable[[CommitHead], Manifest]
+) -> float | None:
+    """Return None for a commit of a release before 0.4.0."""
+    if head.start_time is not None:
+        return head.start_time
+    provenance = decode_provenance(fetch_manifest(head).cluster_state)
+    return provenance.start_time if provenance else None
+
+
 def has_other_start(
-    other: CommitHead, head: CommitHead, fetch_manifest: Callable[[CommitHead], Manifest]
+    other: CommitHead,
+    head: CommitHead,
+    fetch_manifest: Callable[[CommitHead], Manifest],
+    requires_start_times: bool = False,
 ) -> bool:
     """Return whether two heads without a `history_id` are known to have different first commits.
 
-    Since 0.4.0, each commit inherits `Provenance.start_time` from its predecessor.
+    Since 0.4.0, each commit inherits `Provenance.start_time` from its predecessor. With
+    `requires_start_times`, raise CommitUnavailableError if a missing manifest leaves it unknown.
     """
     if other.history_id or head.history_id or other == head:
         return False
-    heads = sorted([other, head], key=lambda each: (each.sequence, each.generation))
+    earlier, later = sorted([other, head], key=lambda each: (each.sequence, each.generation))
+    min_time = None
     try:
-        earlier, later = (decode_provenance(fetch_manifest(each).cluster_state) for each in heads)
+        min_time = read_start_time(later, fetch_manifest)
+        return read_start_time(earlier, fetch_manifest) not in (None, min_time)
     except (CommitUnavailableError, CorruptFileError) as error:
         if is_outage(error):
             raise
-        return False  # A successor deletes the manifest of its predecessor.
-    return earlier is not None and (later is None or later.start_time != earlier.start_time)
+        # A successor deletes the manifests of its predecessors, whose times are in this range.
+        if min_time is None or not earlier.host_count:  # Commits before 0.4.0 precede `start_time`.
+            min_time = earlier.time
+        if max(min_time - earlier.time, earlier.time - later.time) > MAX_CLOCK_SKEW_SECONDS:
+            return True
+        if requires_start_times:
+            raise CommitUnavailableError(
+                f"cannot verify that step {other.step} of the hosts or the metadata store and step "
+                f"{head.step} at commit.url are of one run: {error}. Otherwise use another "
+                "commit.url, or new state directories and no earlier metadata"
+            ) from error
+        return False
+
+
+def has_other_start_at_url(
+    own_head: CommitHead, shared_head: CommitHead, fetch_manifest: Callable[[CommitHead], Manifest]
+) -> bool:
+    """Like `has_other_start`. Only a commit at `commit.url` may lack its manifest."""
+    is_at_url = own_head.manifest.pieces[-1].address == SHARED_ADDRESS
+    is_at_url &= own_head.sequence <= shared_head.sequence + 1  # The URL gets each head last.
+    return has_other_start(own_head, shared_head, fetch_manifest, not is_at_url)
 
 
 def select_restored_head(
@@ -78,7 +122,7 @@ def select_restored_head(
     """Return the head from which the next generation starts, which has every reported step.
 
     The first two heads are those of the metadata store. `shared_head` is the latest one at `url`.
-    `is_other_run` compares two heads with equal history IDs, as `has_other_start` does.
+    `is_other_run` compares a head with `shared_head`, as `has_other_start_at_url` does.
     """
     reports = {f"the agent at {each.address}": each.reported_step for each in inventories}
     for source, known_head in (("the metadata store", reported_head), (url, shared_head)):
@@ -96,11 +140,16 @@ def select_restored_head(
             "the files of leaving hosts"
         )
     if head and shared_head:
-        is_unrelated = own_heads and all(
-            each.history_id != head.history_id or is_other_run(each, head)
-            for each in dict.fromkeys(own_heads)
+        own_heads.sort(key=lambda each: -each.sequence)  # A stale head may have no manifest.
+        is_unrelated = (
+            own_heads
+            and head not in own_heads
+            and all(
+                each.history_id != head.history_id or is_other_run(each, shared_head)
+                for each in dict.fromkeys(own_heads)
+            )
         )
-        if is_unrelated or is_other_history(shared_head, head) or is_other_run(shared_head, head):
+        if is_unrelated or is_other_history(shared_head, head) or is_other_run(head, shared_head):
             raise InvalidJobError(
                 f"commit.url {url} has step {shared_head.step} of another run with the job ID "
                 f"{head.job_id!r}, while the hosts or the metadata store have step "

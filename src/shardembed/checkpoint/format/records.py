@@ -131,6 +131,8 @@ class CommitHead(Struct, frozen=True, kw_only=True):
     shared_mount: tuple[str, str] | None = None
     # `commit.url` as in the manifest, which may be only there. None before release 0.4.1.
     commit_url: str | None = None
+    # `Provenance.start_time`, for a run without a `history_id`. None before release 0.4.1.
+    start_time: float | None = None
 
 
 class Inventory(Struct, frozen=True, kw_only=True):

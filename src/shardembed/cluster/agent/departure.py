@@ -9,6 +9,7 @@ from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.checkpoint.redundancy.retention import get_proven_sequence, select_job_files
 from shardembed.cluster.agent.heartbeat_client import HeartbeatClient
 from shardembed.cluster.common.host import Host
+from shardembed.cluster.coordinator.unrelated_histories import read_related_shared_head
 from shardembed.errors import RESUMABLE_EXIT_STATUS, ShardembedError
 from shardembed.telemetry.outcome import Outcome
 
@@ -21,7 +22,7 @@ def is_head_at_url(checkpointer: HostCheckpointer) -> bool:
     """Return whether `commit.url` alone restores a commit that is as new as any on this disk."""
     inventory = checkpointer.get_inventory()
     try:
-        head = checkpointer.find_latest_head([])
+        head = read_related_shared_head(checkpointer, inventory.head, [inventory])
         CommitCoordinator(checkpointer, head, [])  # It raises an error if a file is missing.
     except ShardembedError:
         return False

@@ -19,6 +19,7 @@ from shardembed.cluster.coordinator.port_probes import PortProbes
 from shardembed.cluster.coordinator.receiver_histories import has_all_files
 from shardembed.cluster.coordinator.rules.leaving import is_return_expected
 from shardembed.cluster.coordinator.store_watcher import StoreSnapshot
+from shardembed.cluster.coordinator.unrelated_histories import read_related_shared_head
 from shardembed.errors import ShardembedError
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
@@ -35,7 +36,9 @@ def is_commit_restorable(
     try:
         transfer.collect_inventories()
         inventories = list(transfer.inventories.values())
-        head = select_protected_head(stored_head, (), inventories, checkpointer.read_shared_head())
+        own_head = select_protected_head(stored_head, (), inventories, None)
+        shared_head = read_related_shared_head(checkpointer, own_head, inventories)
+        head = select_protected_head(stored_head, (), inventories, shared_head)
         return has_all_files(checkpointer, head, inventories)
     except ShardembedError:
         return False

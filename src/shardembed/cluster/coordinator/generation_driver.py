@@ -14,7 +14,11 @@ from shardembed.checkpoint.errors import CommitUnavailableError
 from shardembed.checkpoint.fencing import RunFence, RunToken, create_run_token, read_fences
 from shardembed.checkpoint.files import ManagedFileStore
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, CommitHead, Inventory, Manifest
-from shardembed.checkpoint.histories import has_other_start, is_other_history, select_restored_head
+from shardembed.checkpoint.histories import (
+    has_other_start_at_url,
+    is_other_history,
+    select_restored_head,
+)
 from shardembed.checkpoint.reader import ALL_SEQUENCES, CommitPin, StoredCommit
 from shardembed.cluster.common.cluster_state import ClusterState, decode_cluster_state
 from shardembed.cluster.common.commit_interval import merge_histories
@@ -519,7 +523,7 @@ class GenerationDriver:
             inventories,
             shared_head,
             self._host.job.commit.url or "",
-            lambda other, head: has_other_start(other, head, read_manifest),
+            lambda own_head, head: has_other_start_at_url(own_head, head, read_manifest),
         )
 
     def _register_generation(self, stored: JobState, inventories: Sequence[Inventory]) -> None:

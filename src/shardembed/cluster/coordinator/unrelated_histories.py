@@ -15,7 +15,7 @@ from shardembed.checkpoint.format.records import (
     Manifest,
     select_latest_head,
 )
-from shardembed.checkpoint.histories import get_origin_hash
+from shardembed.checkpoint.histories import get_origin_hash, has_other_start, has_other_start_at_url
 from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.checkpoint.reader import read_manifest
 from shardembed.cluster.common.cluster_state import ClusterState, decode_cluster_state
@@ -50,13 +50,17 @@ def exclude_unrelated_histories(
         history = (each for each in (own_head, *heads) if each.history_id == head.history_id)
         return (head.history_id and select_latest_head(history)) or head
 
+    def is_unrelated(head: CommitHead) -> bool:
+        if head.step >= job_head.step:
+            return not is_same_job(host, head, job_head, inventories)
+        # Without history IDs, the agent would delete its files as those of a predecessor.
+        return has_other_start(
+            head, job_head, lambda each: fetch_manifest(host.checkpointer, each, inventories)
+        )
+
     job_head = get_latest_head(own_head)
     latest_heads = {head: get_latest_head(head) for head in heads}
-    unrelated_heads = {
-        head
-        for head in set(latest_heads.values()) - {job_head}
-        if head.step >= job_head.step and not is_same_job(host, head, job_head, inventories)
-    }
+    unrelated_heads = set(filter(is_unrelated, set(latest_heads.values()) - {job_head}))
     return [
         replace(each, head=None, files={}, reported_step=-1, logged_step=-1, is_unrelated=True)
         if each.head and latest_heads[each.head] in unrelated_heads
@@ -119,6 +123,19 @@ def fetch_manifest(
 ) -> Manifest:
     index = build_piece_index(inventories, checkpointer.list_shared_files())
     return read_manifest(checkpointer.create_reader(), head, index.locate_file(head.manifest))
+
+
+def read_related_shared_head(
+    checkpointer: HostCheckpointer, own_head: CommitHead | None, inventories: Sequence[Inventory]
+) -> CommitHead | None:
+    """Return the latest head at `commit.url`, unless it is of another run than `own_head`."""
+    head = checkpointer.read_shared_head()
+    if head is None or own_head is None:
+        return head
+    is_other_run = head.history_id != own_head.history_id or has_other_start_at_url(
+        own_head, head, lambda each: fetch_manifest(checkpointer, each, inventories)
+    )
+    return None if is_other_run else head
 
 
 def is_resumable(host: Host, manifest: Manifest) -> bool:
