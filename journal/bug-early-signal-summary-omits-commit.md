@@ -15,7 +15,9 @@ commit, from its event log or the coordinator, it reports that step and digest.
 
 **Cost.** The status lacks the commit's sample count, so `committed_samples` is then null.
 
-**Not covered.** By reading, the step is still null if only `commit.url` records the commit, or if a coordinator ends
-the run before its first generation and the metadata store was emptied.
+An emptied metadata store has [its own fix](bug-early-stop-lowers-reported-commit.md).
 
-**Test.** `tests/cluster/test_signal_summary.py`.
+**Limit.** The step is still null if only `commit.url` records the commit. No fix was built: the head there may be another job's,
+which only a generation checks, and a signal must not wait for a URL that hangs.
+
+**Test.** `tests/cluster/test_signal_summary.py`, with an expected failure for the limit.

@@ -15,4 +15,4 @@ it has seen the job train, it takes no refusal for its own. If all hosts are res
 **Limit.** Before it has seen training, it also exits if a host with the same settings is refused for its input, model code
 or warm start. Without workers it cannot tell that host from a restart of the whole job.
 
-**Tests.** The two tests of an agent without workers in `tests/cluster/test_refusal_scope.py`.
+**Tests.** The tests of an agent without workers in `tests/cluster/test_refusal_scope.py`, with an expected failure for the limit.

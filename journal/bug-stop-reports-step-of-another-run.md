@@ -11,9 +11,14 @@ head in etcd and different history IDs, so it failed with an empty etcd and with
 **Fix.** A heartbeat exceeds etcd's head only with the same nonempty history ID. `select_latest_commit` takes the history of the
 most recent head. No agent stores a step from another agent's heartbeat in its status.
 
-**Cost.** After a restore of etcd, `stop` again prints the backup's step for a job without a history ID, or if only spares without a head know a later one.
+A head also has a hash of the settings that no resume may change. An agent omits the step of a disk with another hash from its
+heartbeats and its summary, and keeps it in its status file.
 
-**Test.** `test_stop_does_not_adopt_the_step_of_another_run` in `tests/cluster/test_stop_with_stale_records.py`.
+**Cost.** A field in the head. After a restore of etcd, `stop` prints the backup's step if only spares without a head know a later one.
 
-**Limits.** Heartbeats do not compare settings. With an empty etcd, `stop` prints the other run's step if no connected disk has a more recent head
-(`test_stop_ignores_a_disk_with_other_settings`, an expected failure). The other run's spare can give its own step in its summary.
+**Tests.** `test_stop_does_not_adopt_the_step_of_another_run` and `test_stop_ignores_a_disk_with_other_settings` in
+`tests/cluster/test_stop_with_stale_records.py`.
+
+**Limits.** Heads of 0.4.0 have no hash, and it covers neither input, model code nor warm start (an expected failure of the second
+test). An agent knows those only once its workers run, and a `stop` does not wait for that. The origin hash in `history_id` covers
+them, but differs after changes that a resume accepts, so it would hide the job's own step.

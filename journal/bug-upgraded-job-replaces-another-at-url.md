@@ -16,7 +16,6 @@ has no commit, or one before 0.4.0, cannot identify its run, so it resumes the U
 **Tests.** `tests/cluster/test_runs_without_history_id.py`, and
 `test_released_job_moves_to_a_url_and_replaces_no_other_run_there` in `tests/compatibility/test_released_formats.py`.
 
-**Limits.** Two heads without an ID still count as one history if a manifest is lost, and in a hand-over that precedes the refusal.
-The second job is refused, not given a new ID: `copy_commit` makes a job that starts now, so the rerun of an old job would get a
+**Limits.** The second job is refused, not given a new ID: `copy_commit` makes a job that starts now, so the rerun of an old job would get a
 new deadline and could publish over a newer model.
-The first two limits have expected failures in `tests/checkpoint/test_histories_without_id.py`. They were found by reading, and no fix was tried.
+Lost manifests and leaving hosts have [their own fix](bug-other-run-at-url-counts-as-successor.md).

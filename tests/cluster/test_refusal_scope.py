@@ -137,6 +137,19 @@ def test_refusal_ends_an_agent_without_workers_only_if_it_has_the_same_settings(
         harness.check_result(agent)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it does not list the input")
+def test_refusal_of_other_input_does_not_end_a_new_agent_without_workers(harness, etcd):
+    interrupt_after_commit(harness, etcd)
+    server = harness.start_agent("server", etcd, 1, "--workers=0")
+    with contextlib.closing(EtcdStore(etcd.urls)) as store:
+        wait_until(JobMetadata(store, JOB_ID).list_members, "the agent without workers")
+    path = min((harness.job_path.parent / "train").glob("*.parquet"))
+    harness.start_agent("a", etcd, 1, f"--set=data.train={path}").wait_for_exit(2)
+    harness.faults.release("delay")
+    for agent in (harness.start_agent("a", etcd, 1), server):
+        harness.check_result(agent)
+
+
 def test_refusal_does_not_end_an_agent_without_workers_that_has_seen_training(harness, etcd):
     harness.write_job(400)
     harness.add_step_delay()

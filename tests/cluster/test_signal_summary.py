@@ -6,6 +6,7 @@ import pytest
 
 from shardembed.cluster.agent.supervisor import Supervisor
 from shardembed.telemetry.status import JobStatus
+from tests.cluster.test_reported_steps import delete_records
 
 COMMIT_KEYS = ("committed_step", "committed_samples", "model_digest")
 
@@ -33,6 +34,17 @@ def test_signal_before_the_restore_reports_the_last_commit(harness, etcd, comman
     assert [summary[key] for key in COMMIT_KEYS] == [expected[key] for key in COMMIT_KEYS]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a generation reads commit.url")
+def test_signal_before_the_restore_reports_a_commit_that_only_the_url_has(harness, etcd):
+    harness.write_job(8, commit={"url": str(harness.directory / "commits")})
+    harness.start_agent("a", etcd, 1, "--set=training.max_steps=4").wait_for_exit()
+    delete_records(etcd)
+    agent = harness.start_agent("b", etcd, 2)
+    harness.wait_for_event("coordinator_elected", host="b")
+    agent.process.terminate()
+    assert agent.get_summary(75)["committed_step"] == 4
+
+
 def build_head(step):
     if step is None:
         return None
@@ -52,7 +64,7 @@ def build_head(step):
     ids=["new_job", "new_host", "restarted_host", "unread_store", "spare", "member"],
 )
 def test_summary_has_the_latest_known_commit(confirmed_step, initial_step, status_step, expected):
-    supervisor = Mock(_initial_head=build_head(initial_step))
+    supervisor = Mock(_initial_head=build_head(initial_step), _directory_head=None)
     supervisor._host.checkpointer.confirmed_head = build_head(confirmed_step)
     supervisor.get_status.return_value = JobStatus(
         job_id="job", time=0, committed_step=status_step, model_digest=f"digest-{status_step}"

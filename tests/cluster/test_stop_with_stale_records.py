@@ -3,18 +3,19 @@
 import contextlib
 import socket
 import threading
-from unittest.mock import Mock
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
-from shardembed.cluster.agent.commit_reports import read_status_commit
-from shardembed.cluster.agent.supervisor import Supervisor
+from shardembed.cluster.agent.commit_reports import is_same_run, read_status_commit
 from shardembed.cluster.common.job_metadata import JobMetadata, MemberRecord
 from shardembed.cluster.common.summary import build_summary
 from shardembed.errors import RecoverableError, ShardembedError
 from shardembed.launcher.control import fetch_status, stop_job
 from shardembed.metadata.etcd import EtcdStore
 from shardembed.telemetry.outcome import Outcome
+from tests.checkpoint.test_histories import build_head
 from tests.cluster import test_run_outcomes
 from tests.cluster.test_reported_steps import delete_records, read_committed_step
 from tests.cluster.test_run_outcomes import (
@@ -23,6 +24,8 @@ from tests.cluster.test_run_outcomes import (
     raise_generation,
     start_control_command,
 )
+from tests.cluster.test_runs_without_history_id import delete_history_ids
+from tests.support.checkpoints import read_latest_head
 from tests.support.clusters import JOB_ID, TOKEN, wait_until
 
 metadata = test_run_outcomes.metadata
@@ -193,22 +196,67 @@ def test_stop_without_agents_reports_the_step_after_the_backup(harness, etcd, st
     assert stop_job(store, JOB_ID, 60, requires_agents=False) == 8
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a generation compares settings")
-def test_stop_ignores_a_disk_with_other_settings(harness, etcd, store):
+COMPARES_NO_INPUT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only a generation compares the input"
+)
+
+
+@pytest.mark.parametrize(
+    ("difference", "expected_step"),
+    [("seed", None), ("arithmetic", 4), pytest.param("input", None, marks=COMPARES_NO_INPUT)],
+)
+def test_stop_ignores_a_disk_with_other_settings(harness, etcd, store, difference, expected_step):
     harness.write_job(4)
-    harness.start_agent("a", etcd, 1, "--set=seed=77").wait_for_exit()
+    harness.start_agent("a", etcd, 1).wait_for_exit()
     delete_records(etcd)
-    harness.start_agent("a", etcd, 2)
+    settings = {"seed": ["seed=77"], "arithmetic": ["training.portable_arithmetic=true"]}
+    if difference == "input":
+        max(harness.job_path.parent.glob("train/*.parquet")).unlink()
+    agent = harness.start_agent("a", etcd, 2, *(f"--set={s}" for s in settings.get(difference, ())))
     wait_until(lambda: harness.read_events("coordinator_elected")[1:], "the second election")
     wait_until(lambda: fetch_status(store, JOB_ID, TOKEN).hosts, "a heartbeat")
-    assert stop_job(store, JOB_ID, 60, requires_agents=False) is None
+    assert stop_job(store, JOB_ID, 60, requires_agents=False) == expected_step
+    assert agent.get_summary(75)["committed_step"] == expected_step
+    assert read_committed_step(harness, "a") == 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="empty history IDs never match")
-def test_agent_of_a_job_without_a_history_id_reports_a_later_step_than_the_backup():
-    agent = Mock(
-        _initial_head=Mock(step=4, history_id=""),
-        _directory_head=Mock(step=8, history_id=""),
-        _status=Mock(committed_step=8),
+@pytest.mark.parametrize("is_backup_upgraded", [False, True])
+def test_stop_of_a_job_without_a_history_id_reports_a_later_step_than_the_backup(
+    harness, etcd, store, is_backup_upgraded
+):
+    harness.write_job(8)
+    harness.start_agent("a", etcd, 1, "--set=training.max_steps=4").wait_for_exit()
+    head = replace(read_latest_head(harness.state_directory), history_id="")
+    delete_history_ids(harness)
+    backup = head if is_backup_upgraded else read_latest_head(harness.state_directory)
+    delete_records(etcd)
+    harness.start_agent("a", etcd, 1).wait_for_exit()
+    delete_records(etcd)
+    key = JobMetadata(store, JOB_ID).state_prefix + "head"
+    store.transact({}, {key: msgspec.json.encode(backup)})
+    harness.start_agent("a", etcd, 2)
+    wait_until(lambda: harness.read_events("coordinator_elected")[2:], "the third election")
+    wait_until(lambda: fetch_status(store, JOB_ID, TOKEN).hosts, "a heartbeat")
+    assert stop_job(store, JOB_ID, 60, requires_agents=False) == 8
+
+
+@pytest.mark.parametrize(
+    ("start_time", "stored_start_time", "logged_digests", "expected"),
+    [
+        (10, 10, {}, True),
+        (15, 10, {}, False),
+        (None, None, {4: "job"}, True),
+        (15, None, {4: "other"}, False),
+        (10, None, {}, True),
+        (25, None, {}, False),
+        (None, None, {}, False),
+    ],
+)
+def test_heads_without_a_history_id_need_evidence_of_one_run(
+    start_time, stored_start_time, logged_digests, expected
+):
+    stored = replace(
+        build_head("", 1, 4), time=20, start_time=stored_start_time, model_digest="job"
     )
-    assert Supervisor._build_heartbeat_commit(agent).step == 8
+    head = replace(build_head("", 2, 8), time=30, start_time=start_time)
+    assert is_same_run(head, stored, logged_digests) == expected

@@ -194,6 +194,7 @@ class CommitCoordinator:
         dense_layout: DenseLayout,
         cluster_state: bytes,
         origin_hash: str = "",
+        settings_hash: str = "",
     ) -> CommitHead:
         """Store the manifest of the members' `commits`. Return the head to compare and swap."""
         sequence, progress = get_next_sequence(self.head), commits[0].progress
@@ -235,6 +236,7 @@ class CommitCoordinator:
             shared_mount=find_mount(self._shared_store),
             commit_url=manifest.job.commit.url,
             start_time=provenance.start_time if provenance else None,
+            settings_hash=settings_hash,
         )
         self._proposal = head, manifest, assignments
         return head

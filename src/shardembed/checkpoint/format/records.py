@@ -133,6 +133,8 @@ class CommitHead(Struct, frozen=True, kw_only=True):
     commit_url: str | None = None
     # `Provenance.start_time`, for a run without a `history_id`. None before release 0.4.1.
     start_time: float | None = None
+    # From `hash_fixed_settings`, for reports before a generation. Empty before release 0.4.1.
+    settings_hash: str = ""
 
 
 class Inventory(Struct, frozen=True, kw_only=True):

@@ -1,12 +1,14 @@
 """What an agent knows and says about the commits that its state directory had at its start."""
 
 import logging
+from collections.abc import Mapping
 from pathlib import Path
 
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.cluster.common.host import Host
+from shardembed.cluster.common.summary import ReportedCommit, get_reported_commit
 from shardembed.telemetry.events import EventLog, HistoryArchivedEvent, StepCommittedEvent
-from shardembed.telemetry.status import read_latest_status
+from shardembed.telemetry.status import JobStatus, read_latest_status
 
 logger = logging.getLogger(__name__)
 
@@ -23,6 +25,39 @@ def read_status_commit(directory: Path) -> StepCommittedEvent | None:
     return StepCommittedEvent(status.committed_step, digest, time=status.commit_time)
 
 
+def read_logged_commits(events: EventLog) -> list[StepCommittedEvent]:
+    """The commits that were logged before an archive are of another history."""
+    archive_time = max((e.time for e in events.read_events(HistoryArchivedEvent)), default=0)
+    return [e for e in events.read_events(StepCommittedEvent) if e.time >= archive_time]
+
+
+def select_job_commit(
+    status: JobStatus, head: CommitHead | None, host: Host
+) -> ReportedCommit | None:
+    """Return the commit in `status`, unless it may be from a disk whose `head` is another job's."""
+    commit = get_reported_commit(status)
+    if commit and head and head.settings_hash not in ("", host.fixed_settings_hash):
+        return commit if commit.step > head.step else None
+    return commit
+
+
+def is_same_run(
+    head: CommitHead, stored_head: CommitHead, logged_digests: Mapping[int, str]
+) -> bool:
+    """Return whether `head` is known to be of the run of `stored_head`, without their manifests.
+
+    `logged_digests` has the model digests in the event log of the host of `head`, by step.
+    """
+    if head.history_id or stored_head.history_id:
+        return head.history_id == stored_head.history_id
+    if head.start_time and stored_head.start_time:
+        return head.start_time == stored_head.start_time
+    # Runs with different input can have the same model at step 0.
+    if stored_head.step and stored_head.step in logged_digests:
+        return logged_digests[stored_head.step] == stored_head.model_digest
+    return head.start_time is not None and head.start_time <= stored_head.time <= head.time
+
+
 def load_reported_commit(host: Host) -> StepCommittedEvent | None:
     """Tell the checkpointer what earlier agents here saw reported. Return their last commit.
 
@@ -33,10 +68,7 @@ def load_reported_commit(host: Host) -> StepCommittedEvent | None:
         event = read_status_commit(host.directory)
         checkpointer.reported_step = event.step if event else -1
         return event
-    # The commits that were logged before an archive are of another history.
-    archive_time = max((e.time for e in host.events.read_events(HistoryArchivedEvent)), default=0)
-    events = [e for e in host.events.read_events(StepCommittedEvent) if e.time >= archive_time]
-    event = max(events, key=lambda e: e.step, default=None)
+    event = max(read_logged_commits(host.events), key=lambda e: e.step, default=None)
     if event and event.step > head.step:  # In a copy of a running job's directory.
         event = StepCommittedEvent(head.step, head.model_digest, time=head.time)
     checkpointer.logged_step = event.step if event else -1

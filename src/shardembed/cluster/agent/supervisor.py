@@ -11,7 +11,13 @@ import msgspec
 
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.cluster.agent.cached_files import register_check_methods
-from shardembed.cluster.agent.commit_reports import load_reported_commit, report_archive
+from shardembed.cluster.agent.commit_reports import (
+    is_same_run,
+    load_reported_commit,
+    read_logged_commits,
+    report_archive,
+    select_job_commit,
+)
 from shardembed.cluster.agent.departure import Departure
 from shardembed.cluster.agent.heartbeat_client import HeartbeatClient
 from shardembed.cluster.agent.open_step import STEP_COUNT_METHOD
@@ -46,7 +52,6 @@ from shardembed.cluster.common.summary import (
     ReportedCommit,
     apply_latest_commit,
     build_summary,
-    get_reported_commit,
 )
 from shardembed.cluster.coordinator.control_loop import Coordinator
 from shardembed.cluster.coordinator.planning import Planning
@@ -111,6 +116,7 @@ class Supervisor:
         self._checks: dict[str, Future[None]] = {}
         commit = load_reported_commit(host)
         self._directory_head = host.checkpointer.get_inventory().head  # At the start.
+        self._logged_digests = {e.step: e.model_digest for e in read_logged_commits(host.events)}
         host.checkpointer.on_archived = self._handle_archive
         self._status = JobStatus(
             job_id=host.settings.job_id,
@@ -405,15 +411,15 @@ class Supervisor:
         own_head, job_head = self._directory_head, self._initial_head
         if own_head and job_head and own_head.history_id != job_head.history_id:
             return None
-        return get_reported_commit(self._status)
+        return select_job_commit(self._status, own_head, self._host)
 
     def _build_heartbeat_commit(self) -> ReportedCommit | None:
-        """Return the reported commit, or the store's head unless both have one `history_id`."""
+        """Return the reported commit, or the store's head unless both are of one run."""
         head = self._directory_head or self._host.checkpointer.confirmed_head
         stored = self._initial_head
-        if stored and not (head and head.history_id == stored.history_id != ""):
+        if stored and not (head and is_same_run(head, stored, self._logged_digests)):
             return ReportedCommit(stored.step, stored.model_digest, stored.history_id, stored.time)
-        commit = get_reported_commit(self._status)
+        commit = select_job_commit(self._status, head, self._host)
         if commit and head:
             return commit._replace(history_id=head.history_id, head_time=head.time)
         return commit
@@ -423,10 +429,11 @@ class Supervisor:
         head = self._host.checkpointer.confirmed_head or self._initial_head
         status = self.get_status()
         summary = build_summary(head, "signal", status.recovery_count)
+        commit = select_job_commit(status, self._directory_head, self._host)
         return Outcome(
             exit_status=RESUMABLE_EXIT_STATUS,
             message="This host received a signal.",
-            summary=apply_latest_commit(summary, [get_reported_commit(status)]),
+            summary=apply_latest_commit(summary, [commit]),
             is_job_ended=False,
         )
 
@@ -436,6 +443,8 @@ class Supervisor:
         if not outcome.is_job_ended:
             return status
         summary = outcome.summary
+        if summary and outcome.phase == "stopped" and summary.committed_step is None:
+            summary = None  # The status keeps the commit of a disk with other settings.
         # Without `committed_samples`, the step is from a heartbeat and may be another run's.
         # `read_status_commit` would make it a lower bound for all later generations.
         if summary and not (outcome.phase == "stopped" and summary.committed_samples is None):

@@ -18,7 +18,12 @@ from shardembed.checkpoint.format.records import CommitHead
 from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.checkpoint.kernel_loading import load_checkpoint_kernels
 from shardembed.cluster.common.clock import ProcessClock
-from shardembed.cluster.common.identity import JobIdentity, build_identity, hash_value
+from shardembed.cluster.common.identity import (
+    JobIdentity,
+    build_identity,
+    hash_fixed_settings,
+    hash_value,
+)
 from shardembed.cluster.common.job_metadata import MemberRecord
 from shardembed.cluster.common.listings import ListingProvider
 from shardembed.cluster.common.messages import PreloadRequest
@@ -98,6 +103,7 @@ class Host:
         self.job = job
         # The part of `PreparedJob.fingerprint` that an agent without workers knows too.
         self.job_file_fingerprint = hash_value(describe_arithmetic(job))
+        self.fixed_settings_hash = hash_fixed_settings(job)
         self.settings = settings
         self.events = events
         self.directory = Path(settings.state_directory)

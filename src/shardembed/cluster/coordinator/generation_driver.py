@@ -626,9 +626,9 @@ class GenerationDriver:
         content = msgspec.msgpack.encode(
             msgspec.structs.replace(cluster_state, skipped_rows=skipped_rows)
         )
-        origin_hash = hash_origin(cluster_state)
+        origin_hash, settings_hash = hash_origin(cluster_state), self._host.fixed_settings_hash
         head = commits.write_manifest(
-            host_commits, self._host.job, dense_layout, content, origin_hash
+            host_commits, self._host.job, dense_layout, content, origin_hash, settings_hash
         )
         self._update_state(written_head=head)
         self._cancellation.wait_until(
