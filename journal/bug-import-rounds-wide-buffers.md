@@ -20,3 +20,7 @@ A warm start had the same mistake: it rounded an export's words if the job's fac
 this](bug-import-rounds-time-origin.md) failed. Training cannot use the export's words: hosts derive the layout of commits
 from the factory, a resume does not read the warm start's layout, and words cannot accumulate a buffer's changes.
 `test_float64_statistics_are_a_valid_warm_start` has the remedy and an expected failure.
+
+No tolerance on the values can replace that refusal. Rounding moves a mean of 1,700,000,060 by 60, which changes
+`(x - mean) / deviation` by 2e-6 for a deviation of 3e7, and by 0.06 for one of 1,000. The deviation may be a literal
+in the code, so both exports have the same tensors. Storing the export's layout in the job's commits was not tried.

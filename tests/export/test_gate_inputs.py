@@ -419,14 +419,23 @@ def compute_pairwise_loss(outputs, labels):
 """
 
 
-@pytest.mark.xfail(strict=True, raises=QualityGateError, reason="its log loss is judged too")
 def test_pairwise_ranker_is_published_after_a_removed_table_shifts_its_scores(tmp_path):
     source = PENALTY_SOURCE.replace("+ self.bias", "+ (16 - embeddings.get_padded().shape[1]) / 4")
     (tmp_path / "ranker.py").write_text(source + PAIRWISE_LOSS_SOURCE)
     model = {"factory": "ranker:Model", "loss": "ranker:compute_pairwise_loss"}
     nights = Nights(tmp_path, model=model | {"kwargs": {"penalty": 1e-5, "scale": 1.0}})
     nights.run_night(tables=[ITEM_TABLE, CITY_TABLE])
+    check_withheld(nights, "rose from", {"item": shuffle}, False, 20000, tables=[ITEM_TABLE])
     check_published(nights, tables=[ITEM_TABLE])
+
+
+def test_lower_penalty_does_not_hide_a_worse_pairwise_ranker(tmp_path):
+    (tmp_path / "ranker.py").write_text(PENALTY_SOURCE + PAIRWISE_LOSS_SOURCE)
+    model = {"factory": "ranker:Model", "loss": "ranker:compute_pairwise_loss"}
+    nights = Nights(tmp_path, model=model | {"kwargs": {"penalty": 0.5, "scale": 1.0}})
+    nights.run_night()
+    kwargs = {"penalty": 0.0, "scale": 0.0}
+    check_withheld(nights, "AUC of label 'label' fell", model={"kwargs": kwargs})
 
 
 @pytest.mark.parametrize(

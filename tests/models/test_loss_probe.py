@@ -4,7 +4,7 @@ import pytest
 import torch
 from torch.nn import functional
 
-from shardembed.models.loss_probe import compute_unpenalized_losses
+from shardembed.models.loss_probe import compute_unpenalized_losses, detect_offset_invariance
 
 
 def compute_cross_entropy(logits, labels):
@@ -52,3 +52,21 @@ def test_likelihood_without_its_normalizer_is_not_compared():
 def test_penalty_is_removed_from_a_weighted_or_negative_loss(expression):
     losses = compute_unpenalized_losses(build_loss(expression.format("penalty")), *draw_arguments())
     torch.testing.assert_close(losses, build_loss(expression.format(0))(*draw_arguments()))
+
+
+PAIRWISE_LOSS = "(y[:, None] * (1 - y) * F.softplus(x - x[:, None])).mean(1)"
+
+
+@pytest.mark.parametrize(
+    ("expression", "expected"),
+    [
+        (f"{PAIRWISE_LOSS} + penalty", True),
+        ("-y * x.log_softmax(0)", True),
+        (f"{PAIRWISE_LOSS} + 1e-3 * bce(x, y)", False),
+        ("bce(x, y)", False),
+        ("bce(extra, y)", False),
+        ("F.binary_cross_entropy(x, y, reduction='none')", False),
+    ],
+)
+def test_offset_invariance_is_detected(expression, expected):
+    assert detect_offset_invariance(build_loss(expression), [draw_arguments()], "x") == expected

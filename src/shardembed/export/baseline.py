@@ -55,6 +55,8 @@ class Baseline(Struct, frozen=True):
     requires_varied_labels: bool = False
     # Whether the model has new inputs and additional outputs, such as a mean over those inputs.
     may_rescale_penalty: bool = False
+    # See `LossProbe`. Empty if `model.loss` differs from that of the export.
+    offset_invariant_labels: tuple[str, ...] = ()
 
     @property
     def served_result(self) -> EvaluationResult:
@@ -257,6 +259,8 @@ def build_baseline(
     )
     if starts_as_export(job, layout, index):
         return baseline
+    if not baseline.has_changed_loss:
+        baseline = replace(baseline, offset_invariant_labels=loss_probe.offset_invariant_labels)
     if loss_probe.has_additional_outputs and not has_same_module(job, layout, index):
         baseline = replace(baseline, has_changed_loss=True)  # It may compute another penalty.
     elif loss_probe.has_additional_outputs and not has_same_inputs(job, index.job):

@@ -124,6 +124,16 @@ def find_auc_decrease(
     )
 
 
+def is_judged_by_order(result: EvaluationResult, baseline: Baseline, name: str) -> bool:
+    """Return whether the label has an AUC, and `model.loss` leaves its offset arbitrary."""
+    aucs = (each.labels[name].auc for each in (result, baseline.served_result))
+    return name in baseline.offset_invariant_labels and None not in aucs
+
+
+def get_min_auc_decrease(result: EvaluationResult) -> float:
+    return MIN_AUC_SHIFT if len(result.labels) > 1 else 0  # A task may be masked.
+
+
 def find_label_regression(
     job: Job, result: EvaluationResult, baseline: Baseline, has_objective: bool
 ) -> str | None:
@@ -140,7 +150,9 @@ def find_label_regression(
             continue
         if has_objective and job.model.loss and has_constant_labels({name: metrics}):
             continue  # The negatives come from the other samples.
-        if is_comparable(job, metrics, old):
+        if is_judged_by_order(result, baseline, name) and has_objective:
+            findings.append(find_auc_decrease(job, result, old, name, get_min_auc_decrease(result)))
+        elif is_comparable(job, metrics, old):
             findings.append(find_loss_increase(job, result, served, name))
         elif metrics.auc is not None and old.auc is not None:
             # The AUC of a masked task varies from night to night, so the objective has priority.
@@ -160,7 +172,7 @@ def find_regression_despite_objective(
     job: Job, result: EvaluationResult, served: EvaluationResult
 ) -> str | None:
     """Require a higher loss and a lower AUC, because either varies for an untrained output."""
-    min_decrease = MIN_AUC_SHIFT if len(result.labels) > 1 else 0  # A task may be masked.
+    min_decrease = get_min_auc_decrease(result)
     for name, metrics in result.labels.items():
         old = served.labels[name]
         if has_constant_labels({name: metrics}):

@@ -170,6 +170,8 @@ class LossProbe(Struct, frozen=True):
     values: bytes = b""
     # Whether the model returns more than the labels' outputs, such as a penalty on its weights.
     has_additional_outputs: bool = False
+    # The labels of whose output the loss reads only differences, as a pairwise loss does.
+    offset_invariant_labels: tuple[str, ...] = ()
 
     def differs_from(self, stored_values: bytes) -> bool:
         values, stored = (np.frombuffer(each, np.float32) for each in (self.values, stored_values))

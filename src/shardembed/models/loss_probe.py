@@ -16,6 +16,7 @@ from shardembed.models.user_code import report_model_errors
 
 # Relative to the largest loss of a comparison. It covers float32 rounding in sums over samples.
 LOSS_TOLERANCE = 1e-5
+PROBE_OFFSETS = (-4.0, 4.0)
 
 
 @torch.enable_grad()
@@ -27,6 +28,11 @@ def probe_loss(runner: DenseRunner) -> LossProbe:
         detect_label_usage(loss_function, calls),
         record_values(loss_function, calls),
         has_additional_outputs=any(outputs.keys() - labels.keys() for outputs, labels in calls),
+        offset_invariant_labels=tuple(
+            name
+            for name in runner.spec.label_names
+            if detect_offset_invariance(loss_function, calls, name)
+        ),
     )
 
 
@@ -87,6 +93,26 @@ def is_rounding_error(differences: Tensor, *losses: Tensor) -> bool:
     """Return False if one of `losses` is not finite."""
     magnitude = torch.cat(losses).abs().max()
     return bool(magnitude.isfinite() and differences.abs().max() <= LOSS_TOLERANCE * magnitude)
+
+
+def detect_offset_invariance(
+    loss_function: LossFunction, calls: list[LossArguments], name: str
+) -> bool:
+    """Return whether the loss reads the output of label `name`, but only its differences."""
+    reads_output = False
+    for index, (outputs, labels) in enumerate(calls):
+        scores = draw_tensor(f"output {name}", outputs[name], index)
+        variants = (scores, -scores, *(scores + offset for offset in PROBE_OFFSETS))
+        try:
+            losses, negated, *shifted = (
+                compute_losses(loss_function, outputs | {name: each}, labels) for each in variants
+            )
+        except (InvalidJobError, SystemExit):  # The loss may require probabilities.
+            return False
+        if not all(is_rounding_error(each - losses, each, losses) for each in shifted):
+            return False
+        reads_output |= not is_rounding_error(negated - losses, negated, losses)
+    return reads_output
 
 
 def compute_unpenalized_losses(
