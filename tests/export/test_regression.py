@@ -217,7 +217,7 @@ def test_factory_with_a_positive_label_is_exported_and_loaded(tmp_path):
 
 @pytest.mark.xfail(strict=True, raises=InvalidJobError, reason="no fixed label is above 1")
 def test_loss_that_rejects_all_labels_up_to_one_is_accepted(tmp_path):
-    expression = "-distributions.Pareto(2.0, output.exp()).log_prob(label)"
+    expression = "-distributions.Pareto(2.0, output.exp(), validate_args=True).log_prob(label)"
     describe_model(DenseRunner(create_two_label_job(tmp_path, expression, raw_outputs=["seconds"])))
 
 
