@@ -19,4 +19,4 @@ that run's predecessor. No fix is possible: an etcd backup of that run has a hea
 The commit stays at its own URL. On the hosts' disks, such a head with fewer steps is likewise a stale spare's.
 
 **Tests.** `tests/checkpoint/test_other_run_at_url.py`, and `test_lost_manifest_does_not_merge_two_runs` in
-`tests/cluster/test_runs_without_history_id.py`.
+`tests/cluster/test_runs_without_history_id.py`. The limit has an expected failure in `tests/checkpoint/test_histories_without_id.py`.

@@ -1,14 +1,16 @@
 """Histories that 0.4.0 began have no ID, so a later sequence does not prove a successor."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
 from shardembed.checkpoint import coordinator
 from shardembed.checkpoint.errors import CommitUnavailableError
-from shardembed.checkpoint.histories import has_other_start
-from shardembed.cluster.coordinator.hand_over import select_protected_head
+from shardembed.checkpoint.format.records import SHARED_ADDRESS, Piece, StoredFile
+from shardembed.checkpoint.histories import has_other_start, has_other_start_at_url
 from tests.checkpoint.test_hand_over import check_restore_without, hand_over_files
-from tests.checkpoint.test_histories import build_head, build_inventory
+from tests.checkpoint.test_histories import build_head
 from tests.checkpoint.test_receiver_histories import (
     add_longer_history,
     check_commit,
@@ -45,7 +47,9 @@ def test_other_run_is_detected_without_a_manifest():
     assert has_other_start(OTHER_RUN_HEAD, JOB_HEAD, fetch_manifest)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="empty history IDs compare equal")
-def test_hand_over_does_not_select_another_run_at_commit_url():
-    inventories = [build_inventory(JOB_HEAD)]
-    assert select_protected_head(JOB_HEAD, [JOB_HEAD], inventories, OTHER_RUN_HEAD) == JOB_HEAD
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a predecessor has the same fields")
+def test_concurrent_run_from_another_url_is_detected_without_a_manifest():
+    manifest = StoredFile(0, 0, 0, (Piece("manifest", SHARED_ADDRESS),))
+    shared_head = replace(OTHER_RUN_HEAD, start_time=1.0, time=2 * JOB_HEAD.time)
+    fetch_manifest = Mock(side_effect=CommitUnavailableError("no host has the manifest"))
+    assert has_other_start_at_url(replace(JOB_HEAD, manifest=manifest), shared_head, fetch_manifest)

@@ -10,6 +10,8 @@ from shardembed.cluster.agent.departure import is_head_at_url
 from shardembed.cluster.coordinator.absent_holders import is_commit_restorable
 from shardembed.cluster.coordinator.unrelated_histories import exclude_unrelated_histories
 from shardembed.export.provenance import Provenance, ProvenanceSection
+from tests.checkpoint.test_hand_over import hand_over_files
+from tests.checkpoint.test_receiver_histories import check_commit
 from tests.support.checkpoints import CheckpointCluster, Host, build_job
 
 
@@ -32,6 +34,12 @@ def other_run(request, cluster, tmp_path, monkeypatch):
     cluster.stop_hosts(0, 1)
     for number in range(3):
         cluster.hosts[number] = Host(job, cluster.layouts, tmp_path / f"host-{number}")
+
+
+def test_hand_over_does_not_select_another_run_at_commit_url(cluster, other_run):
+    view = hand_over_files(cluster, [0, 1], [2])
+    check_commit([cluster.hosts[2].directory], cluster.head)
+    assert view.has_copied_all
 
 
 def test_other_run_does_not_make_a_disk_expendable(cluster, other_run):

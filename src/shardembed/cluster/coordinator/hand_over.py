@@ -23,6 +23,7 @@ from shardembed.cluster.common.messages import Heartbeat
 from shardembed.cluster.coordinator.hedged_copies import CopiedCommit, HedgedCopies
 from shardembed.cluster.coordinator.observation import AgentView, HandOverView
 from shardembed.cluster.coordinator.receiver_histories import separate_histories
+from shardembed.cluster.coordinator.unrelated_histories import read_related_shared_head
 from shardembed.errors import RecoverableError
 from shardembed.faults import reach_fault_point
 from shardembed.metadata.store import MetadataUnavailableError
@@ -192,8 +193,9 @@ class HandOver:
         job_head = stored_head or max(leaving_heads, key=lambda head: head.time, default=None)
         has_omitted_history = self._separate_histories(job_head, stored_head is not None)
         leaving_heads = self._list_heads(self._leaving)
-        shared_head = self._read_shared_head()
         inventories = list(transfer.inventories.values())
+        own_head = select_protected_head(job_head, leaving_heads, inventories, None)
+        shared_head = self._read_shared_head(own_head)
         head = select_protected_head(job_head, leaving_heads, inventories, shared_head)
         # A receiver holds one history. Only an abandoned one with fewer steps needs no copy.
         has_unprotected_history = has_omitted_history or any(
@@ -260,9 +262,10 @@ class HandOver:
         )
         return not addresses.issuperset(omitted_addresses)
 
-    def _read_shared_head(self) -> CommitHead | None:
+    def _read_shared_head(self, own_head: CommitHead | None) -> CommitHead | None:
+        inventories = list(self._transfer.inventories.values())
         with contextlib.suppress(CommitUnavailableError):
-            return self._checkpointer.read_shared_head()
+            return read_related_shared_head(self._checkpointer, own_head, inventories)
         return None
 
     def _list_heads(self, members: Sequence[MemberRecord]) -> list[CommitHead]:
@@ -275,6 +278,6 @@ class HandOver:
         return commits.list_files()
 
     def _has_remaining_head(self, head: CommitHead) -> bool:
-        heads = [*self._list_heads(self._remaining), self._read_shared_head()]
+        heads = [*self._list_heads(self._remaining), self._read_shared_head(head)]
         own_heads = (each for each in heads if not is_other_history(each, head))
         return select_latest_head(own_heads) == head
