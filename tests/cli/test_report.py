@@ -90,6 +90,16 @@ def test_restart_after_a_crash_of_all_agents_is_an_interruption(tmp_path):
     assert (interruption.pause.time, interruption.resumption.time) == (14, 50)
 
 
+def test_continuation_of_a_finished_job_is_no_interruption(tmp_path):
+    events = [
+        {"event": "training_started", "time": 10, "generation": 1, "step": 0},
+        {"event": "job_finished", "time": 14, "summary": {}},
+        {"event": "training_started", "time": 50, "generation": 2, "step": 8},
+    ]
+    (tmp_path / "events.jsonl").write_text("\n".join(map(json.dumps, events)))
+    assert read_history([tmp_path]).get_interruptions() == []
+
+
 def test_directory_without_events_is_refused(tmp_path):
     assert "events.jsonl" in run_command("report", tmp_path, expected_status=2).stderr
 

@@ -1,5 +1,7 @@
 """`train` jobs at one `commit.url` that differ only in the data of the quality gate."""
 
+from shardembed.config.loader import load_job
+from shardembed.launcher.job_ids import choose_job_id
 from shardembed.launcher.local_cluster import read_job_id
 from tests.support.nights import Nights
 
@@ -15,3 +17,19 @@ def test_other_evaluation_data_of_the_gate_makes_another_job(harness, tmp_path):
         harness.start_command("train", harness.job_path, *options).wait_for_exit()
         job_ids.append(read_job_id(directory))
     assert job_ids[0] == job_ids[1] != job_ids[2]
+
+
+def test_gated_job_does_not_continue_a_job_without_evaluation_data(harness, tmp_path):
+    url = str(tmp_path / "url")
+    nights = Nights(harness.directory, commit={"url": url})
+    nights.run_night()
+    harness.job_path = nights.write_job(data={"eval": None})
+    overrides = ["data.eval=night-1-eval.parquet"]
+    gated_job = load_job(harness.job_path, overrides)
+    ungated_job = load_job(harness.job_path, [*overrides, "export.max_log_loss_increase=off"])
+    directory = tmp_path / "state"
+    harness.start_command("train", harness.job_path, "--state-dir", directory).wait_for_exit()
+    job_id = read_job_id(directory)
+    assert choose_job_id(load_job(harness.job_path), url, tmp_path / "new", None) == job_id
+    assert choose_job_id(ungated_job, url, tmp_path / "new", None) == job_id
+    assert choose_job_id(gated_job, url, tmp_path / "new", None) != job_id

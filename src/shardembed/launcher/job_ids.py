@@ -45,6 +45,7 @@ from shardembed.export.directory import ExportDirectory
 from shardembed.export.history import list_unreplaced_ids
 from shardembed.export.index import InvalidExportError
 from shardembed.export.lineage import read_published_index
+from shardembed.export.quality_gate import describe_inactive_gate
 from shardembed.models.layout import PROBE_KEY, ModelDescription
 from shardembed.outages import is_outage
 from shardembed.system.arena import Arena
@@ -130,10 +131,12 @@ def has_same_warm_start(job: Job, commit: StoredCommit) -> bool:
 
 
 def has_same_baseline(job: Job, manifest: Manifest) -> bool:
-    """Return False if the quality gate has evaluated the warm start on another `data.eval`."""
+    """Return False if the quality gate of `job` needs another `data.eval` than the commit has."""
     cluster_state = decode_cluster_state(manifest)
     if cluster_state.baseline is None:
-        return True
+        is_gated = describe_inactive_gate(job, has_baseline=bool(job.data.eval)) is None
+        # With `data.eval`, the stored job predates the gate or got that setting at a resume.
+        return not is_gated or bool(manifest.job.data.eval)
     listing = list_dataset(job, "eval", hashes_content=True)
     listing = sort_listing(listing, cluster_state.identity.listing.file_order)
     baseline = migrate_baseline(cluster_state.baseline, manifest.job, listing)

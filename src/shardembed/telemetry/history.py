@@ -71,6 +71,7 @@ class JobHistory:
     starts: dict[tuple[int, int], TrainingStartedEvent] = field(default_factory=dict)
     evaluations: dict[int, EvaluatedEvent] = field(default_factory=dict)
     pauses: list[TrainingPausedEvent] = field(default_factory=list)
+    finish_times: list[float] = field(default_factory=list)
     # The last `job_finished`, `agent_stopped` or `training_started`.
     outcome: Event | None = None
     invalid_line_count: int = 0
@@ -90,6 +91,8 @@ class JobHistory:
                 keep_earliest(self.evaluations, event.step, event)
             case TrainingPausedEvent():
                 self.pauses.append(event)
+            case JobFinishedEvent():
+                self.finish_times.append(event.time)
         is_outcome = isinstance(event, JobFinishedEvent | AgentStoppedEvent | TrainingStartedEvent)
         if is_outcome and (self.outcome is None or event.time > self.outcome.time):
             self.outcome = event
@@ -105,7 +108,7 @@ class JobHistory:
     def get_interruptions(self) -> list[Interruption]:
         """Return one entry for the pauses that the hosts logged after each start of training."""
         interruptions: list[Interruption] = []
-        is_training = False
+        is_training, start_time = False, 0.0
         events: list[TrainingStartedEvent | TrainingPausedEvent] = [
             *self.starts.values(),
             *self.pauses,
@@ -113,10 +116,11 @@ class JobHistory:
         for event in sorted(events, key=lambda event: event.time):
             if isinstance(event, TrainingStartedEvent):
                 if is_training:
-                    interruptions.append(Interruption(self._infer_pause(event), event))
+                    if not any(start_time < time < event.time for time in self.finish_times):
+                        interruptions.append(Interruption(self._infer_pause(event), event))
                 elif interruptions:
                     interruptions[-1].resumption = event
-                is_training = True
+                is_training, start_time = True, event.time
             elif is_training:
                 interruptions.append(Interruption(event, None))
                 is_training = False
