@@ -38,3 +38,21 @@ class UnnormalizedModel(RawInputModel):
     def compute_logits(self, dense, vectors):
         self.tracker(dense)
         return self.layers[2](self.layers[0](torch.cat([vectors, dense], dim=1)))[:, 0]
+
+
+class WatchTimeModel(nn.Module):
+    """A regression that normalizes its dense features before any weight reads them."""
+
+    def __init__(self, spec, uses_logarithm=False, has_bias=True):
+        super().__init__()
+        count = spec.dense_feature_count
+        self.normalization = torch.log1p if uses_logarithm else nn.BatchNorm1d(count)
+        first = nn.Linear(spec.padded_width + count, 64, has_bias)
+        self.layers = nn.Sequential(first, nn.ReLU(), nn.Linear(64, 1, has_bias))
+
+    def forward(self, dense, embeddings):
+        return self.layers(torch.cat([embeddings.get_padded(), self.normalization(dense)], dim=1))
+
+
+def compute_squared_error(outputs, labels):
+    return (outputs["label"] - labels["label"]) ** 2

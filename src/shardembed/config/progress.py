@@ -23,6 +23,8 @@ class TrainingProgress(Struct, frozen=True):
     file_order: FileOrder = "natural"
     # A fault interrupted the evaluation that follows `step`, so it precedes the next step.
     is_evaluation_due: bool = False
+    # The largest `gradient_exponents` that `models.element_scales` has found precise, or empty.
+    exponent_limits: tuple[int, ...] = ()
 
 
 def migrate_progress(record: dict[str, Any]) -> None:

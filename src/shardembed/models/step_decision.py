@@ -9,10 +9,14 @@ from numpy.typing import NDArray
 from shardembed.config.job import Job
 from shardembed.config.tables import DENSE_ROW_WIDTH
 from shardembed.data.batch import SampleBatch
-from shardembed.models.element_scales import needs_scales
+from shardembed.models.element_scales import has_raw_inputs, is_measurement_due
 from shardembed.models.layout import DenseLayout
 from shardembed.numerics.buffer_exponents import ScaleReports, has_invalid_sums
-from shardembed.numerics.gradient_exponents import ExponentDecision, adapt_exponents
+from shardembed.numerics.gradient_exponents import (
+    INITIAL_EXPONENT,
+    ExponentDecision,
+    adapt_exponents,
+)
 
 
 class AttemptBounds(NamedTuple):
@@ -60,6 +64,8 @@ def decide_attempt(
     sample_count: int,
     micro_batch_size: int,
     is_redo: bool,
+    exponent_limits: NDArray[np.int64],
+    uses_scales: bool,
 ) -> AttemptDecision:
     """Also prepare `reports` for the next attempt, of this step or of the next."""
     micro_batch_count = -(-sample_count // micro_batch_size)
@@ -81,8 +87,14 @@ def decide_attempt(
         if has_invalid_sums(entries, starts, exponents[1:]):
             decision = ExponentDecision(True, tuple(exponents))
     mean_magnitudes = bounds.magnitudes[1:] * micro_batch_count / sample_count
-    is_raw = not is_redo and needs_scales(layout, bounds.max_input, mean_magnitudes)
-    if is_raw and not decision.must_redo:
-        decision = ExponentDecision(True, tuple(exponents))
+    is_raw = not is_redo and has_raw_inputs(layout, bounds.max_input, mean_magnitudes)
+    step_exponents = decision.exponents if decision.must_redo else tuple(exponents)
+    needs_scales = is_raw and is_measurement_due(step_exponents, exponent_limits, step)
+    if needs_scales:
+        decision = ExponentDecision(True, step_exponents)
+    elif uses_scales and not decision.must_redo:
+        # A following step without raw inputs must not inherit the imprecise exponents.
+        next_exponents = tuple(min(each, INITIAL_EXPONENT) for each in decision.exponents)
+        decision = ExponentDecision(False, next_exponents)
     reports.set_merged(entries if decision.must_redo else entries[:0])
-    return AttemptDecision(*decision, is_raw)
+    return AttemptDecision(*decision, needs_scales)

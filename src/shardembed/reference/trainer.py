@@ -13,7 +13,7 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -51,7 +51,14 @@ from shardembed.export.rows import RowChunk, build_sparse_source, get_table_regi
 from shardembed.export.verdict import Candidate, publish_candidate
 from shardembed.export.warm_start import WarmStart, read_warm_start_index
 from shardembed.export.writer import check_output, write_export
-from shardembed.models.element_scales import can_need_scales, count_scales, drop_needless_scales
+from shardembed.models.element_scales import (
+    can_need_scales,
+    count_scales,
+    drop_needless_scales,
+    has_scales,
+    load_exponent_limits,
+    store_exponent_limits,
+)
 from shardembed.models.environment import apply_arithmetic_environment
 from shardembed.models.grouped_auc import GroupedScores
 from shardembed.models.metrics import EvaluationResult, MetricAccumulator
@@ -82,6 +89,9 @@ from shardembed.system.linux import get_core_count
 from shardembed.telemetry.summary import Summary
 
 MAX_THREAD_COUNT = 4
+
+if TYPE_CHECKING:
+    from shardembed.models.runner import MicroBatchResult
 
 logger = logging.getLogger(__name__)
 
@@ -157,6 +167,7 @@ class ReferenceTrainer:
         exponents = self.progress.gradient_exponents or get_initial_exponents(len(layout.tensors))
         max_mean_length = find_max_length(batch, self._mean_features)
         max_input, scales = find_max_input(batch) * can_need_scales(self.job), None
+        limits = load_exponent_limits(layout, self.progress.exponent_limits)
         for is_redo in itertools.chain([False], itertools.repeat(True)):
             loss_sum, magnitudes = self._compute_gradients(batch, lookups, exponents, scales)
             entries = self._scale_reports.take_pending()
@@ -169,17 +180,19 @@ class ReferenceTrainer:
                 batch.sample_count,
                 self.job.training.micro_batch_size,
                 is_redo,
+                limits,
+                has_scales(scales),
             )
             if not must_redo:
                 break
             self.redo_count += 1
             if needs_scales:
-                scales = self._measure_element_scales(batch, lookups, exponents)
+                scales = self._measure_element_scales(batch, lookups, exponents, limits)
         progress = advance_progress(self.progress, batch.sample_count, loss_sum, exponents)
         self._update_tables(lookups, batch.sample_count)
         micro_batch_count -= count_empty_micro_batches(batch, self.job.training.micro_batch_size)
         self._update_dense_rows(batch.sample_count, max(micro_batch_count, 1))
-        self.progress = progress
+        self.progress = replace(progress, exponent_limits=store_exponent_limits(limits))
 
     def evaluate(
         self, batches: Iterable[SampleBatch], groups: GroupedScores | None = None
@@ -286,15 +299,24 @@ class ReferenceTrainer:
         return self._executor.map(pool_part, parts, part_vectors)
 
     def _measure_element_scales(
-        self, batch: SampleBatch, lookups: Lookups, exponents: tuple[int, ...]
+        self,
+        batch: SampleBatch,
+        lookups: Lookups,
+        exponents: tuple[int, ...],
+        limits: NDArray[np.int64],
     ) -> NDArray[np.uint8]:
         scales = np.zeros(count_scales(self.dense_layout), np.uint8)
         for index, (part, vectors) in enumerate(self._iterate_micro_batches(batch, lookups)):
             result = self.runner.train_micro_batch(part, vectors, self.progress.step, index)
             self.runner.measure_element_scales(result, scales)
-        optimizer = self.job.optimizer.dense
         drop_needless_scales(
-            self.dense_layout, scales, exponents[1:], optimizer, batch.sample_count
+            self.dense_layout,
+            scales,
+            exponents,
+            limits,
+            self.job.optimizer,
+            self.progress.step,
+            batch.sample_count,
         )
         return scales
 
@@ -320,17 +342,20 @@ class ReferenceTrainer:
                 self._scale_reports,
                 element_scales=element_scales,
             )
-            magnitude = round_vector_gradients(
-                vectors,
-                part.offsets,
-                part.sample_count,
-                self._features,
-                exponents[0],
-                result.vector_magnitudes,
-            )
+            magnitude = self._round_vectors(part, result, exponents[0])
             magnitudes[0] = max(magnitudes[0], magnitude)
             loss_sum += round_loss(result.loss_sum)
         return loss_sum, magnitudes
+
+    def _round_vectors(self, part: SampleBatch, result: "MicroBatchResult", exponent: int) -> float:
+        return round_vector_gradients(
+            result.vector_gradients,
+            part.offsets,
+            part.sample_count,
+            self._features,
+            exponent,
+            result.vector_magnitudes,
+        )
 
     def _update_tables(self, lookups: Lookups, sample_count: int) -> None:
         def update_table(table: SparseTable, table_range: slice) -> None:

@@ -11,13 +11,18 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.config.job import OptimizerConfig
+from shardembed.config.job import OptimizersConfig
 from shardembed.data.batch import SampleBatch
 from shardembed.engine.graph import Node
 from shardembed.engine.task import Task
 from shardembed.errors import NumericError
 from shardembed.exchange.graph import Dependencies, ExchangeGraph, Transfer
-from shardembed.models.element_scales import drop_needless_scales, merge_scales
+from shardembed.models.element_scales import (
+    drop_needless_scales,
+    has_scales,
+    merge_scales,
+    store_exponent_limits,
+)
 from shardembed.models.layout import DenseLayout
 from shardembed.models.skipped_samples import count_empty_micro_batches
 from shardembed.models.step_decision import (
@@ -57,7 +62,8 @@ class GradientState(NamedTuple):
     balancer: LoadBalancer | None
     # Empty unless `can_need_scales`. The merged result of an attempt that measures them.
     element_scales: NDArray[np.uint8]
-    dense_optimizer: OptimizerConfig
+    exponent_limits: NDArray[np.int64]
+    optimizers: OptimizersConfig
     redo_flag: int
     scale_flag: int  # Set instead of `redo_flag` if the step needs element scales.
     pause_flag: int
@@ -72,6 +78,7 @@ class StepOutcome(NamedTuple):
     is_local_snapshot_due: bool
     commit_flags: CommitFlags
     empty_micro_batch_count: int = 0
+    exponent_limits: tuple[int, ...] = ()
 
 
 class AttemptNodes:
@@ -188,13 +195,15 @@ class AttemptNodes:
         state, summary = self._state, self.summaries.get_summary(task)
         state.element_scales[:] = summary.bounds.scale_entries.view(np.uint8)
         exponents = tuple(state.exponents.tolist())
-        sample_count = task.get_result(state.indexing.input).sample_count
+        step_input: StepInput = task.get_result(state.indexing.input)
         drop_needless_scales(
             state.dense_layout,
             state.element_scales,
-            exponents[1:],
-            state.dense_optimizer,
-            sample_count,
+            exponents,
+            state.exponent_limits,
+            state.optimizers,
+            step_input.step,
+            step_input.sample_count,
         )
         return StepOutcome(0.0, exponents, True, True, False, False, summary.commit_flags)
 
@@ -211,6 +220,8 @@ class AttemptNodes:
             step_input.sample_count,
             state.micro_batch_size,
             self._is_redo,
+            state.exponent_limits,
+            has_scales(state.sums.element_scales),
         )
         state.exponents[:] = exponents
         if must_redo and self._is_redo:
@@ -234,6 +245,7 @@ class AttemptNodes:
             is_local_due,
             flags,
             summary.empty_micro_batch_count,
+            store_exponent_limits(state.exponent_limits),
         )
 
     def _decide_snapshot(self, step_input: StepInput, summary: StepSummary) -> bool:

@@ -80,8 +80,9 @@ class TrainingLoop:
             outcome = engine.get_result(
                 nodes.decisions[1 + outcome.needs_scales], request.iteration
             )
+        previous = replace(self._progress, exponent_limits=outcome.exponent_limits)
         self._progress = advance_progress(
-            self._progress, step_input.sample_count, outcome.loss_sum, outcome.exponents
+            previous, step_input.sample_count, outcome.loss_sum, outcome.exponents
         )
         is_due = step_input.is_evaluation_scheduled
         self._history.record_progress(replace(self._progress, is_evaluation_due=is_due))

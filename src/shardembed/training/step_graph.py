@@ -10,7 +10,7 @@ from shardembed.exchange.graph import Dependencies, ExchangeGraph
 from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.requester import RequestBuilder
 from shardembed.jit.atomics import LOCK_BYTES
-from shardembed.models.element_scales import can_need_scales, count_scales
+from shardembed.models.element_scales import can_need_scales, count_scales, load_exponent_limits
 from shardembed.models.layout import DenseLayout
 from shardembed.models.network import has_compiled_tasks
 from shardembed.models.step_decision import list_mean_features
@@ -106,7 +106,10 @@ class StepGraph:
             element_scales=scope.create_zeros(
                 np.uint8, count_scales(dense_layout) * can_need_scales(job)
             ),
-            dense_optimizer=job.optimizer.dense,
+            exponent_limits=scope.copy_array(
+                load_exponent_limits(dense_layout, progress.exponent_limits)
+            ),
+            optimizers=job.optimizer,
             scale_flag=graph.create_flag(),
             redo_flag=graph.create_flag(),
             pause_flag=graph.create_flag(),
