@@ -61,7 +61,7 @@ def has_raw_inputs(
     The gradient of a layer's weight over that of its bias is the magnitude of the layer's inputs,
     whatever the scale of the labels.
     """
-    if max_input < 2.0**13:
+    if max_input < MIN_RAW_INPUT:
         return False
     names = [tensor.name for tensor in list_parameters(layout)]
     magnitudes = dict(zip(names, mean_magnitudes.tolist(), strict=False))
