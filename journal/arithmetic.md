@@ -113,8 +113,10 @@ The statistics of a dead unit decay to zero, so finer steps would have changed t
 jobs. Those of batch normalization therefore need only the precision of a value of `eps`. Raw inputs are
 recognized by the input and the gradient together. The gradient alone would triple the time of every
 regression on large labels, whose elements are all alike. A range that arises inside a model from
-inputs below 8,192 is not recognized. The measured scales are used only if an estimate of the error exceeds
-2^-14 (2^-17 with Adagrad). The first limit, 2^-18, changed the digests of jobs whose error was 1e-6. With one
+inputs below 64 is [not recognized](bug-small-raw-input-loses-dense-gradients.md). The measured scales are used only
+if an estimate of the error is large enough, and a needless measurement [postpones the next](bug-normalized-regression-runs-three-passes.md).
+The first limit, 2^-18, changed the digests of jobs whose error was 1e-6.
+[Embedding rows](bug-outlier-erases-embedding-gradients.md) get scales in the same attempt. With one
 input of 10^9, `mlp` now has an error of 9.5e-7 after 10 steps, as plain float32 has; it was 0.26.
 
 A step's loss is exact below 2^33. Above that it is rounded to float32, so that the order of its

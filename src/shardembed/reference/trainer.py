@@ -62,6 +62,7 @@ from shardembed.models.element_scales import (
 from shardembed.models.environment import apply_arithmetic_environment
 from shardembed.models.grouped_auc import GroupedScores
 from shardembed.models.metrics import EvaluationResult, MetricAccumulator
+from shardembed.models.row_scales import RowScales
 from shardembed.models.skipped_samples import count_empty_micro_batches
 from shardembed.models.step_decision import (
     AttemptBounds,
@@ -75,6 +76,7 @@ from shardembed.numerics.buffer_exponents import ScaleReports
 from shardembed.numerics.clipping import compute_clipped_divisor, sum_dense_squares
 from shardembed.numerics.digest import format_digest, hash_rows
 from shardembed.numerics.gradient_exponents import (
+    MIN_EXPONENT,
     advance_progress,
     get_initial_exponents,
     round_loss,
@@ -309,6 +311,9 @@ class ReferenceTrainer:
         for index, (part, vectors) in enumerate(self._iterate_micro_batches(batch, lookups)):
             result = self.runner.train_micro_batch(part, vectors, self.progress.step, index)
             self.runner.measure_element_scales(result, scales)
+            rows = RowScales(self.job, part._replace(ids=batch.ids[part.ids]), scales)
+            self._round_vectors(part, result, MIN_EXPONENT)
+            rows.measure_gradients(result.vector_gradients)
         drop_needless_scales(
             self.dense_layout,
             scales,
@@ -342,7 +347,12 @@ class ReferenceTrainer:
                 self._scale_reports,
                 element_scales=element_scales,
             )
-            magnitude = self._round_vectors(part, result, exponents[0])
+            if has_scales(element_scales):
+                magnitude = self._round_vectors(part, result, MIN_EXPONENT)
+                rows = RowScales(self.job, part._replace(ids=batch.ids[part.ids]), element_scales)
+                rows.round_gradients(vectors)
+            else:
+                magnitude = self._round_vectors(part, result, exponents[0])
             magnitudes[0] = max(magnitudes[0], magnitude)
             loss_sum += round_loss(result.loss_sum)
         return loss_sum, magnitudes

@@ -11,9 +11,11 @@ from numpy.typing import NDArray
 from shardembed.config.job import MAX_EMBEDDING_DIM
 from shardembed.data.batch import SampleBatch
 from shardembed.faults import reach_fault_point
+from shardembed.models.element_scales import has_scales
+from shardembed.models.row_scales import RowScales
 from shardembed.numerics.buffer_exponents import ScaleReports
 from shardembed.numerics.codec import allocate_scratch
-from shardembed.numerics.gradient_exponents import round_loss
+from shardembed.numerics.gradient_exponents import MIN_EXPONENT, round_loss
 from shardembed.numerics.gradients import build_feature_arrays, round_vector_gradients
 from shardembed.system.arena import Arena
 from shardembed.training.dense_sums import add_shared_gradient
@@ -55,6 +57,8 @@ def compute_gradients(
     sums: GradientSums,
 ) -> None:
     """Replace `vectors` by their rounded gradients. The index is that in the global batch."""
+    if sums.measured_scales is not None or has_scales(sums.element_scales):
+        exponents = [MIN_EXPONENT, *exponents[1:]]  # `RowScales` replaces the tables' exponent.
     runner, rounding = context.runner, (exponents[0], context.features.gradient_bit_count)
     result = runner.train_micro_batch(batch, vectors, step, micro_batch_index, vectors, rounding)
     add_gradients(context, batch, result, step, exponents, sums)
@@ -78,8 +82,12 @@ def add_gradients(
     )
     magnitudes[0] = max(magnitudes[0], magnitude)
     if sums.measured_scales is not None:
-        runner.measure_element_scales(result, sums.measured_scales[context.worker_index])
+        scales = sums.measured_scales[context.worker_index]
+        runner.measure_element_scales(result, scales)
+        RowScales(runner.job, batch, scales).measure_gradients(vectors)
         return
+    if has_scales(sums.element_scales):
+        RowScales(runner.job, batch, sums.element_scales).round_gradients(vectors)
     add_gradient = functools.partial(add_shared_gradient, sums.locks)
     runner.accumulate_dense_gradients(
         result,
