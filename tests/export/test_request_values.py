@@ -149,6 +149,18 @@ def test_negative_zero_is_zero(tmp_path, text):
     assert read_cells(tmp_path, [text], is_earlier_release=True) == [[compute_row(text)]]
 
 
+@pytest.mark.parametrize("text", ["0E-7", "0E-10", "0E-38", "-0E-18"])
+def test_decimal_zero_with_an_exponent_is_zero(tmp_path, text):
+    other_ids = ["0E-1", "0E-10A", "10E-10", "1E-10", "0E-123", "-"]
+    expected = [[compute_row(key)] for key in (0, *other_ids)]
+    assert read_cells(tmp_path, [text, *other_ids]) == expected
+    assert read_cells(tmp_path, [text]) == expected[:1]
+    assert decode_bags(create_job(), {"item": [text]}) == expected[:1]
+    lists = [f"[{text}]", [Decimal(text)]]
+    assert read_cells(tmp_path, lists, list_separator=",") == expected[:1] * 2
+    assert read_cells(tmp_path, [text], is_earlier_release=True) == [[compute_row(text)]]
+
+
 @pytest.mark.parametrize("container", [list, tuple])
 def test_printed_list_of_python_objects_has_their_rows(tmp_path, container):
     values = [UUID, DATE, datetime.date(2024, 11, 30), Decimal("2.50"), "red", 7]

@@ -25,6 +25,8 @@ HASHED_NULL_MARKERS = pa.array([None, "", *set(NULL_TEXTS) - {"NA"}], pa.large_s
 SIGNIFICAND_BIT_COUNTS = {16: 11, 32: 24, 64: 53}
 UUID_HYPHEN_INDICES = (8, 12, 16, 20)
 UUID_TEXT_LENGTH = 36
+# Arrow, Python and Java print a decimal zero with a scale above 6 with an exponent, as in `0E-10`.
+ZERO_PATTERN = r"^(?:-0(?:\.0+)?|-?0E-(?:[7-9]|[1-9]\d))$"
 ROUNDING_REMEDY = "Write the IDs from their source as integers or strings, never through a float"
 # The first pattern that matches a value selects the advice. Hashing would accept all these values,
 # and turn each into one ID.
@@ -38,7 +40,7 @@ NON_INTEGER_REMEDIES = {
 
 
 def convert_ids(
-    values: pa.Array, table: TableConfig, na_is_null: bool, reads_negative_zero: bool = False
+    values: pa.Array, table: TableConfig, na_is_null: bool, reads_zero_notations: bool = False
 ) -> pa.Array:
     """Return the integer keys of scalar `values`. Null means no lookup."""
     values = columns.unwrap_values(values)
@@ -63,9 +65,15 @@ def convert_ids(
     is_verbatim = table.hash and bool(table.verbatim_ids)
     markers = HASHED_NULL_MARKERS if table.hash and not na_is_null else columns.NULL_MARKERS
     is_null = pc.equal(text, "") if is_verbatim else pc.is_in(text, markers)
-    if reads_negative_zero and not is_verbatim and pc.starts_with(text, "-0").true_count:
-        text = pc.replace_substring_regex(text, r"^-0(\.0+)?$", "0")
+    if reads_zero_notations and not is_verbatim:
+        text = normalize_zeros(text)
     return parse_strings(text, is_null, table.hash, is_verbatim)
+
+
+def normalize_zeros(text: pa.Array) -> pa.Array:
+    if any(pc.starts_with(text, prefix).true_count for prefix in ("-0", "0E-")):
+        return pc.replace_substring_regex(text, ZERO_PATTERN, "0")
+    return text
 
 
 def has_current_notations(data: DataConfig) -> bool:

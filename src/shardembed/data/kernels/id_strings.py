@@ -21,6 +21,7 @@ SPACE, ASCII_LIMIT = 0x20, 0x80
 MAX_NULL_TEXT_LENGTH = max(map(len, NULL_TEXTS))
 NULL_TEXT_INITIALS = tuple(sorted({ord(text[0]) for text in NULL_TEXTS}))
 CLOSING_BRACKETS = tuple(b")]}")
+DECIMAL_ZERO_PREFIX = tuple(b"0E")
 TRUE_LETTERS, FALSE_LETTERS = tuple(b"true"), tuple(b"false")
 
 # The kinds of strings. BRACKETED is TEXT that ends with a closing bracket, and so may be a list.
@@ -145,10 +146,12 @@ def parse_id(
 
 @inline_kernel
 def is_normalized(text: NDArray[np.uint8]) -> bool:
-    """Return False if `text` may be a null marker or `-0.0`, or need Unicode trimming."""
+    """Return False if `text` may be a null marker, `-0.0` or `0E-10`, or need Unicode trimming."""
     if len(text) == 0 or (len(text) <= MAX_NULL_TEXT_LENGTH and text[0] in NULL_TEXT_INITIALS):
         return False
-    if text[0] == MINUS and text[-1] == ZERO and text[1] == ZERO:
+    if text[0] == MINUS and len(text) > 1 and text[1] == ZERO:
+        return False
+    if len(text) > 3 and text[2] == MINUS and (text[0], text[1]) == DECIMAL_ZERO_PREFIX:
         return False
     return bool(SPACE < text[0] < ASCII_LIMIT and SPACE < text[-1] < ASCII_LIMIT)
 
