@@ -183,3 +183,24 @@ def test_earlier_release_keeps_its_rules_for_printed_objects(tmp_path):
     assert read_cells(tmp_path, ["[Heat(1995)]"], list_separator=",") == bags[1:]
     with pytest.raises(InvalidJobError, match="id_notations"):
         create_job(id_notations="unrecorded")
+
+
+@pytest.mark.parametrize("separator", [",", None])
+@pytest.mark.parametrize(
+    "text", ["[ 1. nan  3.]", "[nan nan]", "[ True False]", "[1.e+00 2.e+04]", "[None 'a']"]
+)
+def test_printed_numpy_array_is_not_one_id(tmp_path, text, separator):
+    with pytest.raises(InvalidInputError, match=r"row 0 .*data\.list_separator"):
+        read_cells(tmp_path, [text], list_separator=separator)
+    expected = [[compute_row(text.strip("[ ]") if separator else text)]]
+    assert read_cells(tmp_path, [text], True, list_separator=separator) == expected
+
+
+def test_printed_numpy_booleans_and_nan_have_their_rows(tmp_path):
+    cells = ["[np.True_, np.False_]", "[True Lies, None 2 go]"]
+    expected = [list(map(compute_row, keys)) for keys in ([1, 0], ["True Lies", "None 2 go"])]
+    assert read_cells(tmp_path, cells, list_separator=",") == expected
+    arrays = ["[ 1. nan  0.]", "[ True False]"]
+    assert read_cells(tmp_path, arrays, list_separator=" ") == expected[:1] * 2
+    expected[0] = [compute_row("np.True_"), compute_row("np.False_")]
+    assert read_cells(tmp_path, cells, True, list_separator=",") == expected

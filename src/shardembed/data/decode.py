@@ -242,7 +242,7 @@ class SampleDecoder:
                 convert_ids,
                 table=table,
                 na_is_null=bool(data.na_is_null),
-                reads_zero_notations=has_current_notations(data),
+                uses_current_notations=has_current_notations(data),
             )
             if has_unrecorded_rules(table):
                 is_delimited = is_text or separator is not None or data.format in ("csv", "tsv")

@@ -18,7 +18,7 @@ from shardembed.config.null_markers import NULL_TEXTS
 from shardembed.data import columns
 from shardembed.data.columns import InvalidValueError, format_value, reject_values
 from shardembed.data.kernels import id_strings
-from shardembed.data.list_text import LIST_PATTERN
+from shardembed.data.list_text import CURRENT_LIST_PATTERN, LIST_PATTERN
 from shardembed.errors import InvalidJobError
 
 HASHED_NULL_MARKERS = pa.array([None, "", *set(NULL_TEXTS) - {"NA"}], pa.large_string())
@@ -40,7 +40,7 @@ NON_INTEGER_REMEDIES = {
 
 
 def convert_ids(
-    values: pa.Array, table: TableConfig, na_is_null: bool, reads_zero_notations: bool = False
+    values: pa.Array, table: TableConfig, na_is_null: bool, uses_current_notations: bool = False
 ) -> pa.Array:
     """Return the integer keys of scalar `values`. Null means no lookup."""
     values = columns.unwrap_values(values)
@@ -65,9 +65,10 @@ def convert_ids(
     is_verbatim = table.hash and bool(table.verbatim_ids)
     markers = HASHED_NULL_MARKERS if table.hash and not na_is_null else columns.NULL_MARKERS
     is_null = pc.equal(text, "") if is_verbatim else pc.is_in(text, markers)
-    if reads_zero_notations and not is_verbatim:
+    if uses_current_notations and not is_verbatim:
         text = normalize_zeros(text)
-    return parse_strings(text, is_null, table.hash, is_verbatim)
+    list_pattern = CURRENT_LIST_PATTERN if uses_current_notations else LIST_PATTERN
+    return parse_strings(text, is_null, table.hash, is_verbatim, list_pattern)
 
 
 def normalize_zeros(text: pa.Array) -> pa.Array:
@@ -133,7 +134,11 @@ def format_uuids(values: pa.UuidArray) -> pa.Array:
 
 
 def parse_strings(
-    text: pa.Array, is_null: pa.BooleanArray, is_hashed: bool, is_verbatim: bool
+    text: pa.Array,
+    is_null: pa.BooleanArray,
+    is_hashed: bool,
+    is_verbatim: bool,
+    list_pattern: str = LIST_PATTERN,
 ) -> pa.Array:
     """Return the keys of `text`, a large_string or large_binary array."""
     _, offset_buffer, character_buffer = text.buffers()
@@ -149,11 +154,11 @@ def parse_strings(
     is_valid = pc.invert(is_null.fill_null(True))
     if kinds.max() > (id_strings.TEXT if is_hashed else id_strings.INTEGER):
         kinds[~is_valid.to_numpy(zero_copy_only=False)] = id_strings.INTEGER
-        check_strings(text, kinds, is_hashed)
+        check_strings(text, kinds, is_hashed, list_pattern)
     return pa.Array.from_buffers(pa.int64(), len(keys), [is_valid.buffers()[1], pa.py_buffer(keys)])
 
 
-def check_strings(text: pa.Array, kinds: np.ndarray, is_hashed: bool) -> None:
+def check_strings(text: pa.Array, kinds: np.ndarray, is_hashed: bool, list_pattern: str) -> None:
     """Raise InvalidValueError for a string that does not identify exactly one row."""
     reject_values(
         text,
@@ -163,7 +168,7 @@ def check_strings(text: pa.Array, kinds: np.ndarray, is_hashed: bool) -> None:
     if (kinds == id_strings.BRACKETED).any():
         reject_values(
             text,
-            pc.match_substring_regex(text, LIST_PATTERN),
+            pc.match_substring_regex(text, list_pattern),
             "is a list where one ID is expected. Set data.list_separator for a column of lists"
             + (", or verbatim_ids = true for the table if this is one ID" if is_hashed else ""),
         )

@@ -21,6 +21,13 @@ ENCLOSURE_PATTERN = (
 NUMBER = r"-?\d+(?:\.\d+)?(?:[eE][-+]?\d+)?"
 # NumPy prints the element 3 as `np.int64(3)` in a Python list, and as `3.` in a float array.
 NUMPY_SCALAR_PATTERN = r"^(?:np\.\w+\((.*)\)|(-?\d+)\.)$"
+# NumPy separates the elements of an array by whitespace, as in `[ 1. nan  3.]`.
+NUMPY_ELEMENT = r"(?:-?\d+(?:\.\d*(?:e[-+]\d+)?)?|nan|-?inf|True|False|None|<NA>|b?'[^']*')"
+NUMPY_ELEMENTS = rf"{NUMPY_ELEMENT}(?:\s+{NUMPY_ELEMENT})+"
+CURRENT_LIST_PATTERN = rf"{LIST_PATTERN}|^\[\s*{NUMPY_ELEMENTS}\s*\]$"
+SEPARATOR_PROBLEM = (
+    "is part of a list with another separator than data.list_separator. Correct that setting"
+)
 QUOTED_ELEMENT_PATTERN = r"""^[ub]?(?:'([^'\\]*)'|"([^"\\]*)")$"""
 TRUNCATION_PROBLEM = (
     "has an ellipsis: the list was truncated when it was printed. Write all of its elements"
@@ -33,9 +40,7 @@ ELEMENT_PROBLEMS = {
         "separator than data.list_separator. Correct that setting, or use a Parquet list column"
     ),
     r"^[\[{(]": "is an element of a nested list. Write a flat list",
-    r"[,;|]|^-?[\d.]+(?:\s+-?[\d.]+)+$": (
-        "is part of a list with another separator than data.list_separator. Correct that setting"
-    ),
+    r"[,;|]|^-?[\d.]+(?:\s+-?[\d.]+)+$": SEPARATOR_PROBLEM,
 }
 # Python prints the elements of a list with `repr`. The month and the day are padded first.
 OBJECT_REPLACEMENTS = {
@@ -45,6 +50,7 @@ OBJECT_REPLACEMENTS = {
     r"\bdatetime\.date\((\d{4}), (\d\d), (\d\d)\)": r"'\1-\2-\3'",
 }
 OBJECT_PROBLEMS = {
+    rf"^{NUMPY_ELEMENTS}$": SEPARATOR_PROBLEM,
     r"""^(?:[A-Za-z_][\w.]*\([ub]?['"]|datetime\.\w+\()""": (
         "is the source text of an object. Convert the elements to strings before printing the list"
     ),
@@ -128,6 +134,8 @@ def unquote_elements(elements: pa.Array, reads_objects: bool) -> pa.Array:
     """Remove the quotes of list elements. Raise InvalidValueError for an ambiguous element."""
     elements = columns.trim_text(elements)
     elements = pc.replace_substring_regex(elements, NUMPY_SCALAR_PATTERN, r"\1\2")
+    if reads_objects and pc.starts_with(elements, "np.").true_count:
+        elements = pc.replace_substring_regex(elements, r"^np\.(True|False)_$", r"\1")
     is_quoted = pc.match_substring_regex(elements, QUOTED_ELEMENT_PATTERN)
     unquoted = pc.if_else(is_quoted, None, elements)
     for pattern, problem in (ELEMENT_PROBLEMS | (OBJECT_PROBLEMS if reads_objects else {})).items():
