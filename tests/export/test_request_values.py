@@ -204,3 +204,20 @@ def test_printed_numpy_booleans_and_nan_have_their_rows(tmp_path):
     assert read_cells(tmp_path, arrays, list_separator=" ") == expected[:1] * 2
     expected[0] = [compute_row("np.True_"), compute_row("np.False_")]
     assert read_cells(tmp_path, cells, True, list_separator=",") == expected
+
+
+@pytest.mark.parametrize("separator", [None, ","])
+@pytest.mark.parametrize("value", [b"US  ", b"None", b"true", b"7.00", b"[1,2]", bytearray(b" a")])
+def test_bytes_keep_their_row_beside_other_types(value, separator):
+    job = create_job(list_separator=separator)
+    for other in ("", "red", 7, 3.0, DATE):
+        for cells in ([value, other], [[value], None, [other]]):
+            expected = [decode_bags(job, {"item": [cell]})[0] for cell in cells]
+            assert decode_bags(job, {"item": cells}) == expected
+
+
+def test_bytes_and_strings_are_refused_only_if_both_need_their_type():
+    job = create_job()
+    assert decode_bags(job, {"item": [b"US", " US", "None"]}) == [[compute_row("US")]] * 2 + [[]]
+    with pytest.raises(InvalidInputError, match="Give all values one type"):
+        decode_bags(job, {"item": [b"US  ", "None"]})

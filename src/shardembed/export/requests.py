@@ -16,11 +16,11 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from shardembed.config.job import Job
+from shardembed.config.job import Job, TableConfig
 from shardembed.data import columns
 from shardembed.data.batch import SampleBatch
 from shardembed.data.decode import SampleDecoder, check_columns
-from shardembed.data.ids import has_current_notations
+from shardembed.data.ids import convert_ids, has_current_notations
 from shardembed.data.list_text import split_text
 from shardembed.errors import InvalidInputError
 
@@ -39,6 +39,7 @@ INTEGER_TYPES = {int, *(np.dtype(code).str for code in np.typecodes["AllInteger"
 FLOAT_TYPES = {float, *(np.dtype(code).str for code in np.typecodes["Float"])}
 # Arrow converts a subclass like its base class. A datetime is also a date, so it comes first.
 BASE_TYPES = (str, bytes, dict, datetime.datetime, datetime.date, decimal.Decimal)
+HASHED_TABLE = TableConfig(name="ids", num_embeddings=1, embedding_dim=1, hash=True)
 
 Splitter = Callable[[pa.Array], pa.Array]
 
@@ -151,8 +152,36 @@ def convert_values(values: Any, split: Splitter | None) -> pa.Array | pa.Chunked
     cells = [np.asarray(cell) if hasattr(cell, "__dlpack__") else cell for cell in values]
     cells = [cell[()] if isinstance(cell, np.ndarray) else cell for cell in cells]
     if not any(isinstance(cell, LIST_TYPES) for cell in cells):
-        return pa.array(map(format_scalar, cells), pa.string())
-    return pa.array([format_list(cell, split) for cell in cells], pa.list_(pa.string()))
+        strings = list(map(format_scalar, cells))
+        # With `data.list_separator`, a binary column is text too.
+        return pa.array(strings, pa.string() if split else select_string_type(strings))
+    lists = [format_list(cell, split) for cell in cells]
+    elements = list(itertools.chain.from_iterable(filter(None, lists)))
+    return pa.array(lists, pa.list_(select_string_type(elements)))
+
+
+def select_string_type(values: Sequence[str | bytes | None]) -> pa.DataType:
+    """Return a type in which each value keeps its key: bytes are verbatim, and text is parsed."""
+    binary_values = [value for value in values if isinstance(value, bytes)]
+    if not binary_values or has_type_independent_keys(binary_values):
+        return pa.string()
+    if has_type_independent_keys([value for value in values if isinstance(value, str)]):
+        return pa.binary()
+    raise TypeError(
+        "some bytes would be other IDs as strings, and some strings as bytes. "
+        "Give all values one type"
+    )
+
+
+def has_type_independent_keys(values: Sequence[str | bytes]) -> bool:
+    try:
+        text_keys, binary_keys = (
+            convert_ids(pa.array(values, data_type), HASHED_TABLE, True, True)
+            for data_type in (pa.string(), pa.binary())
+        )
+    except (*CONVERSION_ERRORS, columns.InvalidValueError):
+        return False
+    return bool(text_keys.equals(binary_keys))
 
 
 def convert_structs(cells: list[Any], split: Splitter | None) -> pa.Array:
@@ -210,7 +239,7 @@ def find_plain_type(values: Any) -> pa.DataType | None:
     return None if element_type is None else pa.list_(element_type)
 
 
-def format_list(cell: Any, split: Splitter | None) -> list[str | None] | None:
+def format_list(cell: Any, split: Splitter | None) -> list[str | bytes | None] | None:
     if isinstance(cell, LIST_TYPES):
         return list(map(format_scalar, cell))
     if (text := format_scalar(cell)) is None:
@@ -218,7 +247,7 @@ def format_list(cell: Any, split: Splitter | None) -> list[str | None] | None:
     return split(pa.array([text]))[0].as_py() if split else [text]
 
 
-def format_scalar(value: Any) -> str | None:
+def format_scalar(value: Any) -> str | bytes | None:
     if isinstance(value, np.datetime64) and (np.isnat(value) or value.dtype == "datetime64[D]"):
         value = value.item()
     if is_missing(value) or (isinstance(value, decimal.Decimal) and value.is_nan()):
@@ -231,8 +260,8 @@ def format_scalar(value: Any) -> str | None:
         value = int(value)
     if isinstance(value, int | np.integer | np.bool_):
         return str(int(value))
-    if isinstance(value, bytes):
-        return value.decode()
+    if isinstance(value, bytes | bytearray | memoryview):
+        return bytes(value)
     if isinstance(value, str):
         return str.__str__(value)  # `str` returns the name of a member of an Enum.
     is_date = type(value) is datetime.date
