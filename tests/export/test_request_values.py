@@ -221,3 +221,18 @@ def test_bytes_and_strings_are_refused_only_if_both_need_their_type():
     assert decode_bags(job, {"item": [b"US", " US", "None"]}) == [[compute_row("US")]] * 2 + [[]]
     with pytest.raises(InvalidInputError, match="Give all values one type"):
         decode_bags(job, {"item": [b"US  ", "None"]})
+
+
+@pytest.mark.parametrize("dtype", [np.int64, np.float32, str, bytes, object])
+def test_masked_elements_are_null(dtype):
+    mask = [[False, True], [False, False], [True, True]]
+    ids = np.ma.array(np.array([[3, -1], [5, 8], [-1, -1]]).astype(dtype), mask=mask)
+    job, expected = create_job(), [[compute_row(3)], [compute_row(5), compute_row(8)], []]
+    for column in (ids, list(ids), list(map(list, ids))):
+        assert decode_bags(job, {"item": column}) == expected
+        assert decode_bags(job, {"item": column[2:]}) == [[]]
+        assert decode_bags(job, {"item": [*column, ["3"]]}) == [*expected, expected[0]]
+    assert decode_bags(job, {"item": list(ids[0])}) == [expected[0], []]
+    assert decode_row_ids(job, job.tables[0], ids[1], True)[0].tolist() == expected[1]
+    with pytest.raises(InvalidInputError, match="without nulls"):
+        decode_row_ids(job, job.tables[0], ids[0], True)

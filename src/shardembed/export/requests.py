@@ -138,7 +138,7 @@ def convert_values(values: Any, split: Splitter | None) -> pa.Array | pa.Chunked
     value_types = set[Any]()
     if plain_type is None and has_python_objects(values):
         if str(getattr(values, "dtype", "")) != "category":
-            values = [None if is_missing(value) else value for value in values]
+            values = [None if is_missing(value) else replace_masked(value) for value in values]
         value_types = set(iterate_value_types(values))
     if value_types == {dict}:
         return convert_structs(list(values), split)
@@ -182,6 +182,15 @@ def has_type_independent_keys(values: Sequence[str | bytes]) -> bool:
     except (*CONVERSION_ERRORS, columns.InvalidValueError):
         return False
     return bool(text_keys.equals(binary_keys))
+
+
+def replace_masked(value: Any) -> Any:
+    """Replace masked elements by None. Arrow ignores the mask of an array inside a list."""
+    if isinstance(value, np.ma.MaskedArray):
+        if not np.ma.is_masked(value):
+            return np.asarray(value)
+        return list(map(replace_masked, value)) if value.ndim else None
+    return list(map(replace_masked, value)) if isinstance(value, list | tuple) else value
 
 
 def convert_structs(cells: list[Any], split: Splitter | None) -> pa.Array:

@@ -21,7 +21,7 @@ def convert_to_arrow(ids: Any) -> tuple[pa.Array | pa.ChunkedArray, int]:
     if isinstance(ids, str | bytes):
         raise InvalidInputError(f"ids must be a sequence of IDs, such as [{format_value(ids)}]")
     try:
-        ids = np.asarray(ids) if hasattr(ids, "__array__") else list(ids)
+        ids = np.asanyarray(ids) if hasattr(ids, "__array__") else list(ids)
         values = convert_values(ids, None)
     except CONVERSION_ERRORS as error:
         raise InvalidInputError(f"ids must be a sequence of IDs: {error}") from None
