@@ -236,3 +236,9 @@ def test_masked_elements_are_null(dtype):
     assert decode_row_ids(job, job.tables[0], ids[1], True)[0].tolist() == expected[1]
     with pytest.raises(InvalidInputError, match="without nulls"):
         decode_row_ids(job, job.tables[0], ids[0], True)
+
+
+@pytest.mark.parametrize("value", [np.int64(5), 5.0, "5"])
+def test_sets_may_have_different_element_types(value):
+    expected = [[compute_row(3)], [compute_row(5)], [], []]
+    assert decode_bags(create_job(), {"item": [{3}, {value}, set(), None]}) == expected

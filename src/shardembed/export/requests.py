@@ -27,7 +27,7 @@ from shardembed.errors import InvalidInputError
 # The rows that are decoded or copied at once, which bounds the memory used besides the result.
 CHUNK_ROW_COUNT = 8192
 CONVERSION_ERRORS = (pa.ArrowException, OverflowError, TypeError, ValueError)
-LIST_TYPES = (list, tuple, np.ndarray)
+LIST_TYPES = (list, tuple, set, np.ndarray)
 PLAIN_TYPES: dict[frozenset[type], pa.DataType] = {
     frozenset(): pa.null(),
     frozenset([int]): pa.int64(),
@@ -221,7 +221,7 @@ def iterate_value_types(values: Iterable[Any]) -> Iterator[Any]:
             continue
         if isinstance(value, np.ndarray | np.generic) and value.dtype.kind != "O":
             yield {"S": bytes, "U": str}.get(value.dtype.kind, value.dtype.str)
-        elif isinstance(value, (*LIST_TYPES, set)):
+        elif isinstance(value, LIST_TYPES):
             yield from iterate_value_types(value)
         elif isinstance(value, bytearray | memoryview):
             yield bytes
