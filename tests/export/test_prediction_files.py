@@ -168,3 +168,24 @@ def test_kept_numbers_of_differing_kinds_keep_their_text(tmp_path):
     assert {name: " ".join(row[name] for row in rows) for name in cases} == {
         name: case[2] for name, case in cases.items()
     }
+
+
+def test_kept_struct_fields_stay_integers_beside_whole_floats(tmp_path):
+    write_sharded_export(tmp_path / "model", create_job(tmp_path))
+    large_id = 2**60 + 1
+    expected = {
+        "integer_first": [{"id": large_id}, {"id": 7.0}],
+        "float_first": [{"id": 7.0}, {"id": large_id}],
+        "both": [{"a": large_id, "b": 7.0}, {"a": 7.0, "b": large_id}],
+        "fraction": [{"id": 7}, {"id": 0.5}],
+        "other_fraction": [{"id": large_id, "bid": 0.5}, {"id": 7.0, "bid": 2}],
+        "nested": [[{"a": {"ids": [large_id]}}], [{"a": {"ids": [7.0]}}, None]],
+    }
+    for index in range(2):
+        samples = pq.read_table(tmp_path / "eval")[:1]
+        for name, values in expected.items():
+            samples = samples.append_column(name, pa.array([values[index]]))
+        pq.write_table(samples, tmp_path / f"requests-{index}.parquet")
+    options = [f"--keep={name}" for name in expected] + ["--output", tmp_path / "scores.parquet"]
+    run_command("predict", tmp_path / "model", tmp_path / "requests-*.parquet", *options)
+    assert pq.read_table(tmp_path / "scores.parquet").select(list(expected)).to_pydict() == expected

@@ -1,10 +1,12 @@
 """The types of the columns that `predict` copies from input files whose types may differ."""
 
+import functools
 from collections.abc import Sequence
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from shardembed.data.columns import is_any_list
 from shardembed.errors import InvalidInputError
 
 CAST_ERRORS = (pa.ArrowInvalid, pa.ArrowNotImplementedError, pa.ArrowTypeError)
@@ -38,13 +40,33 @@ def get_leaf_type(data_type: pa.DataType) -> pa.DataType:
     return data_type
 
 
+def restore_integer_types(common_type: pa.DataType, file_type: pa.DataType) -> pa.DataType:
+    """Return `common_type` with 64-bit integers for the floats that are integers in `file_type`."""
+    if pa.types.is_floating(common_type) and pa.types.is_integer(file_type):
+        return pa.uint64() if file_type == pa.uint64() else pa.int64()
+    if pa.types.is_struct(common_type) and pa.types.is_struct(file_type):
+        field_types = {field.name: field.type for field in file_type}
+        return pa.struct(
+            each.with_type(restore_integer_types(each.type, field_types.get(each.name, pa.null())))
+            for each in common_type
+        )
+    if is_any_list(common_type) and is_any_list(file_type):
+        value_type = restore_integer_types(common_type.value_type, file_type.value_type)
+        return common_type if value_type == common_type.value_type else pa.large_list(value_type)
+    return common_type
+
+
 def list_column_types(types: Sequence[pa.DataType]) -> list[pa.DataType]:
     """Between kinds of numbers the values decide, since pandas stores nullable IDs as floats."""
     common_type = find_common_type(types)
     leaves = [leaf for leaf in map(get_leaf_type, types) if not pa.types.is_null(leaf)]
     kinds = {next(filter(lambda is_kind: is_kind(leaf), NUMBER_KINDS), None) for leaf in leaves}
     if None in kinds or len(kinds) < 2:
-        return [common_type]
+        # Only the fields of a struct can still have several kinds.
+        integer_type = functools.reduce(restore_integer_types, types, common_type)
+        file_types = [restore_integer_types(common_type, each) for each in types]
+        candidates = dict.fromkeys([integer_type, *file_types])
+        return [*(each for each in candidates if each != common_type), common_type]
     exact_types = [each for each in types if not pa.types.is_floating(get_leaf_type(each))]
     scales = [leaf.scale for leaf in leaves if pa.types.is_decimal(leaf)]
     decimal_types = [pa.decimal128(MAX_DECIMAL_PRECISION, max(scales))] if scales else []
