@@ -267,7 +267,7 @@ class ExportedModel:
 
 @contextlib.contextmanager
 def isolate_torch_state(restores_generator: bool = True) -> Iterator[None]:
-    """Use one thread as in training, then restore the caller's thread count and random state.
+    """Use one thread and no autocast as in training, then restore these and the random state.
 
     Restoring the generator also undoes the draws of other threads.
     """
@@ -276,7 +276,10 @@ def isolate_torch_state(restores_generator: bool = True) -> Iterator[None]:
     thread_count = torch.get_num_threads()
     torch.set_num_threads(1)
     try:
-        with torch.random.fork_rng(devices=[], enabled=restores_generator):
+        with (
+            torch.random.fork_rng(devices=[], enabled=restores_generator),
+            torch.autocast("cpu", enabled=False),
+        ):
             yield
     finally:
         torch.set_num_threads(thread_count)

@@ -34,7 +34,8 @@ def run_program(
     dense, pooled, counts, *sequences = (
         pad_samples(tensor, padded_count) for tensor in tensors + sequences
     )
-    return program(dense, pooled, counts, tuple(sequences))[: batch.sample_count].numpy()
+    with torch.autocast("cpu", enabled=False):
+        return program(dense, pooled, counts, tuple(sequences))[: batch.sample_count].numpy()
 
 
 def pad_samples(tensor: Tensor, sample_count: int) -> Tensor:
