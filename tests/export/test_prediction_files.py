@@ -2,6 +2,7 @@ import csv
 import io
 import json
 import os
+import uuid
 from decimal import Decimal
 from unittest import mock
 
@@ -189,3 +190,15 @@ def test_kept_struct_fields_stay_integers_beside_whole_floats(tmp_path):
     options = [f"--keep={name}" for name in expected] + ["--output", tmp_path / "scores.parquet"]
     run_command("predict", tmp_path / "model", tmp_path / "requests-*.parquet", *options)
     assert pq.read_table(tmp_path / "scores.parquet").select(list(expected)).to_pydict() == expected
+
+
+@pytest.mark.parametrize("value", [uuid.UUID(int=7), uuid.UUID(int=2**127)])
+def test_kept_uuid_beside_strings_becomes_its_text(tmp_path, value):
+    write_sharded_export(tmp_path / "model", create_job(tmp_path))
+    for index, column in enumerate([pa.array([value.bytes, None], pa.uuid()), [["a", "b"]]]):
+        samples = pq.read_table(tmp_path / "eval")[:2].append_column("key", column)
+        pq.write_table(samples, tmp_path / f"requests-{index}.parquet")
+    options = ["--keep=key", "--output", tmp_path / "scores.parquet"]
+    run_command("predict", tmp_path / "model", tmp_path / "requests-*.parquet", *options)
+    keys = pq.read_table(tmp_path / "scores.parquet")["key"]
+    assert keys.to_pylist() == [str(value), None, "a", "b"]

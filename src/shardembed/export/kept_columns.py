@@ -7,6 +7,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from shardembed.data.columns import is_any_list
+from shardembed.data.ids import format_uuids
 from shardembed.errors import InvalidInputError
 
 CAST_ERRORS = (pa.ArrowInvalid, pa.ArrowNotImplementedError, pa.ArrowTypeError)
@@ -114,6 +115,8 @@ def cast_column(column: pa.ChunkedArray, data_type: pa.DataType) -> pa.ChunkedAr
     is_formatted = data_type != column.type and data_type in (pa.float64(), pa.string())
     if is_formatted and pa.types.is_floating(column.type):
         column = format_floats(column)
+    elif is_formatted and isinstance(column.type, pa.UuidType) and len(column):
+        column = pa.chunked_array([format_uuids(column.combine_chunks())])
     return column.cast(data_type)
 
 
