@@ -12,6 +12,7 @@ from shardembed.config.loader import load_job
 from shardembed.data import parquet
 from shardembed.errors import InvalidJobError
 from shardembed.export import provenance
+from shardembed.export.rollback import describe_history
 from shardembed.reference.trainer import run_reference
 from tests.support.nights import Nights
 
@@ -275,3 +276,26 @@ def test_growing_directory_continues_after_a_job_without_steps(request, fixture_
             pattern = f"night-[0-{1 + has_new_file}]-train.parquet"
             nights.run_job(job_path, "training.max_steps=0", f"data.train={pattern}")
         assert nights.run_job(job_path)["committed_samples"] == 256 * (night_index + 1)
+
+
+@pytest.mark.parametrize("fixture_name", ["nights", "upgraded_nights"])
+@pytest.mark.parametrize("has_new_feature", [False, True])
+@pytest.mark.parametrize("has_same_files", [False, True])
+def test_replaced_model_is_republished_only_on_the_published_files(
+    request, new_feature_settings, fixture_name, has_new_feature, has_same_files
+):
+    nights = request.getfixturevalue(fixture_name)
+    first = nights.run_job(job_path := nights.write_job(sample_count=256))
+    later_path = job_path if has_same_files else nights.write_job(sample_count=256, warm_start=None)
+    second = nights.run_job(later_path, *(new_feature_settings if has_new_feature else ["seed=2"]))
+    assert nights.read_published_digest() == second["model_digest"] != first["model_digest"]
+    nights.run_job(job_path)
+    assert nights.read_published_digest() == (first if has_same_files else second)["model_digest"]
+
+
+@pytest.mark.parametrize("fixture_name", ["nights", "upgraded_nights"])
+def test_retry_on_a_restored_file_does_not_replace_a_later_night(request, fixture_name):
+    nights = request.getfixturevalue(fixture_name)
+    nights.sections |= {"warm_start": None}
+    run_equal_footers(nights, [(0,), (1,), (0,)], {})
+    assert len(describe_history(nights.output_directory)) == 2

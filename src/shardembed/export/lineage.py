@@ -31,7 +31,13 @@ from shardembed.export.model_identity import (
     is_same_model,
     list_retry_keys,
 )
-from shardembed.export.provenance import Ancestor, Provenance, build_provenance, hash_document
+from shardembed.export.provenance import (
+    Ancestor,
+    Provenance,
+    build_provenance,
+    describe_training,
+    hash_document,
+)
 from shardembed.export.training_window import TrainingWindow
 from shardembed.export.warm_start import list_loaded_names
 from shardembed.models.layout import DenseLayout
@@ -338,7 +344,26 @@ def describe_replacement(url: str, model_digest: str | None, commit_time: float)
     return format_refusal(url, is_withdrawn=False) if is_replaced else None
 
 
+def has_same_training_files(job: Job, provenance: Provenance, index: ExportIndex) -> bool:
+    """Compare the training files of `job` with those of `index`, by its most exact record."""
+    patterns = [get_patterns(redact_exported_job(each), "train") for each in (job, index.job)]
+    if (other := index.provenance) is None:  # An import has no steps, and no training files.
+        return index.progress.step > 0 and patterns[0] == patterns[1]
+    # The content checksum of a Parquet file covers only the columns that its job reads.
+    has_other_columns = set(job.get_column_names()) != set(index.job.get_column_names())
+    if other.file_hashes:
+        has_same_footers = other.footer_hashes == provenance.footer_hashes
+        return other.file_hashes == provenance.file_hashes or (
+            has_other_columns and has_same_footers
+        )
+    # Release 0.4.0 recorded the files only as a part of `training_hash`.
+    inputs = (*describe_training(index.job, index.dense_layout), provenance.samples_hash)
+    has_same_samples = hash_document(inputs) == other.training_hash
+    return has_same_samples or (has_other_columns and patterns[0] == patterns[1])
+
+
 def is_result_replaced(
+    job: Job,
     published: ExportIndex,
     provenance: Provenance,
     identity: ModelIdentity,
@@ -360,7 +385,7 @@ def is_result_replaced(
     if other and contains_model(other.ancestors, identity):
         return True
     # A retry without its state. On the files of `published`, it is a return to earlier settings.
-    if has_known_digest and not (other and other.file_hashes == provenance.file_hashes):
+    if has_known_digest and not has_same_training_files(job, provenance, published):
         return True
     # The jobs are unrelated, and the output has never had this result. Only clocks remain.
     is_later_job = other is None or other.get_order() > provenance.get_order()
@@ -430,7 +455,7 @@ def describe_outdated_result(
         and any(each.model_digest == digest for each in publication.results)
     )
     history = (False, False) if is_correction else (bool(digests), has_known_digest)
-    if is_result_replaced(state.published, provenance, identity, *history):
+    if is_result_replaced(job, state.published, provenance, identity, *history):
         return format_refusal(url, is_withdrawn=False)
     return None
 

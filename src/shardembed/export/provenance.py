@@ -51,6 +51,8 @@ class Provenance(Struct, frozen=True):
     footer_hashes: bytes = b""
     # With `training.max_steps = 0`, the window of the latest ancestor that had steps.
     inherited_window: TrainingWindow | None = None
+    # The part of `training_hash` that covers the training files. None before release 0.4.1.
+    samples_hash: str | None = None
 
     def get_order(self) -> tuple[float, float]:
         """Return a key that sorts jobs by their start. Clocks decide only if the jobs overlap."""
@@ -124,6 +126,20 @@ def hash_footers(listing: Listing) -> bytes:
     return hash_keys((file.size, file.checksum) for file in listing.files if file.extent_runs)
 
 
+def describe_training(
+    job: Job, dense_layout: DenseLayout, arithmetic: dict[str, str] | None = None
+) -> tuple[object, ...]:
+    """Return the inputs of `Provenance.training_hash`, except for the training files."""
+    settings = dict(arithmetic or describe_arithmetic(job))
+    del settings["training.portable_arithmetic"]  # A retry on other CPU types enables it.
+    sources = dense_layout.code.sources if dense_layout.code else {}
+    return (
+        settings,
+        (job.training.epochs, job.training.max_steps, job.warm_start is not None),
+        {name: fingerprint.syntax_hash for name, fingerprint in sources.items()},
+    )
+
+
 def build_provenance(
     job: Job,
     dense_layout: DenseLayout,
@@ -136,15 +152,8 @@ def build_provenance(
 
     `arithmetic` describes the job as it was loaded, if it has since taken over unrecorded settings.
     """
-    settings = dict(arithmetic or describe_arithmetic(job))
-    del settings["training.portable_arithmetic"]  # A retry on other CPU types enables it.
-    sources = dense_layout.code.sources if dense_layout.code else {}
     train_hash, evaluation_hash = map(hash_samples, listings)
-    definition = (
-        settings,
-        (job.training.epochs, job.training.max_steps, job.warm_start is not None),
-        {name: fingerprint.syntax_hash for name, fingerprint in sources.items()},
-    )
+    definition = describe_training(job, dense_layout, arithmetic)
     train_keys, evaluation_keys = (set(map(get_content_key, each.files)) for each in listings)
     is_in_sample = not job.data.eval_fraction and train_keys == evaluation_keys
     return Provenance(
@@ -155,4 +164,5 @@ def build_provenance(
         file_hashes=hash_files(listings[0]),
         loss_values=loss_values,
         footer_hashes=hash_footers(listings[0]),
+        samples_hash=train_hash,
     )
