@@ -40,13 +40,17 @@ def train_elsewhere(nights, job_path, name, *overrides):
     return ExportDirectory(nights.directory / name).read_index()
 
 
-def withdraw_result(nights, index, stop_reason):
-    """Publish other weights as the result of the job of `index`, and roll them back."""
+def publish_result(nights, index, stop_reason):
+    """Publish other weights as the result of the job of `index`."""
     trainer = ReferenceTrainer(index.job)
     trainer.dense_layout = index.dense_layout
     trainer.dense_values[0, 0] += 0.5
     summary = Summary(model_digest=trainer.get_digest(), stop_reason=stop_reason)
     trainer.export_model(str(nights.output_directory), summary, index.provenance)
+
+
+def withdraw_result(nights, index, stop_reason):
+    publish_result(nights, index, stop_reason)
     restore_previous_export(nights.output_directory)
 
 
@@ -87,3 +91,18 @@ def test_corrected_job_is_another_model(nights, sections, overrides, values, is_
     (nights.directory / "nightly_model.py.txt").write_text(values)
     second = build_candidate(train_elsewhere(nights, job_path, "second"), stop_reason="deadline")
     assert is_publishable(second, nights) == is_corrected
+
+
+@pytest.mark.parametrize("stop_reason", ["deadline", "completed"])
+@pytest.mark.parametrize("has_same_files", [False, True])
+@pytest.mark.parametrize("is_descendant", [False, True])
+def test_retry_of_a_stopped_job_is_ordered_like_its_first_run(
+    nights, stop_reason, has_same_files, is_descendant
+):
+    job_path = nights.write_job(sample_count=256, warm_start=None)
+    publish_result(nights, train_elsewhere(nights, job_path, "first"), "deadline")
+    later_path = job_path if has_same_files else nights.write_job(sample_count=256, warm_start=None)
+    later = nights.run_job(later_path, "warm_start.path=model" if is_descendant else "seed=2")
+    assert nights.read_published_digest() == later["model_digest"]
+    retry = build_candidate(train_elsewhere(nights, job_path, "retry"), stop_reason=stop_reason)
+    assert is_publishable(retry, nights) == (has_same_files and not is_descendant)

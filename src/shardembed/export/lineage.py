@@ -366,12 +366,13 @@ def is_result_replaced(
     job: Job,
     published: ExportIndex,
     provenance: Provenance,
-    identity: ModelIdentity,
+    identities: Sequence[ModelIdentity],
     was_published: bool,
     has_known_digest: bool,
 ) -> bool:
     """Return whether `published` follows the result of the job with `provenance`.
 
+    `identities` has that result, and those of the job's other runs under the same deadline.
     `was_published` refers to a run with this job's state, and `has_known_digest` to any job.
     """
     other = published.provenance
@@ -382,7 +383,7 @@ def is_result_replaced(
         return True
     if contains_model(provenance.ancestors, identify_export(published)):
         return False
-    if other and contains_model(other.ancestors, identity):
+    if other and any(contains_model(other.ancestors, identity) for identity in identities):
         return True
     # A retry without its state. On the files of `published`, it is a return to earlier settings.
     if has_known_digest and not has_same_training_files(job, provenance, published):
@@ -448,14 +449,16 @@ def describe_outdated_result(
         return format_refusal(url, is_withdrawn=True)
     if state.published is None:
         return None
+    run_digests = {digest, *(each.model_digest for each in retried_results)}
+    identities = [identity._replace(digest=each) for each in run_digests]
     # A job without steps, or with a corrected `model.raw_outputs`, repeats a digest on purpose.
     has_known_digest = (
         job.training.max_steps != 0
-        and digest != state.published.model_digest
-        and any(each.model_digest == digest for each in publication.results)
+        and state.published.model_digest not in run_digests
+        and any(each.model_digest in run_digests for each in publication.results)
     )
     history = (False, False) if is_correction else (bool(digests), has_known_digest)
-    if is_result_replaced(job, state.published, provenance, identity, *history):
+    if is_result_replaced(job, state.published, provenance, identities, *history):
         return format_refusal(url, is_withdrawn=False)
     return None
 
