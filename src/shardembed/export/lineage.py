@@ -39,6 +39,7 @@ from shardembed.export.provenance import (
     hash_document,
 )
 from shardembed.export.training_window import TrainingWindow
+from shardembed.export.volumes import find_unmounted_path, read_directory_inodes
 from shardembed.export.warm_start import list_loaded_names
 from shardembed.models.layout import DenseLayout
 from shardembed.outages import is_outage
@@ -112,8 +113,11 @@ def is_oldest_export(url: str, export_id: str) -> bool:
 
 def record_warm_start(job: Job, provenance: Provenance, warm_start: ExportIndex) -> Provenance:
     is_oldest = job.warm_start and is_oldest_export(job.warm_start.path, warm_start.export_id)
+    inodes = read_directory_inodes(job.warm_start.path) if job.warm_start and not is_oldest else ()
     return msgspec.structs.replace(
-        provenance.add_ancestors(list_lineage(warm_start)), has_oldest_warm_start=bool(is_oldest)
+        provenance.add_ancestors(list_lineage(warm_start)),
+        has_oldest_warm_start=bool(is_oldest),
+        warm_start_inodes=inodes,
     )
 
 
@@ -506,8 +510,15 @@ def describe_withdrawn_warm_start(url: str, provenance: Provenance) -> str | Non
             return describe_withdrawn_ancestor(url, state, provenance)
         return None
     try:
-        return describe_withdrawn_ancestor(url, read_output_state(ExportDirectory(url)), provenance)
+        state = read_output_state(ExportDirectory(url))
     except InvalidExportError as error:
         if is_outage(error):
             raise
         return f"it is unknown whether its warm start was rolled back: {error}"
+    is_absent = not state.publication.exports
+    if is_absent and (path := find_unmounted_path(provenance.warm_start_inodes)):
+        return (
+            f"it is unknown whether its warm start was rolled back: {url} has no export, and "
+            f"{path} is not mounted or was replaced by an empty directory"
+        )
+    return describe_withdrawn_ancestor(url, state, provenance)

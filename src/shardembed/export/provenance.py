@@ -53,6 +53,8 @@ class Provenance(Struct, frozen=True):
     inherited_window: TrainingWindow | None = None
     # The part of `training_hash` that covers the training files. None before release 0.4.1.
     samples_hash: str | None = None
+    # Of `warm_start.path`, if a rollback there is possible. See `volumes.DirectoryInodes`.
+    warm_start_inodes: tuple[tuple[str, int], ...] = ()
 
     def get_order(self) -> tuple[float, float]:
         """Return a key that sorts jobs by their start. Clocks decide only if the jobs overlap."""
@@ -83,6 +85,7 @@ class Provenance(Struct, frozen=True):
             has_oldest_warm_start=stored.has_oldest_warm_start,
             initial_values_hash=stored.initial_values_hash,
             inherited_window=stored.inherited_window,
+            warm_start_inodes=stored.warm_start_inodes,
         )
 
     def add_ancestors(self, ancestors: tuple[Ancestor, ...]) -> "Provenance":
