@@ -100,3 +100,45 @@ def test_job_does_not_replace_the_model_of_a_later_job(nights):
     with pytest.raises(QualityGateError, match="started after this one"):
         run_reference(job, nights.output_directory, run_later_night)
     assert digests == [nights.read_published_digest()]
+
+
+def run_promoted_night(nights, job_path, output_name):
+    """Train into `output_name`, and copy that output to the warm start's location."""
+    run_reference(load_job(job_path), nights.directory / output_name)
+    shutil.copytree(nights.directory / output_name, nights.output_directory, dirs_exist_ok=True)
+
+
+def write_short_jobs(nights, job_count):
+    sections = {"export": {"max_log_loss_increase": "off"}}
+    return [nights.write_job(sample_count=256, **sections) for _ in range(job_count)]
+
+
+@pytest.mark.parametrize("output_names", [("first", "second", "third"), ("staging",) * 3])
+def test_retry_finds_its_result_in_an_output_without_its_warm_start(nights, output_names, caplog):
+    job_paths, output = write_short_jobs(nights, 3), nights.directory / output_names[0]
+    for index in range(2):
+        run_promoted_night(nights, job_paths[index], output_names[index])
+    run_reference(load_job(job_paths[2]), nights.directory / output_names[2])
+    expected = describe_history(output)
+    summary = run_reference(load_job(job_paths[0]), output)
+    assert describe_history(output) == expected and "Nothing was trained" in caplog.text
+    assert summary["model_digest"] == expected[0]["model_digest"]
+
+
+def test_pipeline_with_alternating_outputs_may_repeat_its_files(nights):
+    first_path, second_path = write_short_jobs(nights, 2)
+    digest = nights.run_job(first_path)["model_digest"]
+    run_reference(load_job(second_path), nights.directory / "second")
+    repeated = nights.run_job(first_path, "warm_start.path=second")
+    assert nights.read_published_digest() == repeated["model_digest"] != digest
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="The retry equals a deliberate replay"
+)
+def test_retry_of_an_earlier_night_into_a_new_output_is_refused(nights):
+    job_paths = write_short_jobs(nights, 2)
+    for job_path in job_paths:
+        run_promoted_night(nights, job_path, job_path.stem)
+    with pytest.raises(InvalidJobError, match="trained on twice"):
+        run_reference(load_job(job_paths[0]), nights.directory / "retry")

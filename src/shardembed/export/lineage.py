@@ -254,6 +254,13 @@ def find_in_output(warm_start: ExportIndex, output_url: str | None) -> ExportInd
     return published if is_same else None
 
 
+def find_descendant_in_output(result: Ancestor, output_url: str | None) -> ExportIndex | None:
+    """Return the published export if it is the model of `result`, or descends from it."""
+    published = read_published_index(output_url) if output_url else None
+    has_result = published and contains_model(list_lineage(published), identify_ancestor(result))
+    return published if has_result else None
+
+
 def has_replaced_own_warm_start(job: Job, warm_start: ExportIndex) -> bool:
     """An export that has not is another stage of a pipeline, unless it is in the job's output."""
     paths = zip(get_warm_start_paths(job), get_warm_start_paths(warm_start.job), strict=True)
@@ -296,7 +303,10 @@ def find_earlier_result(
         check_new_files(job, provenance, warm_start, output_url)
         return None
     published = find_in_output(warm_start, output_url)
-    if not (published or (is_result and has_replaced_own_warm_start(job, warm_start))):
+    is_same_stage = has_replaced_own_warm_start(job, warm_start)
+    if is_same_stage and step_count and not published:
+        published = find_descendant_in_output(result, output_url)
+    if not (published or (is_result and is_same_stage)):
         return None
     subject = "is" if is_result else "continues"
     origin = "a job with the same settings and training files"
