@@ -77,6 +77,8 @@ def load_rules():
 
 
 def is_match(expected, actual):
+    if isinstance(expected, str) and expected.startswith("*"):
+        return str(actual).endswith(expected[1:])
     return expected in str(actual) if isinstance(actual, Path) else expected == actual
 
 

@@ -216,7 +216,10 @@ def add_export(directory: ExportDirectory, state: OutputState, index: ExportInde
 
 
 def publish_index(
-    directory: ExportDirectory, index: ExportIndex, precondition: Precondition | None
+    directory: ExportDirectory,
+    index: ExportIndex,
+    precondition: Precondition | None,
+    check_writer: Callable[[], None],
 ) -> None:
     """Publish `index`, unless `precondition` refuses the state that it would replace."""
     change_id, export_id, swap_count = create_change_id(), index.export_id, 0
@@ -226,6 +229,7 @@ def publish_index(
         if export_id in map(get_export_id, tombstones):
             raise ExportError(f"another export to {directory.url} superseded export {export_id}")
         directory.check_file_sizes(index.get_files())
+        check_writer()
 
     while True:
         state = read_output_state(directory)

@@ -210,10 +210,12 @@ def publish_export(
     provenance: Provenance | None = None,
     precondition: Precondition | None = None,
     on_progress: Callable[[], None] = lambda: None,
+    check_writer: Callable[[], None] = lambda: None,
 ) -> None:
     """Make the `parts` of all hosts the directory's export, and apply `export.keep_count`.
 
     If `precondition` refuses the state of the output, the parts are deleted instead.
+    `check_writer` runs directly before each swap of `model.json`, and raises to prevent it.
     """
     if reason := find_inconsistency(layouts, parts):
         raise ExportError(f"cannot publish the export to {output_url}: {reason}")
@@ -242,7 +244,7 @@ def publish_export(
             parts=tuple(parts),
             provenance=provenance,
         )
-        publish_index(directory, index, precondition)
+        publish_index(directory, index, precondition, check_writer)
         write_marker_files(directory)
         delete_unused_exports(directory, export_id, on_progress=on_progress)
 

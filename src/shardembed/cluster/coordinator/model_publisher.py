@@ -274,7 +274,9 @@ class ModelPublisher:
             with register_attempt(url, generation.generation_id, owner, on_progress):
                 parts = self._write_parts(commits, url)
                 model = (job, prepared.layouts, prepared.dense_layout, parts, summary, progress)
-                publish_export(url, *model, self.provenance, check_output_state, on_progress)
+                publish_export(
+                    url, *model, self.provenance, check_output_state, on_progress, check_generation
+                )
 
         if output:
             begin_export()  # The checks read the output, so its outage belongs to this phase.
