@@ -215,8 +215,10 @@ class Membership:
         if outcome and self.is_outcome_refuted(outcome):
             self._metadata.withdraw_outcome(state)
         elif outcome and outcome.applies_to(self.fingerprints):
-            self._on_outcome(outcome)
-            self._closed.wait()
+            # The agent ignores `outcome` until its own coordinator, if any, finds itself fenced.
+            while not self._closed.is_set():
+                self._on_outcome(outcome)
+                self._closed.wait(RETRY_SECONDS)
         elif outcome and self.fingerprints is None:  # It may apply once the agent has started.
             self._closed.wait(self._watch_seconds)
         elif (
