@@ -47,6 +47,9 @@ class EmbeddedStore:
     def get_revision(self) -> int:
         return self._call_database("get_revision")
 
+    def get_term(self) -> int:
+        return 0
+
     def transact(
         self,
         comparisons: Mapping[str, int],

@@ -69,8 +69,14 @@ class EtcdStore:
             request.setdefault("revision", reply["header"]["revision"])
 
     def get_revision(self) -> int:
+        return self._read_header_field("revision")
+
+    def get_term(self) -> int:
+        return self._read_header_field("raft_term")
+
+    def _read_header_field(self, name: str) -> int:
         # An empty transaction needs no permission for any key.
-        return int(self._gateway.send_request("kv/txn", {})["header"]["revision"])
+        return int(self._gateway.send_request("kv/txn", {})["header"][name])
 
     def transact(
         self,

@@ -35,6 +35,9 @@ class MetadataStore(Protocol):
     def get_revision(self) -> int:
         """Return the store revision. Call it before the reads that precede `wait_for_change`."""
 
+    def get_term(self) -> int:
+        """Return the store's election term. Each election restarts all leases."""
+
     def transact(
         self,
         comparisons: Mapping[str, int],

@@ -24,7 +24,7 @@ from shardembed.telemetry.outcome import Outcome, build_error_outcome
 
 RENEWALS_PER_LEASE = 4
 LEADERLESS_POLLS_PER_WATCH = 5
-# A record that outlives this many leases is being renewed by a live agent.
+# A record that outlives this many leases in one term of the store is being renewed by a live agent.
 DUPLICATE_LEASE_COUNT = 3
 # Another program may have taken the port of a coordinator whose lease has yet to expire.
 REFUSAL_LEASE_COUNT = 2
@@ -187,9 +187,12 @@ class Membership:
         self._closed.wait(self._lease_seconds / RENEWALS_PER_LEASE)
 
     def _register_member(self, lease: int) -> int:
-        start_time, lease_seconds = time.monotonic(), self._lease_seconds
+        start_time = read_time = 0.0
+        lease_seconds, previous_term = self._lease_seconds, None
         while other := self._metadata.register_member(self._member, lease):
-            if time.monotonic() - start_time > DUPLICATE_LEASE_COUNT * lease_seconds:
+            if (term := self._metadata.store.get_term()) != previous_term:
+                start_time, previous_term = time.monotonic(), term
+            if read_time - start_time > DUPLICATE_LEASE_COUNT * lease_seconds:
                 raise InvalidJobError(
                     f"The state directory has the disk identity {other.disk_id} of the running "
                     f"host {other.name} at {other.address}, so it is a copy. Use an empty one."
@@ -197,6 +200,7 @@ class Membership:
             time.sleep(RETRY_SECONDS)
             # etcd lengthens a lease to 1.5 times its election timeout.
             lease_seconds = max(lease_seconds, self._metadata.store.renew_lease(lease))
+            read_time = time.monotonic()
         return lease
 
     def _follow_coordinator(self) -> None:
