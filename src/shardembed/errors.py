@@ -16,6 +16,10 @@ class InvalidJobError(ShardembedError):
     exit_status = 2
 
 
+class ModelAllocationError(InvalidJobError):
+    """PyTorch cannot allocate memory for the model's code. In a generation, it is a host fault."""
+
+
 class InvalidInputError(ShardembedError):
     """An input file is unreadable or contains an invalid value."""
 

@@ -17,11 +17,13 @@ from typing import Any, ClassVar, TypeVar
 import psutil
 import torch
 
-from shardembed.errors import InvalidJobError, ShardembedError
+from shardembed.errors import InvalidJobError, ModelAllocationError, ShardembedError
 from shardembed.models.sources import SourceFile, find_sources, get_top_level_name, is_local_module
 from shardembed.models.thread_limit import limit_thread_count
 
 LIBRARY_DIRECTORIES = (f"{Path(torch.__file__).parent}/", f"{Path(__file__).parents[1]}/")
+# PyTorch raises RuntimeError with these texts instead of MemoryError.
+ALLOCATION_ERROR_TEXTS = ("DefaultCPUAllocator:", "std::bad_alloc")
 
 Result = TypeVar("Result")
 
@@ -64,9 +66,9 @@ def report_model_errors(activity: str) -> Iterator[None]:
             if not frame.filename.startswith(("<", importlib.__path__[0], *LIBRARY_DIRECTORIES))
         ]
         location = f" ({frames[-1].filename}, line {frames[-1].lineno})" if frames else ""
-        raise InvalidJobError(
-            f"{activity} raised {type(error).__name__}: {error}{location}"
-        ) from error
+        is_allocation = any(text in str(error) for text in ALLOCATION_ERROR_TEXTS)
+        error_type = ModelAllocationError if is_allocation else InvalidJobError
+        raise error_type(f"{activity} raised {type(error).__name__}: {error}{location}") from error
 
 
 @contextlib.contextmanager

@@ -13,6 +13,7 @@ from shardembed.data.files import InputUnavailableError
 from shardembed.data.read_errors import FileReadError, InvalidFileError
 from shardembed.errors import (
     InvalidMessageError,
+    ModelAllocationError,
     PeerError,
     RecoverableError,
     ReplicaMismatchError,
@@ -35,6 +36,7 @@ RECOVERABLE_KINDS: tuple[tuple[type[Exception], FailureKind], ...] = (
     (InvalidMessageError, "corruption"),
     (WorkerError, "host"),
     (MemoryError, "host"),
+    (ModelAllocationError, "host"),
     (OSError, "host"),
     (RecoverableError, "peer"),
 )
