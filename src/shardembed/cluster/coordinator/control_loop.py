@@ -299,6 +299,8 @@ class Coordinator:
             )
         if not isinstance(decision, decisions.PublishOutcome):
             self._publish_responses(connected, observation, policy, decision)
+        elif not (state.outcome or state.is_outcome_settled):
+            self._update_shared_response(has_lease=self._has_lease(policy))
         self.has_read_store = True
 
     def _advance_early_hand_over(self, observation: Observation, policy: Policy) -> None:
@@ -623,12 +625,9 @@ class Coordinator:
         is_stopping = monitor and monitor.is_stopping
         relay_addresses = assign_relays(connected, member.agent_id)
         agent_count = max(len(observation.agents), len(snapshot.registered_ids))
-        # Without `has_lease`, the agents read the store themselves and report whether they can.
-        read_timeout = STORE_READ_TIMEOUT_COUNT * policy.timeouts.host_seconds / 2
-        has_lease = self._membership.has_lease and snapshot.state.coordinator == member
         shared = HeartbeatResponse(
             status=shorten_status(self.status),
-            has_lease=has_lease and self.tick_time - state.store_read_time < read_timeout,
+            has_lease=self._has_lease(policy),
             ended_generation_number=generation.number - bool(monitor) if generation else 0,
             pause_reason=state.pause_reason,
             stopping_generation_id=generation.generation_id if generation and is_stopping else None,
@@ -660,6 +659,21 @@ class Coordinator:
         self._responses = ResponseTable(
             shared, snapshot.registered_ids, released_ids, dict(state.refusals), relay_addresses
         )
+
+    def _has_lease(self, policy: Policy) -> bool:
+        """If False, the agents read the store themselves and report whether they can."""
+        state = self._state
+        assert state.snapshot
+        read_timeout = STORE_READ_TIMEOUT_COUNT * policy.timeouts.host_seconds / 2
+        return (
+            self._membership.has_lease
+            and state.snapshot.state.coordinator == self._host.member
+            and self.tick_time - state.store_read_time < read_timeout
+        )
+
+    def _update_shared_response(self, **changes: object) -> None:
+        shared = msgspec.structs.replace(self._responses.shared, **changes)
+        self._responses = dataclasses.replace(self._responses, shared=shared)
 
     def _describe_obstacles(self, waiting_for: str) -> str:
         """Add to `waiting_for` why a generation runs, or may run, without progress."""
@@ -715,8 +729,7 @@ class Coordinator:
         state.unacknowledged_ids = {
             v.agent_id for v in views if v.heartbeat_age_seconds < timeouts.probe_seconds
         } - {self._host.member.agent_id}
-        shared = msgspec.structs.replace(self._responses.shared, outcome=outcome)
-        self._responses = dataclasses.replace(self._responses, shared=shared)
+        self._update_shared_response(outcome=outcome)
         deadline = clock.get_time() + timeouts.probe_seconds
         while state.unacknowledged_ids and clock.get_time() < deadline:
             self._receive_events()
