@@ -181,9 +181,19 @@ class AgentRegistry:
             failure_record.count + 1 if now < failure_record.time + FAILURE_EXPIRY_SECONDS else 1
         )
         failure_record.time = now
-        exponent = min(failure_record.count - tolerated_failure_count, 16) - 1
-        backoff_seconds = min(MIN_BACKOFF_SECONDS * 2**exponent, MAX_BACKOFF_SECONDS)
-        failure_record.backoff_seconds = backoff_seconds if exponent >= 0 else 0.0
+        excess_count = failure_record.count - tolerated_failure_count
+        failure_record.backoff_seconds = compute_backoff_seconds(excess_count)
+
+    def extend_backoffs(
+        self, agent_ids: Iterable[str], excess_count: int, start_time: float
+    ) -> None:
+        """Exclude all `agent_ids` until the back-off of `excess_count` after `start_time`."""
+        if not (seconds := compute_backoff_seconds(excess_count)):
+            return
+        end_time = start_time + seconds
+        for beat in self.get_heartbeats(agent_ids):
+            record = self._failure_counts[beat.member.disk_id]
+            record.backoff_seconds = max(record.backoff_seconds, end_time - record.time)
 
     def decrement_failure_counts(self, agent_ids: Sequence[str]) -> None:
         """The agents have committed new steps together, which cancels one failure of each."""
@@ -251,6 +261,13 @@ class AgentRegistry:
         for source, target in itertools.permutations(addresses):
             if target not in self.suspected_addresses[source]:
                 self.suspected_addresses[source] |= {target}
+
+
+def compute_backoff_seconds(excess_count: int) -> float:
+    """`excess_count` is the number of failures beyond the tolerated ones."""
+    if excess_count <= 0:
+        return 0.0
+    return min(MIN_BACKOFF_SECONDS * 2.0 ** (min(excess_count, 16) - 1), MAX_BACKOFF_SECONDS)
 
 
 def get_first_time(contact: Contact) -> float:

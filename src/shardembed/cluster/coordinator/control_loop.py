@@ -558,7 +558,9 @@ class Coordinator:
         reach_fault_point("cluster.pause", reason=failure.message)
         state.pause_reason = state.waiting_for = failure.message
         now = self._host.clock.get_time()
-        state.history.record_failure(failure, monitor.get_step(), state.available_ids, now)
+        state.history.record_failure(
+            failure, monitor.get_step(), state.available_ids, now, decision.failed_host_ids
+        )
         # If no two hosts share the output, each coordinator would resign, and never time out.
         if monitor.state.phase == "exporting" and not self._membership.has_resigned_after_export:
             assert monitor.state.generation
@@ -567,6 +569,11 @@ class Coordinator:
             state.input_errors.record_failure(decision.reader_id, failure, now)
         for agent_id in decision.failed_host_ids:
             registry.count_failure(agent_id, FREE_WORKER_FAULT_COUNT)
+        if decision.failed_host_ids:  # Their faults add up to MAX_REPEATED_FAULT_COUNT.
+            excess_count = state.history.repeated_fault_count - FREE_WORKER_FAULT_COUNT
+            registry.extend_backoffs(
+                state.history.faulty_ids, excess_count, state.history.get_retry_time()
+            )
         if failure.kind == "unavailable" and failure.exit_status == InfeasiblePlanError.exit_status:
             self._stragglers.mark_required()
             state.exclusions.clear_shortages()

@@ -16,6 +16,7 @@ class FailureHistory:
         self.last_failure: Failure | None = None
         self.stall_count = 0
         self.repeated_fault_count = 0
+        self.faulty_ids: set[str] = set()  # The agents with faults in `repeated_fault_count`.
         self.needs_full_restore = False
         self._fault_step: int | None = None
         self._failure_count = 0
@@ -42,7 +43,12 @@ class FailureHistory:
         return self._storage_failure_count > 1
 
     def record_failure(
-        self, failure: Failure, step: int | None, agent_ids: frozenset[str], now: float
+        self,
+        failure: Failure,
+        step: int | None,
+        agent_ids: frozenset[str],
+        now: float,
+        failed_host_ids: tuple[str, ...] = (),
     ) -> None:
         """`agent_ids` are the agents that the generation could use, spares included."""
         previous = self.last_failure
@@ -60,6 +66,7 @@ class FailureHistory:
         if failure.kind == "host":
             is_repeated = step == self._fault_step
             self.repeated_fault_count = self.repeated_fault_count + 1 if is_repeated else 1
+            self.faulty_ids = {*failed_host_ids, *(self.faulty_ids if is_repeated else ())}
             self._fault_step = step
         is_transient = failure.kind in ("peer", "host") and self._same_cause_count < 3
         delay_count = self._failure_count - IMMEDIATE_RETRY_COUNT
@@ -68,6 +75,9 @@ class FailureHistory:
             self._retry_time += min(
                 MIN_RETRY_SECONDS * 2 ** min(delay_count - 1, 16), MAX_RETRY_SECONDS
             )
+
+    def get_retry_time(self) -> float:
+        return self._retry_time
 
     def end_backoff(self) -> None:
         self._retry_time = 0.0
