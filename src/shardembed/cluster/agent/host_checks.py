@@ -30,6 +30,8 @@ from shardembed.data.input_storage import create_handle
 from shardembed.data.listing import Listing, get_file_url, get_patterns
 from shardembed.data.read_errors import FileKey
 from shardembed.data.verification import check_version
+from shardembed.export.directory import ExportDirectory
+from shardembed.export.index import INDEX_FILE_NAME
 from shardembed.planner.cluster import HostDescription
 from shardembed.system.threads import start_thread
 
@@ -41,6 +43,7 @@ MAX_ERROR_LENGTH = 300
 TRANSFER_BYTES = 16 << 10
 MAX_CHECKED_PATTERN_COUNT = 8
 MAX_FILE_CHECK_COUNT = 8
+WARM_START_CHECK_NAME = "warm_start.path"
 
 
 class PeriodicCheck:
@@ -78,6 +81,10 @@ def read_file_prefixes(*urls: str) -> None:
     for url in urls:
         filesystem, path = resolve_filesystem(url)
         read_from_file(filesystem, path, lambda file: file.read(TRANSFER_BYTES))
+
+
+def read_index_prefix(export_url: str) -> None:
+    read_file_prefixes(ExportDirectory(export_url).get_url(INDEX_FILE_NAME))
 
 
 def select_pattern_urls(job: Job, listing: Listing) -> list[str]:
@@ -174,6 +181,8 @@ class HostChecks:
         self._output = OutputChecks(host.settings.output or "", TRANSFER_BYTES)
         if host.settings.output and not host.settings.local_agent_count:
             reads["--output"] = self._output.check_access
+        if (warm_start := host.job.warm_start) and not host.settings.local_agent_count:
+            reads[WARM_START_CHECK_NAME] = functools.partial(read_index_prefix, warm_start.path)
         self._attempt_check = PeriodicCheck(self._output.check_location, interval)
         self._reads = {name: PeriodicCheck(read, interval) for name, read in reads.items()}
         self._fence_name = ""
@@ -188,6 +197,8 @@ class HostChecks:
         return any(check.error for check in self.storage_checks.values())
 
     def advance(self, response: HeartbeatResponse, is_member: bool) -> None:
+        if response.status.committed_step is not None:  # Generations now restore that commit.
+            self._reads.pop(WARM_START_CHECK_NAME, None)
         needs_reads = response.requests_storage_checks or self.has_storage_error
         needs_reads |= self.has_pending_check  # The others may commit before a check times out.
         self._output.failed_generation = response.failed_export_generation

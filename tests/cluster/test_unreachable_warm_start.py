@@ -1,0 +1,27 @@
+"""A host that alone cannot read `warm_start.path` is left out until the first commit."""
+
+from tests.support.s3 import start_s3
+from tests.support.s3_outage import start_outage_proxy
+
+
+def test_host_without_the_warm_start_joins_after_the_first_commit(harness, etcd, tmp_path):
+    (tmp_path / "s3").mkdir()
+    with start_s3(tmp_path / "s3") as url:
+        harness.write_job(400)
+        earlier_options = ("--set=training.max_steps=2", "--output", f"{url}/earlier")
+        harness.start_command("reference", harness.job_path, *earlier_options).wait_for_exit()
+        harness.add_step_delay()
+        harness.faults.add_rule("restore", "cluster.phase", "block", phase="restoring")
+        options = ("--host-timeout", 6, f"--set=warm_start.path={url}/earlier")
+        agents = [harness.start_agent(name, etcd, 4, *options) for name in "abc"]
+        harness.wait_for_event("coordinator_elected")
+        with start_outage_proxy() as outage:
+            agents.append(harness.start_agent("d", etcd, 4, *options))
+            harness.wait_for_fault("restore")
+            outage.set()
+            harness.faults.release("restore")
+            expected = "d: it cannot reach warm_start.path"
+            harness.wait_for_event("waiting", lambda event: event["reason"].startswith(expected))
+            harness.wait_for_event("training_started", host="d")
+            harness.faults.release("delay")
+            assert len({agent.get_summary()["model_digest"] for agent in agents}) == 1
