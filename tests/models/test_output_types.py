@@ -374,12 +374,39 @@ def test_losses_of_positive_labels_are_raw(loss, term):
     assert infer_is_raw(f"{loss} + {term}", 64) is True
 
 
+@pytest.mark.parametrize("sentinel", [-100, -1, 99])
+@pytest.mark.parametrize("weight", ["weight", "(2 - weight)"])
+@pytest.mark.parametrize(
+    ("loss", "expected"),
+    [
+        ("x.clamp(min=0) - x * y + (-x.abs()).exp().log1p()", False),
+        ("F.softplus(x) - y * x", False),
+        ("x.exp() - y * x", True),
+    ],
+)
+def test_sentinel_of_one_label_is_not_used_as_a_weight(loss, expected, weight, sentinel):
+    def compute_loss(outputs, labels):
+        unbiased, biased = (
+            eval(loss, DEFINITIONS | labels | {"x": logits})
+            for logits in (outputs["y"], outputs["y"] - 0.1 * labels["position"])
+        )
+        losses = torch.where(labels["position"] == sentinel, unbiased, biased)
+        return eval(weight, dict(labels)) * losses
+
+    values = torch.rand(4, 64, generator=torch.Generator().manual_seed(0))
+    labels = dict(zip(("y", "position", "weight"), values[1:].round(), strict=True))
+    assert is_raw_output("y", compute_loss, [({"y": values[0] - 0.5}, labels)]) is expected
+
+
 def test_regression_in_a_branch_for_a_large_category_is_no_logit():
     assert infer_is_raw("(x - y) ** 2 if (click == 77).any() else 0 * y", 64) is True
 
 
 @pytest.mark.xfail(strict=True, reason="No probe has this category, so the output seems unused.")
-@pytest.mark.parametrize("test", ["((click > 70) & (click < 80)).any()", "77 in click.tolist()"])
+@pytest.mark.parametrize(
+    "test",
+    ["((click > 70) & (click < 80)).any()", "77 in click.tolist()", "(click + 1 == 78).any()"],
+)
 def test_regression_in_a_branch_without_a_tensor_equality_is_no_logit(test):
     assert infer_is_raw(f"(x - y) ** 2 if {test} else 0 * y", 64) is not False
 

@@ -25,32 +25,42 @@ MAX_CATEGORY_COUNT = 256
 
 
 class CategoryRecorder(TorchFunctionMode):
-    """Collects the operands of equality tests, such as 77 in `labels["domain"] == 77`."""
+    """Collects the values that each label is compared with, as in `labels["domain"] == 77`."""
 
-    def __init__(self) -> None:
+    def __init__(self, labels: dict[str, Tensor]) -> None:
         super().__init__()
-        self.values: set[float] = set()
+        # A label is identified by its values, because the loss may cast or reshape it.
+        self.labels = {name: values.tolist() for name, values in labels.items()}
+        self.values: dict[str, set[float]] = {name: set() for name in labels}
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         if getattr(func, "__name__", "").strip("_") in COMPARISON_NAMES:
-            for operand in args:
-                with contextlib.suppress(RuntimeError, TypeError, ValueError):  # It is no number.
-                    values = torch.as_tensor(operand, dtype=torch.float64)
-                    self.values.update(values.flatten().tolist())
+            with contextlib.suppress(RuntimeError, TypeError, ValueError):  # A non-numeric operand.
+                tensors = (torch.as_tensor(each, dtype=torch.float64) for each in args)
+                operands = [each.flatten().tolist() for each in tensors]
+                for name, values in self.labels.items():
+                    if values in operands:
+                        self.values[name].update(*operands)
         return func(*args, **kwargs or {})
 
 
-def find_compared_categories(loss_function: LossFunction, call: LossArguments) -> list[float]:
-    """Return the integers that the loss tests for, and that the other candidates lack."""
+def find_compared_categories(
+    loss_function: LossFunction, call: LossArguments, names: list[str]
+) -> list[tuple[str, float]]:
+    """Pair the labels `names` with the integers that they are tested for, beyond MASK_VALUES."""
     outputs, labels = (
         {key: each.clone() if isinstance(each, Tensor) else each for key, each in values.items()}
         for values in call
     )
-    recorder = CategoryRecorder()
+    recorder = CategoryRecorder(labels)
     with contextlib.suppress(Exception, SystemExit), torch.enable_grad(), recorder:
         loss_function(outputs, labels)
-    values = recorder.values.difference((0, 1), MASK_VALUES)
-    return sorted(value for value in values if value % 1 == 0)[:MAX_CATEGORY_COUNT]
+    return sorted(
+        (name, value)
+        for name in names
+        for value in recorder.values[name].difference((0, 1), MASK_VALUES)
+        if value % 1 == 0
+    )[:MAX_CATEGORY_COUNT]
 
 
 def bind_labels(loss_function: LossFunction, fixed_labels: dict[str, Tensor]) -> LossFunction:
@@ -61,18 +71,20 @@ def bind_labels(loss_function: LossFunction, fixed_labels: dict[str, Tensor]) ->
     return compute_loss
 
 
-def iterate_candidate_labels(
-    names: list[str], sample_count: int, categories: list[float]
-) -> Iterator[dict[str, Tensor]]:
+def build_category_labels(draws: Tensor, category: float) -> Tensor:
+    """Map half of the uniform `draws` to `category`, and the others to 0 and 1."""
+    return torch.where(draws < 0.5, category, (draws < 0.75).float())
+
+
+def iterate_candidate_labels(names: list[str], sample_count: int) -> Iterator[dict[str, Tensor]]:
     ones = torch.ones(sample_count)
     for value in (1, 0.5, 0):
         yield dict.fromkeys(names, value * ones)
     for name in names:  # One probability beside binary masks.
         yield dict.fromkeys(names, ones) | {name: 0.5 * ones}
     draws = torch.tensor(draw_values(len(names) * sample_count, 2)).reshape(-1, sample_count)
-    for value in (*MASK_VALUES, *categories):
-        columns = torch.where(draws < 0.5, value, (draws < 0.75).float())
-        yield dict(zip(names, columns, strict=True))
+    for value in MASK_VALUES:
+        yield dict(zip(names, build_category_labels(draws, value), strict=True))
 
 
 def count_active_terms(
@@ -92,9 +104,16 @@ def bind_auxiliary_labels(
     """Fix all labels but `name` at the first candidate values that give the most active terms."""
     labels = calls[0][1]
     names = [key for key in labels if key != name]
-    categories = find_compared_categories(loss_function, calls[0])
-    candidates = iterate_candidate_labels(names, len(labels[name]), categories)
-    return max(
-        (bind_labels(loss_function, each) for each in candidates),
-        key=lambda each: count_active_terms(name, each, calls),
-    )
+    sample_count = len(labels[name])
+
+    def count_terms(candidate: dict[str, Tensor]) -> list[int]:
+        return count_active_terms(name, bind_labels(loss_function, candidate), calls)
+
+    best = max(iterate_candidate_labels(names, sample_count), key=count_terms)
+    draws = torch.tensor(draw_values(sample_count, 3))
+    # A category is valid only for the label that is compared with it: -1 is an invalid weight.
+    candidates = [
+        best | {key: build_category_labels(draws, category)}
+        for key, category in find_compared_categories(loss_function, calls[0], names)
+    ]
+    return bind_labels(loss_function, max([best, *candidates], key=count_terms))
