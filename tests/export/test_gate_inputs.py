@@ -456,3 +456,41 @@ def test_class_weight_does_not_hide_a_lower_auc_after_a_new_table(tmp_path, labe
     nights.sections["tables"] = [ITEM_TABLE, table, new_table | {"initializer_scale": 0.5}]
     check_withheld(nights, message, {"item": shuffle}, False, 20000)
     check_published(nights, sample_count=20000)
+
+
+ADDITIONAL_OUTPUT_SOURCE = """
+import torch
+
+class Model(torch.nn.Module):
+    def __init__(self, spec):
+        super().__init__()
+        self.bias = torch.nn.Parameter(torch.zeros(1))
+
+    def forward(self, dense, embeddings):
+        ones = torch.ones_like(embeddings.get_padded())
+        return dict(label=embeddings["item"].sum(1) + self.bias, {outputs})
+
+def compute_loss(outputs, labels):
+    loss = torch.nn.BCEWithLogitsLoss(reduction="none")(outputs["label"], labels["label"])
+    return {loss}
+"""
+
+
+@pytest.mark.parametrize(
+    ("outputs", "loss"),
+    [
+        ("norms=ones", "loss + 0.1 * (outputs['norms'] - 1).square().sum(1)"),
+        (
+            "weight=ones.sum(1), log_variance=-ones.sum(1).log()",
+            "0.1 * outputs['weight'] * loss + outputs['log_variance']",
+        ),
+    ],
+    ids=["unit-norm penalty", "task weight"],
+)
+def test_model_is_published_if_zeroed_outputs_give_another_loss_function(tmp_path, outputs, loss):
+    source = ADDITIONAL_OUTPUT_SOURCE.format(outputs=outputs, loss=loss)
+    (tmp_path / "penalized.py").write_text(source)
+    model = {"factory": "penalized:Model", "loss": "penalized:compute_loss"}
+    nights = Nights(tmp_path, model=model)
+    nights.run_night()
+    check_published(nights, tables=[ITEM_TABLE, CITY_TABLE])

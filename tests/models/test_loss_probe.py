@@ -1,5 +1,7 @@
 """The terms of `model.loss` that the quality gate compares."""
 
+from unittest.mock import Mock
+
 import pytest
 import torch
 from torch.nn import functional
@@ -26,21 +28,33 @@ def draw_arguments():
 @pytest.mark.parametrize(
     "penalty", ["penalty", "1e3 * penalty.square().mean()", "penalty * extra", "0 * penalty"]
 )
+@pytest.mark.parametrize("expression", ["bce(x, y)", "bce(x.mul_(2), y)"])
+def test_only_terms_without_labels_and_their_outputs_are_removed(expression, penalty):
+    losses = compute_unpenalized_losses(build_loss(f"{expression} + {penalty}"), *draw_arguments())
+    torch.testing.assert_close(losses[0], build_loss(expression)(*draw_arguments()))
+
+
 @pytest.mark.parametrize(
     "expression",
     [
-        "bce(x, y)",
         "bce(x + extra, y)",
         "extra * bce(x, y)",
         "bce(extra, y)",
         "(x - y) ** 2 / extra",
         "-torch.distributions.Normal(x, extra).log_prob(y)",
-        "bce(x.mul_(2), y)",
     ],
 )
-def test_only_terms_without_labels_and_their_outputs_are_removed(expression, penalty):
-    losses = compute_unpenalized_losses(build_loss(f"{expression} + {penalty}"), *draw_arguments())
-    torch.testing.assert_close(losses, build_loss(expression)(*draw_arguments()))
+def test_loss_with_an_additional_output_in_its_main_term_is_not_compared(expression):
+    losses = compute_unpenalized_losses(build_loss(f"{expression} + penalty"), *draw_arguments())
+    assert losses.isnan().all()
+
+
+def test_call_count_does_not_depend_on_the_penalty_count():
+    outputs, labels = draw_arguments()
+    outputs |= {f"penalty_{index}": outputs["penalty"] for index in range(200)}
+    loss_function = Mock(side_effect=build_loss("bce(x, y) + penalty"))
+    assert compute_unpenalized_losses(loss_function, outputs, labels).isfinite().all()
+    assert loss_function.call_count == 4
 
 
 def test_likelihood_without_its_normalizer_is_not_compared():
@@ -48,10 +62,12 @@ def test_likelihood_without_its_normalizer_is_not_compared():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The penalty is not separated")
-@pytest.mark.parametrize("expression", ["(1 + y) * (bce(x, y) + {})", "(x - y) ** 2 - 9 + {}"])
+@pytest.mark.parametrize(
+    "expression", ["(1 + y) * (bce(x, y) + {})", "(x - y) ** 2 - 9 + {}", "bce(x + extra, y) + {}"]
+)
 def test_penalty_is_removed_from_a_weighted_or_negative_loss(expression):
     losses = compute_unpenalized_losses(build_loss(expression.format("penalty")), *draw_arguments())
-    torch.testing.assert_close(losses, build_loss(expression.format(0))(*draw_arguments()))
+    torch.testing.assert_close(losses[0], build_loss(expression.format(0))(*draw_arguments()))
 
 
 PAIRWISE_LOSS = "(y[:, None] * (1 - y) * F.softplus(x - x[:, None])).mean(1)"

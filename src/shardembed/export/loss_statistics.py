@@ -11,6 +11,7 @@ from shardembed.models.evaluation_result import RUN_LENGTHS, EvaluationResult, L
 
 # Of the variance. Samples that are sorted by their label would have an arbitrarily large one.
 MAX_DESIGN_EFFECT = 4
+REFERENCE_LOSS_TOLERANCE = 1e-5  # Relative. It covers float32 rounding.
 
 
 class MeanLoss(NamedTuple):
@@ -75,6 +76,19 @@ def get_unpenalized_loss(result: EvaluationResult) -> MeanLoss | None:
     if not (result.losses and result.losses.unpenalized):
         return None
     return compute_mean_loss(result.losses.unpenalized, result.losses.weights)
+
+
+def has_same_reference_loss(result: EvaluationResult, other: EvaluationResult) -> bool:
+    """Return whether equal predictions give both models the same loss without penalties.
+
+    At 0, a penalty such as `(norms - 1).square().sum(1)` is a constant that depends on the model.
+    """
+    values = [
+        sum(each.reference) / sum(each.weights)
+        for each in (result.losses, other.losses)
+        if each and each.reference
+    ]
+    return len(values) == 2 and math.isclose(*values, rel_tol=REFERENCE_LOSS_TOLERANCE)
 
 
 def get_normalized_loss(metrics: LabelMetrics) -> float | None:

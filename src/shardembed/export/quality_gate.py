@@ -19,6 +19,7 @@ from shardembed.export.loss_statistics import (
     get_objective,
     get_unpenalized_loss,
     has_constant_labels,
+    has_same_reference_loss,
 )
 from shardembed.models.evaluation_result import EvaluationResult, LabelMetrics
 
@@ -222,6 +223,8 @@ def find_unpenalized_increase(job: Job, result: EvaluationResult, baseline: Base
     # If `model.loss` ignores the labels, its main term cannot be distinguished from a penalty.
     is_applicable = baseline.has_same_objective and baseline.requires_varied_labels
     if not (baseline.export_result and may_change_penalty and is_applicable):
+        return None
+    if not has_same_reference_loss(result, baseline.export_result):
         return None
     loss, old_loss = map(get_unpenalized_loss, (result, baseline.export_result))
     subject = "the mean of model.loss without penalties"

@@ -35,8 +35,8 @@ METRIC_TITLES = {
 
 # Consecutive samples that share a partition. Those of one session or user are correlated.
 RUN_LENGTHS = (1, 64)
-# The columns that `predict_with_loss` appends: `LossSums.custom` and `LossSums.unpenalized`.
-LOSS_COLUMN_COUNT = 2
+# The columns that `predict_with_loss` appends: `LossSums.custom`, `unpenalized` and `reference`.
+LOSS_COLUMN_COUNT = 3
 
 
 class LossSums(Struct, frozen=True):
@@ -52,6 +52,9 @@ class LossSums(Struct, frozen=True):
     squared_weight: float  # Over all samples.
     # Like `custom`, for `compute_unpenalized_losses`. Empty before release 0.4.1.
     unpenalized: tuple[float, ...] = ()
+    # Like `unpenalized`, with fixed values for the labels and their outputs. Both fields equal
+    # `custom` if the model has no additional outputs.
+    reference: tuple[float, ...] = ()
 
 
 class EvaluationResult(Struct, frozen=True):

@@ -118,9 +118,10 @@ def detect_offset_invariance(
 def compute_unpenalized_losses(
     loss_function: LossFunction, outputs: dict[str, Tensor], labels: dict[str, Tensor]
 ) -> Tensor:
-    """Return the losses with each penalty in `outputs` set to 0, or NaN if they are not comparable.
+    """Return the losses with all additional outputs set to 0, or NaN unless all are penalties.
 
-    A penalty is an additional output whose term depends on neither `labels` nor their outputs.
+    The term of a penalty depends on neither `labels` nor their outputs. The shape is
+    [2, sample_count]: row 0 is for the given labels and their outputs, and row 1 for fixed ones.
     """
     fixed_outputs = {name: draw_tensor(f"output {name}", outputs[name], 0) for name in labels}
     fixed_labels = {name: draw_tensor(f"label {name}", labels[name], 0).round() for name in labels}
@@ -129,15 +130,17 @@ def compute_unpenalized_losses(
         calls = ((values, labels), (values | fixed_outputs, fixed_labels))
         return torch.stack([compute_losses(loss_function, *call) for call in calls])
 
+    zeros = {
+        name: torch.zeros_like(value)
+        for name, value in outputs.items()
+        if name not in labels and isinstance(value, Tensor) and value.is_floating_point()
+    }
     losses = compute_loss_pair(outputs)
-    for name, value in list(outputs.items()):
-        if name in labels or not (isinstance(value, Tensor) and value.is_floating_point()):
-            continue
-        reduced_outputs = outputs | {name: torch.zeros_like(value)}
-        with contextlib.suppress(InvalidJobError, SystemExit):  # The loss may reject the value 0.
-            reduced_losses = compute_loss_pair(reduced_outputs)
-            term, fixed_term = losses - reduced_losses
-            if is_rounding_error(term - fixed_term, losses, reduced_losses):
-                outputs, losses = reduced_outputs, reduced_losses
-    # The normalizer of a likelihood passes the same test, and the remainder has no lower bound.
-    return losses[0] if losses.min() >= 0 else torch.full_like(losses[0], torch.nan)
+    with contextlib.suppress(InvalidJobError, SystemExit):  # The loss may reject the value 0.
+        reduced_losses = compute_loss_pair(outputs | zeros)
+        term, fixed_term = losses - reduced_losses
+        is_separable = is_rounding_error(term - fixed_term, losses, reduced_losses)
+        # The normalizer of a likelihood is separable too, and the remainder has no lower bound.
+        if is_separable and reduced_losses.min() >= 0:
+            return reduced_losses
+    return torch.full_like(losses, torch.nan)

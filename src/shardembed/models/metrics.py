@@ -177,8 +177,8 @@ class MetricAccumulator:
         columns = (
             self._partitions.get_sums().reshape(len(RUN_LENGTHS) * PARTITION_COUNT, -1).T.tolist()
         )
-        weights, squared_weights, custom, unpenalized, *other_columns = map(tuple, columns)
-        missing_weights, missing_unpenalized_weights, *losses = other_columns
+        weights, squared_weights, custom, unpenalized, reference, *remaining = map(tuple, columns)
+        missing_weights, missing_unpenalized_weights, missing_reference_weights, *losses = remaining
         if not any(weights):
             return UNSET
         labels = dict(zip(self.label_names, losses, strict=True))
@@ -188,6 +188,7 @@ class MetricAccumulator:
             () if any(missing_weights) else custom,
             sum(squared_weights[:PARTITION_COUNT]),
             () if any(missing_unpenalized_weights) else unpenalized,
+            () if any(missing_reference_weights) else reference,
         )
 
 

@@ -21,7 +21,7 @@ def predict_with_loss(
 ) -> NDArray[np.float32]:
     """Return the logits of one micro-batch.
 
-    With `model.loss`, two more columns have its values with and without the model's penalties.
+    With `model.loss`, more columns have its values and the rows of `compute_unpenalized_losses`.
     """
     runner = select_serving_runner(runner)
     runner.state.restore_shared_layers()
@@ -51,8 +51,10 @@ def compute_outputs(
         named_outputs, labels = build_loss_arguments(outputs, batch, label_names)
         copies = copy_tensors(named_outputs)  # The loss may modify its arguments in place.
         losses = compute_sample_losses(outputs, batch, label_names, loss_function)
-        result[:, -LOSS_COLUMN_COUNT:] = losses.detach().numpy()
+        loss_columns = result[:, -LOSS_COLUMN_COUNT:]
+        loss_columns[:] = losses.detach().numpy()
         if copies.keys() - labels.keys():
-            result[:, -1] = np.nan  # The value if the next call raises an exception.
-            result[:, -1] = compute_unpenalized_losses(loss_function, copies, labels).numpy()
+            loss_columns[:, 1:] = np.nan  # The value if the next call raises an exception.
+            unpenalized = compute_unpenalized_losses(loss_function, copies, labels)
+            loss_columns[:, 1:] = unpenalized.numpy().T
     return result
