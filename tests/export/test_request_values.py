@@ -242,3 +242,24 @@ def test_masked_elements_are_null(dtype):
 def test_sets_may_have_different_element_types(value):
     expected = [[compute_row(3)], [compute_row(5)], [], []]
     assert decode_bags(create_job(), {"item": [{3}, {value}, set(), None]}) == expected
+
+
+class PolarsSeries:
+    """Like a Polars series, it iterates over lists as series, and exports objects as addresses."""
+
+    def __init__(self, values, dtype):
+        self.values, self.dtype = values, dtype
+
+    def __iter__(self):
+        for value in self.values:
+            yield PolarsSeries(value, "Int64") if isinstance(value, list) else value
+
+    def __arrow_c_stream__(self, requested_schema=None):
+        addresses = [id(value).to_bytes(8, "little") for value in self.values]
+        values = addresses if self.dtype == "Object" else self.values
+        return pa.chunked_array([values]).__arrow_c_stream__()
+
+
+def test_polars_list_series_in_a_dictionary_is_decoded():
+    request = {"item": PolarsSeries([[3, 5], None], "List(Int64)")}
+    assert decode_bags(create_job(), request) == [[compute_row(3), compute_row(5)], []]

@@ -149,6 +149,8 @@ def convert_values(values: Any, split: Splitter | None) -> pa.Array | pa.Chunked
     if plain_type is not None or (len(value_types) < 2 and decimal.Decimal not in value_types):
         with contextlib.suppress(*CONVERSION_ERRORS):
             return pa.array(values, plain_type, from_pandas=True if value_types else None)
+    if hasattr(values, "__arrow_c_stream__") and not has_python_objects(values):
+        return pa.chunked_array(values)  # Polars iterates over lists as series.
     cells = [np.asarray(cell) if hasattr(cell, "__dlpack__") else cell for cell in values]
     cells = [cell[()] if isinstance(cell, np.ndarray) else cell for cell in cells]
     if not any(isinstance(cell, LIST_TYPES) for cell in cells):
@@ -210,7 +212,7 @@ def convert_structs(cells: list[Any], split: Splitter | None) -> pa.Array:
 
 def has_python_objects(values: Any) -> bool:
     if hasattr(values, "dtype"):
-        return str(values.dtype) in ("object", "category")
+        return str(values.dtype) in ("object", "Object", "category")
     return not hasattr(values, "__arrow_c_array__") and not hasattr(values, "__arrow_c_stream__")
 
 
