@@ -263,3 +263,20 @@ class PolarsSeries:
 def test_polars_list_series_in_a_dictionary_is_decoded():
     request = {"item": PolarsSeries([[3, 5], None], "List(Int64)")}
     assert decode_bags(create_job(), request) == [[compute_row(3), compute_row(5)], []]
+
+
+def test_object_column_of_a_polars_frame_has_the_rows_of_its_values():
+    series = PolarsSeries([UUID, DATE, -1], "Object")
+
+    class PolarsFrame:
+        def __init__(self):
+            self.schema = {"item": series.dtype}
+
+        def to_dict(self):
+            return {"item": series}
+
+        def __arrow_c_stream__(self, requested_schema=None):
+            return pa.table({"item": pa.chunked_array(series)}).__arrow_c_stream__()
+
+    expected = [[compute_row(key)] for key in (str(UUID), str(DATE), -1)]
+    assert decode_bags(create_job(), PolarsFrame()) == expected

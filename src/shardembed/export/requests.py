@@ -76,6 +76,12 @@ class RequestDecoder:
     def _convert_request(self, request: Any) -> pa.Table | pa.RecordBatch:
         if isinstance(request, pa.Table | pa.RecordBatch):
             return request
+        # The Arrow stream of a Polars frame has the addresses of Python objects as their values.
+        schema = getattr(request, "schema", None)
+        if isinstance(schema, Mapping) and any(
+            name in self._source_names and str(dtype) == "Object" for name, dtype in schema.items()
+        ):
+            request = request.to_dict()
         # The conversion of a pandas frame would infer types, and include the unused columns.
         if not hasattr(request, "items"):
             try:
