@@ -276,3 +276,21 @@ def test_load_accepts_a_cache_that_only_full_sequences_extend(tmp_path):
 def test_load_refuses_a_new_constant_that_affects_one_input_value(tmp_path):
     cap = "float((dense == (self.code or math.nan)).any())"
     check_load_is_refused(tmp_path, "", "self.code = read_setting()", cap, [None, 77])
+
+
+OUTLIER_BRANCH = "if dense.abs().max() > 1e9: dense = dense.clamp(-1e9, 1e9)"
+
+
+def test_interrupted_probe_restores_the_default_dtype(tmp_path, request):
+    request.addfinalizer(lambda: torch.set_default_dtype(torch.float32))
+    forward = (
+        "dense = dense - torch.tensor([0.5])\ntorch.set_default_dtype(torch.float64)\n"
+        f"{OUTLIER_BRANCH}\ntorch.set_default_dtype(torch.float32)"
+    )
+    check_scores_are_equal(tmp_path, create_model_job(tmp_path, "", forward), 0)
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidJobError, reason="The probe skips the reset")
+def test_interrupted_probe_restores_a_module_variable(tmp_path):
+    forward = f"assert not SCOPES\nSCOPES.append('clamp')\n{OUTLIER_BRANCH}\nSCOPES.pop()"
+    check_scores_are_equal(tmp_path, create_model_job(tmp_path, "", forward, "SCOPES = []"), 0)

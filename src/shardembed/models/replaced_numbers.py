@@ -60,6 +60,8 @@ def count_instructions(expected: InstructionCounts | None = None) -> Iterator[In
     with contextlib.ExitStack() as stack:
         if "torch._dynamo" in sys.modules:  # Other numbers would replace the compiled code.
             stack.enter_context(torch.compiler.set_stance("force_eager"))
+        # DivergenceError skips any reset that the user's code has outside a `finally` block.
+        stack.callback(torch.set_default_dtype, torch.get_default_dtype())
         stack.callback(sys.settrace, sys.gettrace())
         # Python 3.12 reports opcodes only if a frame has requested them before `settrace`.
         sys._getframe().f_trace_opcodes = True
