@@ -8,6 +8,7 @@ from shardembed.checkpoint.redundancy import piece_copier
 from tests.checkpoint.test_early_copies import EarlyHandOverRun
 from tests.checkpoint.test_hand_over import check_restore_without
 from tests.checkpoint.test_hand_over_storage import TIMEOUT_SECONDS, HandOverRun, block_operations
+from tests.checkpoint.test_receiver_histories import check_commit
 from tests.support.checkpoints import inject_faults
 
 
@@ -72,3 +73,26 @@ def test_flapping_agent_with_a_blocked_disk_restarts_no_copy(cluster):
         unblocked["host-4"].set()
     cluster.stop_hosts(4)
     check_restore_without(cluster, range(3))
+
+
+@pytest.mark.parametrize("has_written_head", [False, True])
+@pytest.mark.parametrize("initial_ids", ["0123", "01234"])
+def test_early_hand_over_is_repeated_after_its_receiver_is_lost(
+    cluster, monkeypatch, initial_ids, has_written_head
+):
+    run, reported_head = EarlyHandOverRun(cluster, "012"), cluster.head
+    with block_operations("commit.create", "host-3"):
+        run.observe_agents(initial_ids)
+        if "4" not in initial_ids:  # A hedge makes the copies.
+            run.wait_until_publishable("01234", reported_head)
+    run.wait_until_publishable("01234", reported_head)
+    if has_written_head:
+        monkeypatch.setattr(cluster.coordinator, "confirm_commit", lambda head: None)
+        cluster.train(fraction=1.0)
+        run.written_head = cluster.head
+        assert run.observe_agents("01234") == (reported_head,)
+    cluster.destroy_hosts(4)
+    assert run.observe_agents("01235") == ()
+    run.wait_until_publishable("01235", reported_head)
+    run.wait_until_publishable("01235", cluster.head)
+    check_commit([cluster.hosts[number].directory for number in (3, 5)], reported_head)

@@ -90,6 +90,8 @@ class Attempt(NamedTuple):
     cancellation: Cancellation
     task: Future[bool]
     hedges: HedgedCopies
+    # The receivers of the successful attempts, any of which may have the only copy of a piece.
+    holder_ids: frozenset[str]
     failure_time: float = math.inf
 
 
@@ -132,10 +134,17 @@ class EarlyHandOver:
             return
         if attempt and (successful_hedges := attempt.hedges.list_successful_hedges()):
             attempt.cancellation.cancel()
-            attempt = self._attempt = attempt._replace(task=successful_hedges[0].task)
+            all_ids = attempt.receiver_ids | receiver_ids
+            attempt = attempt._replace(task=successful_hedges[0].task, receiver_ids=all_ids)
+        is_done = attempt is not None and attempt.task.done()
+        if attempt and is_done and attempt.task.result():
+            holder_ids = attempt.holder_ids | attempt.receiver_ids
+            attempt = self._attempt = attempt._replace(holder_ids=holder_ids)
+        if attempt and not attempt.holder_ids <= receiver_ids:
+            attempt, self._attempted_heads = None, ()  # Start again with `reported_head`.
         addresses = self._list_addresses(receiver_ids), self._list_addresses(leaving_ids)
         head = reported_head
-        if attempt and attempt.task.done():
+        if attempt and is_done:
             if attempt.head != reported_head and not attempt.task.result():
                 # If the notice has ended, only `reported_head` has copies. Await later heartbeats.
                 failure_time = min(attempt.failure_time, now)
@@ -173,6 +182,7 @@ class EarlyHandOver:
             cancellation,
             task,
             hedges,
+            attempt.holder_ids if attempt else frozenset(),
         )
 
     def cancel(self) -> None:
