@@ -12,7 +12,8 @@ compared it. `is_head_at_url` did not even compare history IDs.
 is at most one commit ahead of this one: there a successor does delete it. Such a head is refused if its time is over an hour
 outside the other run's. Leaving hosts and stopped jobs use `read_related_shared_head`. A disk with a shorter run is archived, not emptied.
 
-**Cost.** A field in the head. A job whose only records are 0.4.0's from before its move to a URL, without their manifest, waits until they are removed.
+**Cost.** A field in the head. A job whose only records are 0.4.0's from before its move to a URL, without their manifest, waits until they are removed,
+[unless only the metadata store has them](bug-upgraded-job-waits-at-complete-url.md).
 
 **Limit.** A head that 0.4.0 committed to another URL, whose manifest no host has, and whose time is within the other run's, counts as
 that run's predecessor. No fix is possible: an etcd backup of that run has a head with the same fields, and must resume.

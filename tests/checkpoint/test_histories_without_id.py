@@ -1,5 +1,6 @@
 """Histories that 0.4.0 began have no ID, so a later sequence does not prove a successor."""
 
+from functools import partial
 from unittest.mock import Mock
 
 import pytest
@@ -8,7 +9,11 @@ from msgspec.structs import replace
 from shardembed.checkpoint import coordinator
 from shardembed.checkpoint.errors import CommitUnavailableError
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, Piece, StoredFile
-from shardembed.checkpoint.histories import has_other_start, has_other_start_at_url
+from shardembed.checkpoint.histories import (
+    has_other_start,
+    has_other_start_at_url,
+    select_restored_head,
+)
 from tests.checkpoint.test_hand_over import check_restore_without, hand_over_files
 from tests.checkpoint.test_histories import build_head
 from tests.checkpoint.test_receiver_histories import (
@@ -45,6 +50,24 @@ def test_other_run_is_detected_without_a_manifest():
         raise CommitUnavailableError(f"no host has the manifest of step {head.step}")
 
     assert has_other_start(OTHER_RUN_HEAD, JOB_HEAD, fetch_manifest)
+
+
+@pytest.mark.parametrize(
+    ("start_time", "host_head", "is_resumed"),
+    [(86000, None, True), (86401, None, False), (None, None, False), (86000, JOB_HEAD, False)],
+)
+def test_backup_from_before_the_move_to_a_url_needs_no_manifest(start_time, host_head, is_resumed):
+    stored_head = replace(JOB_HEAD, manifest=StoredFile(0, 0, 0, (Piece("manifest", "host:1"),)))
+    shared_head = replace(OTHER_RUN_HEAD, start_time=start_time, time=2 * JOB_HEAD.time)
+    inventories = [Mock(head=host_head and stored_head, reported_step=-1)]
+    fetch_manifest = Mock(side_effect=CommitUnavailableError("no host has the manifest"))
+    is_other_run = partial(has_other_start_at_url, fetch_manifest=fetch_manifest)
+    arguments = stored_head, None, inventories, shared_head, "url", is_other_run
+    if is_resumed:
+        assert select_restored_head(*arguments) == shared_head
+    else:
+        with pytest.raises(CommitUnavailableError, match="are of one run"):
+            select_restored_head(*arguments)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a predecessor has the same fields")

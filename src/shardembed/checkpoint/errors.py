@@ -7,6 +7,10 @@ class CommitUnavailableError(RecoverableError):
     """A file of the last commit cannot be read or reconstructed from the reachable hosts."""
 
 
+class UnknownStartTimeError(CommitUnavailableError):
+    """Two heads cannot be compared, since the start time of one is only in a missing manifest."""
+
+
 class CommitReplacedError(RecoverableError):
     """A running job deleted the files of a commit that a reader could not pin."""
 

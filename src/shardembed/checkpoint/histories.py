@@ -13,7 +13,11 @@ from pathlib import Path
 from msgspec import Struct
 
 from shardembed.checkpoint.directory import CommitDirectory, sync_directory
-from shardembed.checkpoint.errors import CommitUnavailableError, CorruptFileError
+from shardembed.checkpoint.errors import (
+    CommitUnavailableError,
+    CorruptFileError,
+    UnknownStartTimeError,
+)
 from shardembed.checkpoint.format.names import HEAD_LABEL, get_job_tag
 from shardembed.checkpoint.format.records import (
     SHARED_ADDRESS,
@@ -76,7 +80,7 @@ def has_other_start(
     """Return whether two heads without a `history_id` are known to have different first commits.
 
     Since 0.4.0, each commit inherits `Provenance.start_time` from its predecessor. With
-    `requires_start_times`, raise CommitUnavailableError if a missing manifest leaves it unknown.
+    `requires_start_times`, raise UnknownStartTimeError if a missing manifest leaves it unknown.
     """
     if other.history_id or head.history_id or other == head:
         return False
@@ -94,7 +98,7 @@ def has_other_start(
         if max(min_time - earlier.time, earlier.time - later.time) > MAX_CLOCK_SKEW_SECONDS:
             return True
         if requires_start_times:
-            raise CommitUnavailableError(
+            raise UnknownStartTimeError(
                 f"cannot verify that step {other.step} of the hosts or the metadata store and step "
                 f"{head.step} at commit.url are of one run: {error}. Otherwise use another "
                 "commit.url, or new state directories and no earlier metadata"
@@ -109,6 +113,12 @@ def has_other_start_at_url(
     is_at_url = own_head.manifest.pieces[-1].address == SHARED_ADDRESS
     is_at_url &= own_head.sequence <= shared_head.sequence + 1  # The URL gets each head last.
     return has_other_start(own_head, shared_head, fetch_manifest, not is_at_url)
+
+
+def is_possible_predecessor(other: CommitHead, head: CommitHead) -> bool:
+    """Return whether the step and time of `other` are known to be within the run of `head`."""
+    is_in_range = head.start_time is not None and head.start_time <= other.time <= head.time
+    return is_in_range and other.step <= head.step
 
 
 def select_restored_head(
@@ -141,14 +151,21 @@ def select_restored_head(
         )
     if head and shared_head:
         own_heads.sort(key=lambda each: -each.sequence)  # A stale head may have no manifest.
-        is_unrelated = (
-            own_heads
-            and head not in own_heads
-            and all(
-                each.history_id != head.history_id or is_other_run(each, shared_head)
-                for each in dict.fromkeys(own_heads)
+        try:
+            is_unrelated = (
+                bool(own_heads)
+                and head not in own_heads
+                and all(
+                    each.history_id != head.history_id or is_other_run(each, shared_head)
+                    for each in dict.fromkeys(own_heads)
+                )
             )
-        )
+        except UnknownStartTimeError:
+            # After the loss of all hosts, a backup may have a head from before the move to `url`.
+            has_host_head = any(each.head for each in inventories)
+            if has_host_head or not is_possible_predecessor(own_heads[0], shared_head):
+                raise
+            is_unrelated = False
         if is_unrelated or is_other_history(shared_head, head) or is_other_run(head, shared_head):
             raise InvalidJobError(
                 f"commit.url {url} has step {shared_head.step} of another run with the job ID "
