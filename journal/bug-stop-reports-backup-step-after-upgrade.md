@@ -10,7 +10,7 @@
 
 **Fix.** `is_same_run` requires evidence: equal `start_time` in both heads, the backup's step and digest in the agent's event log,
 or a backup whose time is between the start and the last commit of the agent's run. An agent with a head of 0.4.0 that
-joined after the backup has none of these, and still sends the backup's step.
+joined after the backup [reads the start time from its manifest](bug-stop-reports-backup-step-on-replaced-host.md).
 
 **Tests.** `test_stop_of_a_job_without_a_history_id_reports_a_later_step_than_the_backup`, which replaces an expected failure
 with mocks, and `test_heads_without_a_history_id_need_evidence_of_one_run`.

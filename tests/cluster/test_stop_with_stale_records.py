@@ -240,6 +240,32 @@ def test_stop_of_a_job_without_a_history_id_reports_a_later_step_than_the_backup
     assert stop_job(store, JOB_ID, 60, requires_agents=False) == 8
 
 
+NO_START_TIME = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the manifest has the start time in 0.4.0"
+)
+
+
+@pytest.mark.parametrize("has_manifest", [True, pytest.param(False, marks=NO_START_TIME)])
+def test_stop_reports_the_step_of_a_released_head_on_a_host_that_joined_after_the_backup(
+    harness, etcd, store, has_manifest
+):
+    harness.write_job(8)
+    harness.start_agent("a", etcd, 1).wait_for_exit()
+    delete_history_ids(harness)
+    delete_records(etcd)
+    # The event log of the host has no commit of step 3.
+    backup = replace(read_latest_head(harness.state_directory), sequence=1, step=3)
+    if not has_manifest:
+        for path in harness.state_directory.rglob("*-manifest-*"):
+            path.unlink()
+    key = JobMetadata(store, JOB_ID).state_prefix + "head"
+    store.transact({}, {key: msgspec.json.encode(backup)})
+    harness.start_agent("a", etcd, 2)
+    wait_until(lambda: harness.read_events("coordinator_elected")[1:], "the second election")
+    wait_until(lambda: fetch_status(store, JOB_ID, TOKEN).hosts, "a heartbeat")
+    assert stop_job(store, JOB_ID, 60, requires_agents=False) == 8
+
+
 @pytest.mark.parametrize(
     ("start_time", "stored_start_time", "logged_digests", "expected"),
     [

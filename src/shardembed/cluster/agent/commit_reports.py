@@ -4,9 +4,16 @@ import logging
 from collections.abc import Mapping
 from pathlib import Path
 
+from msgspec.structs import replace
+
+from shardembed.checkpoint.directory import CommitDirectory
 from shardembed.checkpoint.format.records import CommitHead
+from shardembed.checkpoint.histories import is_possible_predecessor, read_start_time
+from shardembed.checkpoint.reader import StoredCommit
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.summary import ReportedCommit, get_reported_commit
+from shardembed.errors import ShardembedError
+from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME
 from shardembed.telemetry.events import EventLog, HistoryArchivedEvent, StepCommittedEvent
 from shardembed.telemetry.status import JobStatus, read_latest_status
 
@@ -29,6 +36,18 @@ def read_logged_commits(events: EventLog) -> list[StepCommittedEvent]:
     """The commits that were logged before an archive are of another history."""
     archive_time = max((e.time for e in events.read_events(HistoryArchivedEvent)), default=0)
     return [e for e in events.read_events(StepCommittedEvent) if e.time >= archive_time]
+
+
+def load_start_time(head: CommitHead | None, state_directory: Path) -> CommitHead | None:
+    """Return `head` with a `start_time` if it or its manifest in `state_directory` has one."""
+    if head is None or head.history_id:
+        return head
+    stores = [CommitDirectory(state_directory / COMMIT_DIRECTORY_NAME)]
+    try:
+        start_time = read_start_time(head, lambda each: StoredCommit(stores, each).manifest)
+    except (ShardembedError, OSError):
+        return head
+    return replace(head, start_time=start_time)
 
 
 def select_job_commit(
@@ -55,7 +74,7 @@ def is_same_run(
     # Runs with different input can have the same model at step 0.
     if stored_head.step and stored_head.step in logged_digests:
         return logged_digests[stored_head.step] == stored_head.model_digest
-    return head.start_time is not None and head.start_time <= stored_head.time <= head.time
+    return is_possible_predecessor(stored_head, head)
 
 
 def load_reported_commit(host: Host) -> StepCommittedEvent | None:

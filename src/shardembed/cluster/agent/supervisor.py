@@ -14,6 +14,7 @@ from shardembed.cluster.agent.cached_files import register_check_methods
 from shardembed.cluster.agent.commit_reports import (
     is_same_run,
     load_reported_commit,
+    load_start_time,
     read_logged_commits,
     report_archive,
     select_job_commit,
@@ -118,7 +119,8 @@ class Supervisor:
         self._watchdog: Watchdog | None = None
         self._checks: dict[str, Future[None]] = {}
         commit = load_reported_commit(host)
-        self._directory_head = host.checkpointer.get_inventory().head  # At the start.
+        head = host.checkpointer.get_inventory().head
+        self._directory_head = load_start_time(head, host.directory)  # At the start.
         self._logged_digests = {e.step: e.model_digest for e in read_logged_commits(host.events)}
         host.checkpointer.on_archived = self._handle_archive
         self._status = JobStatus(
