@@ -1,8 +1,7 @@
 """The time that `stop_at_deadline` reserves for the final evaluation."""
 
-import time
 from types import SimpleNamespace
-from unittest.mock import MagicMock
+from unittest.mock import MagicMock, patch
 
 import pytest
 
@@ -32,14 +31,36 @@ from shardembed.training.hooks import StepReport
     ],
 )
 def test_only_a_lasting_slowdown_ends_training_early(step_durations, is_due):
+    assert (estimate_reserve_seconds(step_durations, 500_000) >= 1800) == is_due
+
+
+@pytest.mark.parametrize(
+    ("step_durations", "eval_sample_count", "expected_seconds"),
+    [
+        (([9.01] + [0.01] * 99) * 8, 51_200, 43),
+        (([9.01] + [0.01] * 99) * 8, 0, 5),
+        ([0.1] * 800, 51_200, 25),
+        ([0.1] * 800 + [45], 51_200, 25),
+    ],
+)
+def test_reserve_includes_the_initial_waits_for_row_groups(
+    step_durations, eval_sample_count, expected_seconds
+):
+    seconds = estimate_reserve_seconds(step_durations, eval_sample_count)
+    assert seconds == pytest.approx(expected_seconds, abs=0.5)
+
+
+def estimate_reserve_seconds(step_durations, eval_sample_count):
     recorder = StepRecorder(MagicMock())
     for seconds in step_durations:
         recorder.record_step(StepReport(TrainingProgress(), 256, seconds, *[0] * 8))
     heartbeat = SimpleNamespace(
         samples_per_second=recorder.get_samples_per_second(),
         sustained_samples_per_second=recorder.get_sustained_samples_per_second(),
+        periodic_wait_seconds=recorder.get_periodic_wait_seconds(),
     )
     monitor = MagicMock()
-    monitor.state.deadline.time, monitor.driver.agent_ids = time.time() + 1800, ("a",)
-    monitor._host.get_prepared_job().eval_listing.sample_count = 500_000
-    assert (GenerationMonitor._estimate_deadline_seconds(monitor, [heartbeat]) <= 0) == is_due
+    monitor.state.deadline.time, monitor.driver.agent_ids = 0, ("a",)
+    monitor._host.get_prepared_job().eval_listing.sample_count = eval_sample_count
+    with patch(f"{GenerationMonitor.__module__}.time", SimpleNamespace(time=lambda: 0)):
+        return -GenerationMonitor._estimate_deadline_seconds(monitor, [heartbeat])

@@ -104,6 +104,7 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     has_live_state: bool = False
     samples_per_second: float = 0.0
     sustained_samples_per_second: float = 0.0
+    periodic_wait_seconds: float = 0.0
     lookups_per_step: float = 0.0  # Of this host's samples.
     times: StepTimes = StepTimes()
     usage: ResourceUsage = ResourceUsage()

@@ -48,6 +48,9 @@ class StepTimeEstimator:
         clamped_seconds = clamp_total(self._total_seconds, self._longest_durations)
         self._overall_mean_seconds = clamped_seconds / self._step_count
 
+    def get_second_longest_seconds(self) -> float:
+        return min(self._longest_durations)
+
     def estimate_step_seconds(self) -> float:
         """Return the largest mean of all steps or of the last N, for N >= RECENT_STEP_COUNT.
 
@@ -142,6 +145,10 @@ class StepRecorder:
         reports = tuple(self._recent_reports)
         seconds = len(reports) * self._step_time_estimator.estimate_step_seconds()
         return sum(report.sample_count for report in reports) / seconds if seconds else 0.0
+
+    def get_periodic_wait_seconds(self) -> float:
+        """Return the duration of a step that waits for a row group. One stall does not count."""
+        return self._step_time_estimator.get_second_longest_seconds()
 
     def get_lookups_per_step(self) -> float:
         reports = tuple(self._recent_reports)

@@ -234,6 +234,7 @@ class GenerationMonitor:
             model_bytes / len(self.driver.agent_ids),
             prepared.eval_listing.sample_count,
             max((beat.sustained_samples_per_second for beat in heartbeats), default=0.0),
+            max((beat.periodic_wait_seconds for beat in heartbeats), default=0.0),
         )
         return deadline.time - finish_seconds - time.time()
 
