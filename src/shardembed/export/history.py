@@ -79,11 +79,14 @@ def describe_stored_export(index: ExportIndex, index_name: str | None) -> Stored
 
 
 def describe_result(index: ExportIndex) -> PublishedResult:
-    if index.is_exported_commit or (provenance := index.provenance) is None:
+    """The export of an intermediate commit has no keys, because its job has yet to end."""
+    provenance = index.provenance
+    if provenance is None or (index.is_exported_commit and provenance.end_reason is None):
         return PublishedResult(index.model_digest, None)
-    is_stopped = index.summary.get("stop_reason") == "deadline"
+    is_stopped = (provenance.end_reason or index.summary.get("stop_reason")) == "deadline"
     keys = list_retry_keys(index.job, identify_export(index), provenance, is_stopped)
-    return PublishedResult(index.model_digest, provenance.get_result_key(index.job), *keys[:1])
+    result_key = None if index.is_exported_commit else provenance.get_result_key(index.job)
+    return PublishedResult(index.model_digest, result_key, *keys[:1])
 
 
 def find_exports_with_files(file_names: Collection[str]) -> set[str | None]:

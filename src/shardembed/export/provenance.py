@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable
+from typing import Literal
 
 import msgspec
 import xxhash
@@ -55,6 +56,8 @@ class Provenance(Struct, frozen=True):
     samples_hash: str | None = None
     # Of `warm_start.path`, if a rollback there is possible. See `volumes.DirectoryInodes`.
     warm_start_inodes: tuple[tuple[str, int], ...] = ()
+    # Set only in a commit with which the job's training ends. None before release 0.4.1.
+    end_reason: Literal["completed", "deadline"] | None = None
 
     def get_order(self) -> tuple[float, float]:
         """Return a key that sorts jobs by their start. Clocks decide only if the jobs overlap."""

@@ -65,6 +65,7 @@ from shardembed.data.invalid_rows import SkippedRows
 from shardembed.data.listing import list_empty_files
 from shardembed.errors import AbortedError, InvalidInputError, PeerError
 from shardembed.export.baseline import Baseline
+from shardembed.export.provenance import Provenance
 from shardembed.faults import reach_fault_point
 from shardembed.planner.cluster import format_byte_count
 from shardembed.planner.search import InfeasiblePlanError
@@ -623,8 +624,11 @@ class GenerationDriver:
         dense_layout = self._host.get_prepared_job().dense_layout
         host_commits = [part.commit for part in parts]
         skipped_rows = self._add_skipped_samples(parts)
+        provenance = cluster_state.provenance
+        if provenance:
+            provenance = self._record_end_reason(provenance, host_commits[0].progress.step)
         content = msgspec.msgpack.encode(
-            msgspec.structs.replace(cluster_state, skipped_rows=skipped_rows)
+            msgspec.structs.replace(cluster_state, skipped_rows=skipped_rows, provenance=provenance)
         )
         origin_hash, settings_hash = hash_origin(cluster_state), self._host.fixed_settings_hash
         head = commits.write_manifest(
@@ -645,6 +649,14 @@ class GenerationDriver:
             commit_count=self._state.commit_count + 1,
         )
         self._planning.review_commit(parts, head.step)
+
+    def _record_end_reason(self, provenance: Provenance, step: int) -> Provenance:
+        """Let `shardembed export` distinguish the job's result from an intermediate commit."""
+        if step >= self._host.get_prepared_job().step_count:
+            return msgspec.structs.replace(provenance, end_reason="completed")
+        # With steps left, only a run that began after the deadline has a `finish_time`.
+        is_stopped = self.deadline_reached.is_set() or provenance.finish_time is not None
+        return msgspec.structs.replace(provenance, end_reason="deadline" if is_stopped else None)
 
     def _add_skipped_samples(self, parts: Sequence[CommitPart | EvaluationPart]) -> SkippedRows:
         """Log the rows that `parts` skipped, and return the job's totals including them."""
