@@ -30,6 +30,7 @@ from shardembed.export.model_identity import (
     get_job_marker_name,
     get_legacy_marker_name,
     get_marker_name,
+    get_portable_marker_name,
     has_same_definition,
     identify_export,
     identify_model,
@@ -241,12 +242,19 @@ def recover_ancestors(job: Job, warm_start_id: str | None) -> tuple[Ancestor, ..
     return list_lineage(index) if index else ()
 
 
+def recover_definition(provenance: Provenance, warm_start: ExportIndex) -> Provenance:
+    """Add the `definition_hash` of `warm_start`, which a commit of release 0.4.0 lacks."""
+    return provenance.add_ancestors((list_lineage(warm_start)[0], *provenance.ancestors[1:]))
+
+
 def recover_window(
     job: Job, provenance: Provenance, listing: Listing, warm_start_id: str | None
 ) -> Provenance:
-    """Apply `record_window` to a job that began before 0.4.1, if its warm start is found."""
+    """Complete the provenance of a job that began before 0.4.1, if its warm start is found."""
     index = find_warm_start_with_timeout(job, warm_start_id)
-    return record_window(job, provenance, listing, index) if index else provenance
+    if index is None:
+        return provenance
+    return record_window(job, recover_definition(provenance, index), listing, index)
 
 
 def build_earlier_result(index: ExportIndex, message: str) -> EarlierResult:
@@ -477,6 +485,7 @@ def describe_outdated_result(
     marker_names = (
         get_legacy_marker_name(digest, job, dense_layout),
         get_job_marker_name(digest, provenance),
+        get_portable_marker_name(digest, job, dense_layout, provenance),
         *map(get_marker_name, digests),
         *(get_marker_name(each.model_digest) for each in retried_results),
     )
@@ -505,7 +514,10 @@ def describe_withdrawn_ancestor(url: str, state: OutputState, provenance: Proven
     """Name an ancestor that a rollback has removed from the model at `url`."""
     accepted = list_lineage(state.published) if state.published else ()
     for identity in map(identify_ancestor, provenance.ancestors):
-        if contains_model(accepted, identity):
+        # An ancestor without a `definition_hash` does not revoke the rollback of one definition.
+        is_marked = identity.get_marker_names()[1] in state.publication.marker_names
+        comparable = tuple(each for each in accepted if each.definition_hash or not is_marked)
+        if contains_model(comparable, identity):
             break
         if state.is_withdrawn(identity):
             return f"it descends from the model {identity.digest}, which was rolled back in {url}"

@@ -111,6 +111,24 @@ def get_job_marker_name(digest: str, provenance: Provenance) -> str:
     return get_marker_name(f"{digest}/job/{provenance.training_hash}")
 
 
+def get_portable_marker_name(
+    digest: str, job: Job, dense_layout: DenseLayout, provenance: Provenance
+) -> str:
+    """Return a marker of only those parts of a definition that release 0.4.0 recorded alike."""
+    constants = dense_layout.code.constants if dense_layout.code else None
+    probe_logits = constants.probe_logits[:LEGACY_PROBE_COUNT] if constants else ()
+    definition = (provenance.training_hash, job.model.raw_outputs, probe_logits)
+    return get_marker_name(f"{digest}/portable/{hash_document(definition)}")
+
+
+def list_portable_marker_names(index: ExportIndex) -> list[str]:
+    """Only an export of release 0.4.0 needs one: its rerun has another `definition_hash`."""
+    if index.provenance is None or index.provenance.settings_hash is not None:
+        return []
+    model = (index.model_digest, index.job, index.dense_layout)
+    return [get_portable_marker_name(*model, index.provenance)]
+
+
 def list_retry_keys(
     job: Job, identity: ModelIdentity, provenance: Provenance, is_stopped: bool
 ) -> list[str]:

@@ -28,7 +28,7 @@ from shardembed.export.index import (
     StoredExport,
 )
 from shardembed.export.inspection import verify_files
-from shardembed.export.model_identity import get_marker_name
+from shardembed.export.model_identity import get_marker_name, list_portable_marker_names
 from shardembed.export.publication import (
     create_change_id,
     swap_index,
@@ -37,6 +37,7 @@ from shardembed.export.publication import (
     write_marker_files,
 )
 from shardembed.export.writer import translate_write_errors
+from shardembed.outages import is_outage
 
 logger = logging.getLogger(__name__)
 
@@ -108,6 +109,19 @@ def list_result_digests(publication: Publication, export: StoredExport) -> set[s
     return {digest, *(each.model_digest for each in results if each.result_key in keys)}
 
 
+def read_portable_marker_names(
+    directory: ExportDirectory, state: OutputState, export: StoredExport
+) -> list[str]:
+    """A corrupt index of `export` must not prevent its withdrawal."""
+    try:
+        found = find_stored_index(directory, state, export)
+    except InvalidExportError as error:
+        if is_outage(error):
+            raise
+        return []
+    return list_portable_marker_names(found[1]) if found else []
+
+
 def withdraw_exports(
     directory: ExportDirectory, state: OutputState, selected: StoredExport
 ) -> Publication:
@@ -120,12 +134,15 @@ def withdraw_exports(
             digests = list_result_digests(state.publication, export) - remaining_digests
             marker_names.update(map(get_marker_name, digests))
             marker_names.add(get_identity(export).get_marker_names()[1])
+            if export.model_digest in remaining_digests:
+                marker_names.update(read_portable_marker_names(directory, state, export))
         if state.content and state.published and state.published.export_id == export.export_id:
             name = get_file_name(export.export_id, WITHDRAWN_SUFFIX)
             if export != selected and (position < later_count or export.index_name is None):
                 write_index_copy(directory, name, state.content)
                 exports[position] = replace(export, index_name=name)
     marker_names -= set(get_identity(selected).get_marker_names())
+    marker_names -= set(read_portable_marker_names(directory, state, selected))
     marker_names -= set(map(get_marker_name, list_result_digests(state.publication, selected)))
     return replace(
         state.publication, exports=tuple(exports), marker_names=tuple(sorted(marker_names))
