@@ -44,6 +44,7 @@ from shardembed.export.model_identity import (
     has_other_id_notations,
     has_same_definition,
     identify_export,
+    list_portable_marker_names,
 )
 
 PENDING_INDEX_SUFFIX = "index.pending"
@@ -206,7 +207,7 @@ def add_export(directory: ExportDirectory, state: OutputState, index: ExportInde
     ):
         del kept[0]
     kept = link_kept_exports(directory, state, index.export_id, kept[: keep_count - 1])
-    restored_names = identity.get_marker_names()
+    restored_names = (*identity.get_marker_names(), *list_portable_marker_names(index))
     return Publication(
         keep_count=keep_count,
         exports=(describe_stored_export(index, None), *kept),
