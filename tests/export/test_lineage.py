@@ -43,6 +43,14 @@ def test_retry_with_another_output_is_refused(nights):
         run_reference(load_job(path), nights.directory / "staging")
 
 
+def test_retry_with_an_incomplete_copy_in_its_output_is_refused(nights):
+    nights.run_job(path := nights.write_job())
+    pattern = shutil.ignore_patterns("*.weights.safetensors")
+    output = shutil.copytree(nights.output_directory, nights.directory / "copy", ignore=pattern)
+    with pytest.raises(InvalidJobError, match="Restore its files"):
+        run_reference(load_job(path), output)
+
+
 def test_new_rows_under_the_same_name_and_footer_are_trained(nights):
     path, data_path = nights.write_job(), nights.directory / "night-1-train.parquet"
     table, digests, footers = pq.read_table(data_path), set(), set()

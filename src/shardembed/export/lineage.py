@@ -297,6 +297,16 @@ def check_new_files(
         )
 
 
+def check_output_files(output_url: str, finding: str) -> None:
+    """A retry without its state has no commit from which to repair an incomplete export."""
+    try:
+        ExportDirectory(output_url).read_complete_index()
+    except (InvalidExportError, OSError) as error:
+        raise InvalidJobError(
+            f"{finding}, but the export in the output is unreadable: {error}. Restore its files."
+        ) from error
+
+
 def find_earlier_result(
     job: Job,
     dense_layout: DenseLayout,
@@ -335,6 +345,8 @@ def find_earlier_result(
             f"{finding}, but with other model.raw_outputs. To publish its weights with this "
             "setting, add training.max_steps = 0."
         )
+    if published and output_url:
+        check_output_files(output_url, finding)
     if published or output_url is None:
         message = f"Nothing was trained or published, because {finding}."
         return build_earlier_result(published or warm_start, message)

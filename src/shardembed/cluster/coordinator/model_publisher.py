@@ -35,6 +35,7 @@ from shardembed.export.baseline_scoring import SCORING_PROCESS_BYTES, ShareResul
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.history import OutputState, read_output_state
 from shardembed.export.index import ExportIndex, PartInfo
+from shardembed.export.inspection import has_model
 from shardembed.export.lineage import (
     EarlierResult,
     add_predecessors,
@@ -181,6 +182,8 @@ class ModelPublisher:
         state, digest = read_output_state(ExportDirectory(output)), head.model_digest
         message = "Nothing was trained, because training.deadline has passed."
         if state.published and is_same_model(digest, job, layout, state.published):
+            if not has_model(output, digest):  # A new export replaces the incomplete one.
+                return None
             message += " The last commit is already published."
             return build_earlier_result(state.published, message)
         model = (job, layout, self.provenance, digest)
