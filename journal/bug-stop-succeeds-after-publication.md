@@ -1,16 +1,16 @@
-# `stop` exited with 0 after the model was published
+# `stop` exited with 0 although the model was published
 
-**Found by** an independent model-run test of the operator's tools. 0.4.0 did not have this bug.
+**Found by** an independent model-run test of the core, by reading the code. A test with real agents and etcd confirmed it.
 
-**Symptom.** One agent waited for its storage at launch while the other finished and published. `stop` printed "The job has stopped",
-and late agents exited with 4 instead of 0.
+**Symptom.** The coordinator was killed directly after it had replaced `model.json`. `stop` then exited with 0, which means that
+nothing was exported.
 
-**Cause.** `stop` took every startup wait for a new run, and an agent obeyed the request before it had compared its job with the finished one.
+**Cause.** Only the job's outcome told etcd of a publication. Neither `stop` nor a successor that ends the job for it reads the output.
 
-**Fix.** Only a wait that was stored after the outcome counts. An agent with the finished job's settings defers its refusal until
-it has listed the input, and exits with 0 if the job is unchanged.
+**Fix.** Directly before the swap, the coordinator stores `exported_head`, in a transaction that fails after a stop request. While
+that record has the digest of the last commit, `stop` stops the job, exits with 1 and says that the model may be published. The
+outcome of a finished job deletes the record. Reading the output instead would make `stop` depend on that storage.
 
-**Tests.** `test_startup_wait_that_precedes_the_finish_is_no_new_run` and `test_agents_of_an_unchanged_finished_job_ignore_a_later_stop`
-in `tests/cluster/test_stop_with_stale_records.py`.
+**Cost.** One write and two reads of etcd for each publication. `stop` also exits with 1 if the swap itself failed.
 
-**Limit.** `stop` exits with 0 for an agent that starts after the finish and cannot read its job file, since that job may have changed.
+**Test.** `test_stop_fails_after_the_swap_of_the_index` in `tests/cluster/test_stop_after_failover.py`.

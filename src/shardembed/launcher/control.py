@@ -131,6 +131,22 @@ def build_stored_status(job_id: str, state: JobState) -> JobStatus:
     return status
 
 
+def check_unpublished(state: JobState) -> None:
+    """Raise an error if the run has ended between the start of a swap and the job's outcome."""
+    head, exported = state.head, state.exported_head
+    if head and exported and head.model_digest == exported.model_digest:
+        raise ShardembedError(
+            f"The job has stopped, but had begun to publish its model {head.model_digest} of step "
+            f"{head.step} before the stop took effect. `shardembed rollback --list` shows whether "
+            "the output has it."
+        )
+
+
+def get_stopped_step(job_id: str, state: JobState) -> int | None:
+    check_unpublished(state)
+    return build_stored_status(job_id, state).committed_step
+
+
 def stop_job(
     store: MetadataStore, job_id: str, timeout: float, requires_agents: bool
 ) -> int | None:
@@ -170,13 +186,13 @@ def stop_job(
             if is_new or not metadata.list_startup_waits():  # Those agents will read the request.
                 check_stopped(state.outcome, is_new)
             if not are_members_cut_off(metadata, unconfirmed_addresses):
-                return build_stored_status(job_id, state).committed_step
+                return get_stopped_step(job_id, state)
         is_running = True if members else is_generation_running(state)
         now = time.monotonic()
         contact_time = now if is_running else contact_time
         is_overdue = now - start_time >= timeout or now - contact_time >= SILENT_AGENT_SECONDS
         if is_running is False and (is_overdue or not is_agent_listening(metadata)):
-            return build_stored_status(job_id, state).committed_step
+            return get_stopped_step(job_id, state)
         if is_overdue:
             if members:
                 raise ShardembedError(f"The job {job_id!r} has not stopped after {timeout:g} s.")
@@ -205,6 +221,8 @@ def stop_local_job(state_directory: Path, timeout: float) -> int | None:
     if status and status.phase in ("finished", "failed"):
         message = f"The job {status.phase} before the stop took effect. {status.waiting_for}"
         raise ShardembedError(message.strip())
+    with contextlib.suppress(InvalidJobError):
+        check_unpublished(JobMetadata(*open_local_store(state_directory)).read_state())
     return status.committed_step if status else None
 
 

@@ -88,6 +88,8 @@ class JobState:
     # By name, of the stored outcome and stop request, and of the latest ones that were replaced.
     nonces: dict[str, str] = field(default_factory=dict)
     superseded_nonces: tuple[str, ...] = ()
+    # The head whose export may have replaced `model.json`. The outcome of a finished job clears it.
+    exported_head: CommitHead | None = None
 
 
 @dataclass(frozen=True)
@@ -158,6 +160,7 @@ class JobMetadata:
             "stop" in current_names,
             nonces,
             superseded_nonces,
+            decode_record("exported_head", CommitHead),
         )
 
     def delete_superseded_records(self, state: JobState) -> None:
@@ -378,6 +381,18 @@ class JobMetadata:
             if self._try_transaction(name, state, ("generation",), {name: record}):
                 return
 
+    def begin_publication(
+        self, generation: GenerationRecord, head: CommitHead, aborted: threading.Event
+    ) -> None:
+        """Store `exported_head`, unless a stop request precedes it or `generation` is replaced."""
+        while True:
+            state = self.check_generation(generation, aborted)
+            check_stop_request(state)
+            if state.exported_head == head:
+                return
+            puts = {"exported_head": head}
+            self._try_transaction("exported_head", state, ("generation", "stop"), puts)
+
     def check_generation(self, generation: GenerationRecord, aborted: threading.Event) -> JobState:
         """Return the current records, which must still have `generation`."""
         if (state := self._read_settled_state(aborted)).generation != generation:
@@ -391,7 +406,7 @@ class JobMetadata:
             return True
         check_coordinator(state, coordinator)
         # A stop request outlives the run, unless the job has finished.
-        deletes = ("stop",) if outcome.has_finished_training else ()
+        deletes = ("stop", "exported_head") if outcome.has_finished_training else ()
         return self._try_transaction(
             "outcome", state, ("coordinator",), {"outcome": outcome.limit_size()}, deletes
         )
@@ -470,6 +485,11 @@ def list_agent_addresses(agents: Iterable[MemberRecord], state: JobState) -> dic
     """
     addresses = state.generation.member_addresses if state.generation and not state.outcome else ()
     return {each: each for each in addresses} | {agent.address: agent.name for agent in agents}
+
+
+def check_stop_request(state: JobState) -> None:
+    if state.is_stop_requested:
+        raise AbortedError("a stop was requested")
 
 
 def check_coordinator(state: JobState, member: MemberRecord) -> None:

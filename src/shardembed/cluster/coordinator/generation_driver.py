@@ -25,7 +25,12 @@ from shardembed.cluster.common.commit_interval import merge_histories
 from shardembed.cluster.common.heap_memory import release_heap_memory
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.identity import describe_plan_settings
-from shardembed.cluster.common.job_metadata import GenerationRecord, JobMetadata, JobState
+from shardembed.cluster.common.job_metadata import (
+    GenerationRecord,
+    JobMetadata,
+    JobState,
+    check_stop_request,
+)
 from shardembed.cluster.common.live_state import (
     BeginResult,
     LiveState,
@@ -63,7 +68,7 @@ from shardembed.config.progress import TrainingProgress
 from shardembed.config.redaction import redact_text
 from shardembed.data.invalid_rows import SkippedRows
 from shardembed.data.listing import list_empty_files
-from shardembed.errors import AbortedError, InvalidInputError, PeerError
+from shardembed.errors import InvalidInputError, PeerError
 from shardembed.export.baseline import Baseline
 from shardembed.export.provenance import Provenance
 from shardembed.faults import reach_fault_point
@@ -685,16 +690,26 @@ class GenerationDriver:
             evaluation,
             lambda: self._enter_phase("exporting"),
             self._check_generation,
+            self._begin_publication,
             lambda: self._update_state(activity_counter=self._state.activity_counter + 1),
         )
         self._enter_phase("finished")
         return outcome
 
+    def _begin_publication(self) -> None:
+        """Precedes the swap of `model.json`, whose result `stop` cannot read from the output."""
+        assert self._state.head
+        self._update_state(is_publishing=True)
+        with self._track_call("store_call_time"):
+            self._metadata.begin_publication(
+                self._get_generation(), self._state.head, self._cancellation.canceled
+            )
+        self._check_generation()
+
     def _check_generation(self) -> None:
         """Precedes a publication. Raise an error after a stop, or if this one was replaced."""
         # The control loop gets this change before any stop request that the read misses.
         self._update_state(is_publishing=True)
-        if self._read_records().is_stop_requested:
-            raise AbortedError("a stop was requested")
+        check_stop_request(self._read_records())
         if self._fence:
             self._fence.check_token()

@@ -250,6 +250,7 @@ class ModelPublisher:
         evaluation: EvaluationResult | None,
         begin_export: Callable[[], None],
         check_generation: Callable[[], None],
+        begin_publication: Callable[[], None],
         on_progress: Callable[[], None],
     ) -> Outcome:
         """Export the last commit unless a check forbids it, and return the job's outcome."""
@@ -278,7 +279,7 @@ class ModelPublisher:
                 parts = self._write_parts(commits, url)
                 model = (job, prepared.layouts, prepared.dense_layout, parts, summary, progress)
                 publish_export(
-                    url, *model, self.provenance, check_output_state, on_progress, check_generation
+                    url, *model, self.provenance, check_output_state, on_progress, begin_publication
                 )
 
         if output:
