@@ -56,7 +56,7 @@ class GenerationRecord(Struct, frozen=True):
     nonce: str
     host_count: int
     recovery_count: int
-    # Each coordinator that adopts the running generation increments it.
+    # Each coordinator that adopts the generation, or ends an unfinished job, increments it.
     term: int = 0
     # Of some members. No step runs without one, which `stop` can check if no agent is registered.
     member_address: str = ""
@@ -407,9 +407,11 @@ class JobMetadata:
         check_coordinator(state, coordinator)
         # A stop request outlives the run, unless the job has finished.
         deletes = ("stop", "exported_head") if outcome.has_finished_training else ()
-        return self._try_transaction(
-            "outcome", state, ("coordinator",), {"outcome": outcome.limit_size()}, deletes
-        )
+        puts: dict[str, object] = {"outcome": outcome.limit_size()}
+        if state.generation and not outcome.has_finished_training:
+            # This coordinator may have begun no generation, so its predecessor is not yet fenced.
+            puts["generation"] = replace(state.generation, term=state.generation.term + 1)
+        return self._try_transaction("outcome", state, ("coordinator", "generation"), puts, deletes)
 
     def _list_records(self, prefix: str) -> dict[MemberRecord, int]:
         return {
