@@ -8,9 +8,10 @@ The frozen machine continued and published the model.
 **Cause.** It checked its generation and the stop request only before it wrote the index copies and the pending index.
 A successor that ends the job for a stop starts no export, so nothing superseded the old attempt.
 
-**Fix, partial.** The check runs again after all other requests, directly before the swap of `model.json`.
+**Fix.** The check runs again after all other requests, directly before the swap of `model.json`.
 
-**Open.** A freeze or a delayed request between that check and the end of the swap has the same effect. Two designs were
+After a freeze or a delayed request between that check and the end of the swap, the model is still published, but
+[`stop` exits with 1](bug-stop-succeeds-after-publication.md). Two designs that prevent the swap were
 considered, and neither was built:
 
 - The successor fences the attempt at the output. On S3, only a write of `model.json` invalidates a conditional request in flight,
@@ -20,4 +21,4 @@ considered, and neither was built:
 
 **Cost.** One more read of etcd for each publication.
 
-**Test.** `tests/cluster/test_replaced_publisher.py`, with an expected failure for the open case.
+**Test.** `tests/cluster/test_replaced_publisher.py`.
