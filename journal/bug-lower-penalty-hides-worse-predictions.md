@@ -21,7 +21,7 @@ real labels and outputs as on fixed ones. The test needs only the micro-batch, s
 **Cost.** With additional outputs, an evaluation calls the loss four more times per micro-batch. `LossSums` has
 two more fields, with defaults, and hosts exchange four more sums per partition.
 
-**Open.** Only [the earlier rules](bug-gate-counts-removed-table-as-gain.md) apply to these losses. The first three have
+**Open.** Only [the earlier rules](bug-gate-counts-removed-table-as-gain.md) apply to these losses. The first four have
 expected failures.
 
 | Loss | Why its penalty stays |

@@ -15,4 +15,4 @@ The back-off counts from the time at which that generation is due.
 
 **Limit.** Each generation attributes its fault to one host. A job still ends if each of its last attempts finds another failing host.
 
-**Test.** `tests/cluster/test_several_failing_hosts.py`.
+**Test.** `tests/cluster/test_several_failing_hosts.py`. Its expected failure for the limit shows only the decision, without agents.

@@ -16,4 +16,4 @@ or three in close succession, look like a slow input and can still end training 
 
 **Cost.** 0.1 ms per heartbeat.
 
-**Test.** `tests/cluster/test_deadline_reserve.py`.
+**Test.** `tests/cluster/test_deadline_reserve.py`, with expected failures for the limits.

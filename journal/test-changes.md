@@ -282,3 +282,24 @@ It ran no campaign. No comparison of digests or sample counts was relaxed.
 No other review has read the two repairs. Nor has one read two later changes in `models/test_output_types.py`: the mask `click == 77`
 and `(softplus(x / 4) - y).abs() / click` must now get their right types instead of a refusal. The expected failures for
 new constants and for the label 0 pass again.
+
+## Changed tests after `22f30b3`
+
+A model-run review by another author read `d03f17d`, and every change of an existing test or test double from `22f30b3` to `746f67d`.
+It ran no campaign. No comparison of digests or sample counts was relaxed, and no benchmark changed.
+
+| Change | As strict? | Reason, or repair |
+|---|---|---|
+| A joining agent, now in `checkpoint/test_hedged_copies.py` | Restored | Real copies replace a mock, but had no time limit. A new test requires the copy within the earlier 25 s |
+| A job without a history ID in `cluster/test_stop_with_stale_records.py` | Yes | Its first successor omitted an agent that joined after the backup. `d237430` tests that one |
+| Five losses of two outputs in `models/test_loss_probe.py` | No | Their penalty is [no longer separated](bug-zeroed-outputs-withhold-better-model.md). Only one kept the old assertion as an expected failure, and now all do |
+| The pairwise ranker in `export/test_gate_inputs.py` | Restored | A withheld night was inserted before the published one. Both sequences now run |
+| `cluster/test_mixed_host_timeouts.py` | Yes | The old test ignored the coordinator's reply. The new one runs the agent's loop and allows for three intervals. Its reply is a mock, and `test_local_faults.py` has a real one |
+| Another run at the URL, now in `checkpoint/test_other_run_at_url.py`; `test_archived_pieces.py`; a disk with other settings | Stricter | They also verify the commit or the agent's summary |
+| A freeze during the swap in `cluster/test_replaced_publisher.py` | For the new rule | It required status 0 and no model. The model is still published, but `stop` must now exit with 1 |
+| `delete_history_ids` | Yes | It also removes the start time, which heads of 0.4.0 lack |
+| Two messages of the gate | Yes | These models must now be withheld, by the loss without penalties |
+| `models/test_output_types.py`, `export/test_regression.py` | Stricter | Right types replace refusals, and other losses took over the refusal and the expected failures |
+| `cluster/test_deadline_reserve.py`, `d03f17d`, and the doubles in `simulation/` and `support/` | Yes | Every earlier case keeps its expected result |
+
+No other review has read these repairs.

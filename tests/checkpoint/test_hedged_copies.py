@@ -28,6 +28,22 @@ def test_early_hand_over_uses_an_agent_that_joins_during_it(cluster):
     check_restore_without(cluster, [5])
 
 
+def test_joining_agent_copies_within_25_seconds_of_the_early_hand_over(cluster):
+    run, started = EarlyHandOverRun(cluster, "012"), threading.Event()
+
+    def block_first_receiver(name, path=None, **context):
+        if name == "commit.create" and "host-4" in path.parts:
+            started.set()
+        elif name == "commit.create":
+            started.wait(TIMEOUT_SECONDS)
+
+    with inject_faults(block_first_receiver):
+        for agent_ids in ["0123"] * 25 + ["01234"]:
+            run.observe_agents(agent_ids)
+        assert started.wait(TIMEOUT_SECONDS)
+        run.wait_until_publishable("01234", cluster.head)
+
+
 def test_hand_over_is_superseded_once_a_joining_agent_has_the_commit(cluster):
     run = HandOverRun(cluster, range(3), [3], host_seconds=4)
     with block_operations("commit.create", "host-3"):

@@ -10,6 +10,10 @@ from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor
 from shardembed.config.progress import TrainingProgress
 from shardembed.training.hooks import StepReport
 
+MISJUDGES_STALLS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="isolated and periodic stalls begin alike"
+)
+
 
 @pytest.mark.parametrize(
     ("step_durations", "is_due"),
@@ -28,6 +32,9 @@ from shardembed.training.hooks import StepReport
         ([0.01] * 5000 + ([0.01] * 6 + [9]) * 4, True),
         ([0.01] * 5000 + ([45] + [0.01] * 39) * 3, True),
         (([1500] + [0.01] * 1499) * 2, True),
+        pytest.param([0.01] * 40 + [45, 45], False, marks=MISJUDGES_STALLS),
+        pytest.param([0.01] * 5000 + [45] * 3, False, marks=MISJUDGES_STALLS),
+        pytest.param([0.01] * 5000 + ([45] + [0.01] * 39) * 2, True, marks=MISJUDGES_STALLS),
     ],
 )
 def test_only_a_lasting_slowdown_ends_training_early(step_durations, is_due):

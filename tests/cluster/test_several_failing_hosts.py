@@ -1,5 +1,12 @@
 """Hosts whose faults add up at one step are left out before that ends the job."""
 
+import pytest
+
+from shardembed.cluster.common.messages import Failure
+from shardembed.cluster.coordinator.decisions import End
+from shardembed.cluster.coordinator.failure_history import FailureHistory
+from shardembed.cluster.coordinator.rules.action import decide_action
+from tests.cluster.test_decisions import POLICY, observe
 from tests.support.cluster_faults import DIRECTORY_VARIABLE, FaultRules
 
 
@@ -16,3 +23,18 @@ def test_two_failing_hosts_do_not_end_the_job(harness, etcd):
         prefix = ("env", f"{DIRECTORY_VARIABLE}={faults.directory}")
         harness.start_agent(name, etcd, 3, command_prefix=prefix)
     harness.check_result(healthy)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="faults of all hosts share one limit")
+def test_ten_hosts_with_one_fault_each_do_not_end_the_job():
+    history, agent_ids = FailureHistory(), "abcdefghijklmn"
+    for agent_id in agent_ids[4:]:
+        failure = Failure(kind="host", message="a worker was killed")
+        history.record_failure(failure, 4, frozenset(agent_ids), 0.0, (agent_id,))
+    observation = observe(
+        agent_ids,
+        {agent_id: {"is_backing_off": True} for agent_id in history.faulty_ids},
+        repeated_fault_count=history.repeated_fault_count,
+        retry_state=history.get_retry_state(60.0),
+    )
+    assert not isinstance(decide_action(observation, POLICY), End)

@@ -419,14 +419,34 @@ def compute_pairwise_loss(outputs, labels):
 """
 
 
-def test_pairwise_ranker_is_published_after_a_removed_table_shifts_its_scores(tmp_path):
+@pytest.mark.parametrize("has_corrupt_night", [False, True])
+def test_pairwise_ranker_is_published_after_a_removed_table_shifts_its_scores(
+    tmp_path, has_corrupt_night
+):
     source = PENALTY_SOURCE.replace("+ self.bias", "+ (16 - embeddings.get_padded().shape[1]) / 4")
     (tmp_path / "ranker.py").write_text(source + PAIRWISE_LOSS_SOURCE)
     model = {"factory": "ranker:Model", "loss": "ranker:compute_pairwise_loss"}
     nights = Nights(tmp_path, model=model | {"kwargs": {"penalty": 1e-5, "scale": 1.0}})
     nights.run_night(tables=[ITEM_TABLE, CITY_TABLE])
-    check_withheld(nights, "rose from", {"item": shuffle}, False, 20000, tables=[ITEM_TABLE])
+    if has_corrupt_night:
+        check_withheld(nights, "rose from", {"item": shuffle}, False, 20000, tables=[ITEM_TABLE])
     check_published(nights, tables=[ITEM_TABLE])
+
+
+KEEPS_PENALTY = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only labels identify the main term"
+)
+
+
+@pytest.mark.parametrize("penalty", [1.0, pytest.param(0.0, marks=KEEPS_PENALTY)])
+def test_worse_model_is_withheld_if_its_loss_ignores_the_labels(tmp_path, penalty):
+    source = PENALTY_SOURCE.replace('labels["label"]', 'torch.ones_like(outputs["label"])')
+    (tmp_path / "penalized.py").write_text(source)
+    model = {"factory": "penalized:Model", "loss": "penalized:compute_loss"}
+    nights = Nights(tmp_path, model=model | {"kwargs": {"penalty": 1.0, "scale": 1.0}})
+    nights.run_night(changes := {"label": np.ones_like})
+    kwargs = {"penalty": penalty, "scale": 0.0}
+    check_withheld(nights, "rose from", changes, model={"kwargs": kwargs})
 
 
 def test_lower_penalty_does_not_hide_a_worse_pairwise_ranker(tmp_path):

@@ -34,16 +34,16 @@ def test_only_terms_without_labels_and_their_outputs_are_removed(expression, pen
     torch.testing.assert_close(losses[0], build_loss(expression)(*draw_arguments()))
 
 
-@pytest.mark.parametrize(
-    "expression",
-    [
-        "bce(x + extra, y)",
-        "extra * bce(x, y)",
-        "bce(extra, y)",
-        "(x - y) ** 2 / extra",
-        "-torch.distributions.Normal(x, extra).log_prob(y)",
-    ],
-)
+LOSSES_OF_TWO_OUTPUTS = [
+    "bce(x + extra, y)",
+    "extra * bce(x, y)",
+    "bce(extra, y)",
+    "(x - y) ** 2 / extra",
+    "-torch.distributions.Normal(x, extra).log_prob(y)",
+]
+
+
+@pytest.mark.parametrize("expression", LOSSES_OF_TWO_OUTPUTS)
 def test_loss_with_an_additional_output_in_its_main_term_is_not_compared(expression):
     losses = compute_unpenalized_losses(build_loss(f"{expression} + penalty"), *draw_arguments())
     assert losses.isnan().all()
@@ -63,7 +63,12 @@ def test_likelihood_without_its_normalizer_is_not_compared():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The penalty is not separated")
 @pytest.mark.parametrize(
-    "expression", ["(1 + y) * (bce(x, y) + {})", "(x - y) ** 2 - 9 + {}", "bce(x + extra, y) + {}"]
+    "expression",
+    [
+        "(1 + y) * (bce(x, y) + {})",
+        "(x - y) ** 2 - 9 + {}",
+        *(f"{loss} + {{}}" for loss in LOSSES_OF_TWO_OUTPUTS),
+    ],
 )
 def test_penalty_is_removed_from_a_weighted_or_negative_loss(expression):
     losses = compute_unpenalized_losses(build_loss(expression.format("penalty")), *draw_arguments())
