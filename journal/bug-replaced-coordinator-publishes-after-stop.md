@@ -21,4 +21,4 @@ considered, and neither was built:
 
 **Cost.** One more read of etcd for each publication.
 
-**Test.** `tests/cluster/test_replaced_publisher.py`.
+**Test.** `tests/cluster/test_replaced_publisher.py`, with an expected failure for that publication.

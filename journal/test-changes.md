@@ -296,7 +296,7 @@ It ran no campaign. No comparison of digests or sample counts was relaxed, and n
 | The pairwise ranker in `export/test_gate_inputs.py` | Restored | A withheld night was inserted before the published one. Both sequences now run |
 | `cluster/test_mixed_host_timeouts.py` | Yes | The old test ignored the coordinator's reply. The new one runs the agent's loop and allows for three intervals. Its reply is a mock, and `test_local_faults.py` has a real one |
 | Another run at the URL, now in `checkpoint/test_other_run_at_url.py`; `test_archived_pieces.py`; a disk with other settings | Stricter | They also verify the commit or the agent's summary |
-| A freeze during the swap in `cluster/test_replaced_publisher.py` | For the new rule | It required status 0 and no model. The model is still published, but `stop` must now exit with 1 |
+| A freeze during the swap in `cluster/test_replaced_publisher.py` | Restored | `stop` must now exit with 1, but the model is still published. Its absence is an expected failure again |
 | `delete_history_ids` | Yes | It also removes the start time, which heads of 0.4.0 lack |
 | Two messages of the gate | Yes | These models must now be withheld, by the loss without penalties |
 | `models/test_output_types.py`, `export/test_regression.py` | Stricter | Right types replace refusals, and other losses took over the refusal and the expected failures |
