@@ -12,10 +12,10 @@ types. Only another `model.raw_outputs` was exempt from that marker.
 differ from those of each withdrawn export with its digest.
 
 **Cost.** The publication removes the digest's marker, as for `model.raw_outputs`. The wrong code then stays withdrawn
-only by the hash of its definition, which a new job on another release or CPU type may not match.
+only by the hash of its definition, which a new job with an unrelated edit or on another release or CPU type may not match.
 
 **What remains.** A correction that the fixed samples do not show, or whose withdrawn export is deleted, still counts as
 withdrawn. Comparing the hashes of the code would accept it, but then any unrelated edit before a retry would publish
 weights that were withdrawn for bad data. `shardembed export` publishes the correction.
 
-**Test.** `tests/export/test_corrected_code.py`, in which the correction for a rare input is an expected failure.
+**Test.** `tests/export/test_corrected_code.py`, in which the correction for a rare input and that cost are expected failures.

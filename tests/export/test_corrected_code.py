@@ -46,3 +46,12 @@ def test_correction_for_a_rare_input_is_published_after_a_rollback(nights):
     publish_with_offset(nights, job_path, "2.5 * (dense == 77)")
     restore_previous_export(nights.output_directory)
     assert publish_with_offset(nights, job_path, "-2.5 * (dense == 77)")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the definition stays withdrawn")
+def test_wrong_code_with_another_hash_stays_withdrawn_after_its_correction(nights):
+    job_path = nights.write_job(sample_count=256, warm_start=None)
+    publish_with_offset(nights, job_path, "2.5")
+    restore_previous_export(nights.output_directory)
+    publish_with_offset(nights, job_path, "-2.5")
+    assert not publish_with_offset(nights, job_path, "2 + 0.5")
