@@ -13,7 +13,8 @@ optimizer's state: for dying units it reached 2^-13, while the update's measured
 whatever the labels are. For the remaining jobs, a needless measurement records the exponents that are
 precise in `TrainingProgress.exponent_limits`, so a resume decides alike. The next measurement waits for a
 larger exponent or a multiple of 128 steps. Seven such regressions have the digests of 0.4.0 after 260
-steps, with at most three repeated steps.
+steps, with at most three repeated steps. The wait [lost gradients](bug-rare-dense-feature-is-not-trained.md), so it
+now applies only to inputs below 8,192. The counts of repeated steps in this file predate that.
 
 **Open.** Mean gradients from 8,192 on are measured whatever the ratio is, since a model may multiply a
 layer's output by a raw input. With labels of mean 60,000, 10 of 260 steps were repeated and the digest changed.

@@ -18,7 +18,8 @@ since each encoded vector has its own exponent. The error is now 3.5e-7, and the
 get that row's coarse step: with 4 uniform IDs per bag the error is 2.0e-4, and a popular shared row
 would affect more bags. Row sums use 50 bits instead of 44 to reduce that. A full fix must round per lookup in
 the requester's, relay's and owner's kernels, which we did not try. A row whose three buckets all have an
-outlier's row is coarse too: by calculation, one row in a million if outliers have 1,000 rows.
+outlier's row is coarse too: by calculation, one row in a million if outliers have 1,000 rows, but
+[far more with long bags](bug-bucket-collisions-coarsen-embedding-gradients.md).
 
 **Test.** `tests/reference/test_outlier_inputs.py`, against float64 PyTorch and under random plans. The shared
 row is a strict xfail.

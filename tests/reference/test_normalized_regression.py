@@ -80,6 +80,44 @@ def test_very_large_labels_keep_the_shared_exponents(tmp_path, monkeypatch):
     check_shared_exponents(job, monkeypatch, 1)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the error is overestimated")
+def test_precise_regression_on_a_percentage_keeps_the_shared_exponents(tmp_path, monkeypatch):
+    rng, sample_count = np.random.default_rng(0), 4096
+    columns = {
+        "label": rng.exponential(1000, sample_count),
+        "dense_0": rng.normal(size=sample_count),
+        "dense_1": rng.uniform(0, 100, sample_count),
+        "item": rng.integers(2000, size=sample_count),
+    }
+    job = create_job(
+        tmp_path,
+        tables=[{"name": "item", "num_embeddings": 2000, "embedding_dim": 16}],
+        train_data=[columns],
+        row_group_size=sample_count,
+        eval_sample_count=0,
+        model={
+            "name": "dcn_v2",
+            "hidden_sizes": [256, 128],
+            "cross_layer_count": 3,
+            "loss": "tests.support.scaled_models:compute_squared_error",
+        },
+        training={"batch_size": sample_count, "micro_batch_size": 128},
+        optimizer={"dense": {"name": "adagrad"}, "sparse": {"name": "rowwise_adagrad"}},
+    )
+    check_shared_exponents(job, monkeypatch, 1)
+
+
+def test_measuring_every_step_keeps_the_shared_exponents(tmp_path, monkeypatch):
+    job = create_regression_job(tmp_path, 1024, 60, has_bias=False, uses_logarithm=True)
+    check_shared_exponents(job, monkeypatch, 60)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="inputs from 8,192 on are measured")
+def test_logarithm_before_a_layer_without_bias_repeats_few_steps(tmp_path, monkeypatch):
+    job = create_regression_job(tmp_path, 1024, 20, has_bias=False, uses_logarithm=True)
+    check_shared_exponents(job, monkeypatch, 4)
+
+
 def test_exponent_limits_are_the_same_under_every_plan(tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)
     job, rng = create_regression_job(tmp_path, 384, 132, has_bias=False), np.random.default_rng(0)

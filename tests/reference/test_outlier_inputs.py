@@ -33,10 +33,16 @@ def check_first_step(
         for name, count in ROW_COUNTS.items()
     }
     columns["dense_0"], columns["dense_1"] = np.float32([rng.normal(size=BATCH_SIZE), values])
+    columns["label"] = rng.integers(2, size=BATCH_SIZE)
+    tables = [create_table(name, count, 16) for name, count in ROW_COUNTS.items()]
+    check_update_errors(directory, tables, columns, model, sparse, dense)
+
+
+def check_update_errors(directory, tables, columns, model, sparse, dense):
     path = write_job(
         directory,
-        tables=[create_table(name, count, 16) for name, count in ROW_COUNTS.items()],
-        train_data=[columns | {"label": rng.integers(2, size=BATCH_SIZE)}],
+        tables=tables,
+        train_data=[columns],
         row_group_size=BATCH_SIZE,
         eval_sample_count=0,
         model={"hidden_sizes": [256, 128], "cross_layer_count": 3} | model,
@@ -81,6 +87,30 @@ def test_outliers_keep_the_gradients_of_other_rows(tmp_path, sparse, dense):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bag has one quantization step")
 def test_outliers_keep_the_gradients_of_bags_that_share_a_row(tmp_path):
     check_first_step(tmp_path, draw_counts(100_000), {"name": "dcn_v2"}, bag_length=4)
+
+
+@pytest.mark.parametrize(
+    "bag_length",
+    [
+        3,
+        pytest.param(
+            300,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="buckets collide"),
+        ),
+    ],
+)
+def test_outliers_keep_the_gradients_of_disjoint_bags(tmp_path, bag_length):
+    rng, row_count = np.random.default_rng(1), BATCH_SIZE * bag_length
+    counts = np.float32(rng.poisson(2, BATCH_SIZE))
+    counts[::32] = 100_000
+    columns = {
+        "item": list(rng.permutation(row_count).reshape(BATCH_SIZE, bag_length)),
+        "dense_0": np.float32(rng.normal(size=BATCH_SIZE)),
+        "dense_1": counts,
+        "label": rng.integers(2, size=BATCH_SIZE),
+    }
+    tables = [create_table("item", row_count, 4)]
+    check_update_errors(tmp_path, tables, columns, {"name": "dcn_v2"}, "rowwise_adagrad", "adam")
 
 
 @pytest.mark.parametrize(

@@ -56,3 +56,18 @@ class WatchTimeModel(nn.Module):
 
 def compute_squared_error(outputs, labels):
     return (outputs["label"] - labels["label"]) ** 2
+
+
+class WideAndDeepModel(nn.Module):
+    """Only `wide` reads the dense features, so a raw input leaves the other tensors precise."""
+
+    def __init__(self, spec):
+        super().__init__()
+        self.wide = nn.Linear(spec.dense_feature_count, 1)
+        self.deep = nn.Sequential(nn.Linear(spec.padded_width, 8), nn.Tanh(), nn.Linear(8, 1))
+
+    def compute_logits(self, dense, vectors):
+        return (self.wide(dense) + self.deep(vectors))[:, 0]
+
+    def forward(self, dense, embeddings):
+        return self.compute_logits(dense, embeddings.get_padded())

@@ -34,6 +34,9 @@ VERIFIED_ERROR_FACTOR = 1 / 16
 # An exponent limit is the largest exponent that a measurement has found precise. Exponents within
 # their limits are measured again only at multiples of this interval.
 MEASUREMENT_INTERVAL_STEPS = 128
+# A limit does not cover elements that had no gradient in the measured step. From this input
+# magnitude on, every step with raw inputs is therefore measured.
+MIN_ALWAYS_MEASURED_INPUT = 2.0**13
 MAX_HEADROOM_BITS = 8
 UNVERIFIED_LIMIT = MIN_EXPONENT - 1
 IMPRECISE_LIMIT = MIN_EXPONENT - 2  # The last measurement kept its scales.
@@ -86,8 +89,14 @@ def store_exponent_limits(limits: NDArray[np.int64]) -> tuple[int, ...]:
     return () if limits[0] == UNVERIFIED_LIMIT else tuple(limits.tolist())
 
 
-def is_measurement_due(exponents: Sequence[int], limits: NDArray[np.int64], step: int) -> bool:
-    return step % MEASUREMENT_INTERVAL_STEPS == 0 or bool((limits < exponents[: len(limits)]).any())
+def is_measurement_due(
+    exponents: Sequence[int], limits: NDArray[np.int64], step: int, max_input: float
+) -> bool:
+    return (
+        max_input >= MIN_ALWAYS_MEASURED_INPUT
+        or step % MEASUREMENT_INTERVAL_STEPS == 0
+        or bool((limits < exponents[: len(limits)]).any())
+    )
 
 
 def count_scales(layout: DenseLayout) -> int:

@@ -89,7 +89,9 @@ def decide_attempt(
     mean_magnitudes = bounds.magnitudes[1:] * micro_batch_count / sample_count
     is_raw = not is_redo and has_raw_inputs(layout, bounds.max_input, mean_magnitudes)
     step_exponents = decision.exponents if decision.must_redo else tuple(exponents)
-    needs_scales = is_raw and is_measurement_due(step_exponents, exponent_limits, step)
+    needs_scales = is_raw and is_measurement_due(
+        step_exponents, exponent_limits, step, bounds.max_input
+    )
     if needs_scales:
         decision = ExponentDecision(True, step_exponents)
     elif uses_scales and not decision.must_redo:
