@@ -285,7 +285,7 @@ new constants and for the label 0 pass again.
 
 ## Changed tests after `22f30b3`
 
-A model-run review by another author read `d03f17d`, and every change of an existing test or test double from `22f30b3` to `746f67d`.
+A model-run review by another author read `d03f17d`, and every change of an existing test or test double from `22f30b3` to `8e17a5e`.
 It ran no campaign. No comparison of digests or sample counts was relaxed, and no benchmark changed.
 
 | Change | As strict? | Reason, or repair |
