@@ -14,6 +14,7 @@ weights and one with labels of mean 1,000. Their estimates reach 3e-4, while job
 estimates from 1.1e-5 on, so no threshold separates them. A fix must compare the actual sums, which we did not try.
 
 **Why the change stays.** The old bug was worse: the other 40 jobs differed by 1.2e-5 to 0.62, six by over 0.01.
+The job above is itself marginal: on 7 of 9 data seeds, a version with one table differed by 1.1e-5 to 4.8e-4.
 
 **Test.** `test_precise_regression_on_a_percentage_keeps_the_shared_exponents` in
 `tests/reference/test_normalized_regression.py` is a strict xfail.
