@@ -280,3 +280,23 @@ def test_object_column_of_a_polars_frame_has_the_rows_of_its_values():
 
     expected = [[compute_row(key)] for key in (str(UUID), str(DATE), -1)]
     assert decode_bags(create_job(), PolarsFrame()) == expected
+
+
+class SparseSeries:
+    """Like a sparse pandas series, it has an Arrow stream method that raises an error."""
+
+    dtype = "Sparse[int64, 0]"
+
+    def __iter__(self):
+        return iter([3, 5])
+
+    def __arrow_array__(self, type=None):
+        raise pa.ArrowTypeError("Did not pass numpy.dtype object")
+
+    def __arrow_c_stream__(self, requested_schema=None):
+        return pa.chunked_array([pa.array(self)]).__arrow_c_stream__()
+
+
+def test_sparse_series_is_decoded():
+    expected = [[compute_row(3)], [compute_row(5)]]
+    assert decode_bags(create_job(), {"item": SparseSeries()}) == expected

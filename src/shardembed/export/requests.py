@@ -156,7 +156,8 @@ def convert_values(values: Any, split: Splitter | None) -> pa.Array | pa.Chunked
         with contextlib.suppress(*CONVERSION_ERRORS):
             return pa.array(values, plain_type, from_pandas=True if value_types else None)
     if hasattr(values, "__arrow_c_stream__") and not has_python_objects(values):
-        return pa.chunked_array(values)  # Polars iterates over lists as series.
+        with contextlib.suppress(*CONVERSION_ERRORS):  # Arrow rejects a sparse pandas series.
+            return pa.chunked_array(values)  # Polars iterates over lists as series.
     cells = [np.asarray(cell) if hasattr(cell, "__dlpack__") else cell for cell in values]
     cells = [cell[()] if isinstance(cell, np.ndarray) else cell for cell in cells]
     if not any(isinstance(cell, LIST_TYPES) for cell in cells):
