@@ -1,4 +1,4 @@
-# A restart before the first commit moved the deadline by a day
+# A restart before the first commit moves the deadline by a day (open)
 
 **Found by** an independent model-run test of the operator's tools.
 
@@ -7,10 +7,9 @@ that time, `deadline_time` was 24 hours later.
 
 **Cause.** Only commits stored the resolved time.
 
-**Fix.** While the job has no commit, the first agent that has prepared it stores the time in the metadata store, and the others
-take it from there. The key has the job's fingerprint, so a start with other input or settings gets its own time.
-A start that fails earlier, as for missing input, stores none.
+**Attempt, undone.** The first agent stored the time in the metadata store until the first commit (2f0dc73). The next
+model-run test showed that a start that is refused, as for a missing warm start, then fixes the time too. The corrected job
+was refused for good once that time had passed, even with new state directories. That is worse than the bug.
+Deleting the record after a refusal was not tried.
 
-**Cost.** With `stop_at_deadline`, such a late restart is now refused with 2, as with a date and time.
-
-**Test.** `tests/cluster/test_deadline_before_first_commit.py`.
+**Test.** The expected failure in `tests/cluster/test_deadline_before_first_commit.py`.

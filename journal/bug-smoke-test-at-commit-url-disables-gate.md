@@ -11,4 +11,7 @@ baseline can only be measured at step 0.
 **Fix.** A gated job does not continue a job that had no `data.eval`. A commit without a baseline whose job has that
 setting still resumes: it predates the gate, or got the setting at a resume, which says that no gate is active.
 
+The first fix also copied a shorter job that had got the setting at a resume, which the next model-run test found.
+Only a job with the same last step is now accepted.
+
 **Test.** `tests/cluster/test_job_ids_of_evaluation_data.py`.

@@ -33,3 +33,18 @@ def test_gated_job_does_not_continue_a_job_without_evaluation_data(harness, tmp_
     assert choose_job_id(load_job(harness.job_path), url, tmp_path / "new", None) == job_id
     assert choose_job_id(ungated_job, url, tmp_path / "new", None) == job_id
     assert choose_job_id(gated_job, url, tmp_path / "new", None) != job_id
+
+
+def test_gated_job_does_not_copy_a_shorter_job_that_got_evaluation_data_late(harness, tmp_path):
+    nights = Nights(harness.directory, commit={"url": str(tmp_path / "url")})
+    nights.run_night()
+    harness.job_path = nights.write_job(data={"eval": None})
+    evaluation_option = "--set=data.eval=night-1-eval.parquet"
+    for name, *options in (
+        ("test", "--set=training.max_steps=2"),
+        ("test", "--set=training.max_steps=4", evaluation_option),
+        ("night", "--output", nights.output_directory, evaluation_option),
+    ):
+        arguments = ("train", harness.job_path, "--state-dir", tmp_path / name, *options)
+        result = harness.start_command(*arguments).wait_for_exit()
+    assert "No quality gate" not in result.stderr

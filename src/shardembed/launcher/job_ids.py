@@ -136,7 +136,7 @@ def has_same_baseline(job: Job, manifest: Manifest) -> bool:
     if cluster_state.baseline is None:
         is_gated = describe_inactive_gate(job, has_baseline=bool(job.data.eval)) is None
         # With `data.eval`, the stored job predates the gate or got that setting at a resume.
-        return not is_gated or bool(manifest.job.data.eval)
+        return not is_gated or (bool(manifest.job.data.eval) and has_same_end(job, manifest))
     listing = list_dataset(job, "eval", hashes_content=True)
     listing = sort_listing(listing, cluster_state.identity.listing.file_order)
     baseline = migrate_baseline(cluster_state.baseline, manifest.job, listing)

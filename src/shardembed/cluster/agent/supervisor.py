@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Future, wait
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 import msgspec
 
@@ -56,7 +56,6 @@ from shardembed.cluster.common.summary import (
 )
 from shardembed.cluster.coordinator.control_loop import Coordinator
 from shardembed.cluster.coordinator.planning import Planning
-from shardembed.config.deadline import Deadline
 from shardembed.errors import RESUMABLE_EXIT_STATUS, InvalidJobError, PeerError
 from shardembed.faults import reach_fault_point
 from shardembed.metadata.store import MetadataUnavailableError
@@ -67,8 +66,6 @@ from shardembed.telemetry.status import JobStatus
 
 PASS_SECONDS = 0.25
 PROGRESS_EVENT_SECONDS = 2.0
-
-Result = TypeVar("Result")
 
 
 class Supervisor:
@@ -233,14 +230,11 @@ class Supervisor:
             self._set_outcome(build_error_outcome(error, is_job_ended=False))
 
     def _read_initial_state(self) -> JobState:
-        return self._retry_store_call(self._metadata.read_state)
-
-    def _retry_store_call(self, operation: Callable[[], Result]) -> Result:
         while True:
             try:
-                result = operation()
+                state = self._metadata.read_state()
                 self._store_error = ""
-                return result
+                return state
             except MetadataUnavailableError as error:
                 self._store_error = str(error)
                 if self._ended.wait(RETRY_SECONDS):
@@ -286,19 +280,8 @@ class Supervisor:
             store = host.checkpointer.locations.shared_store
             if store and not host.settings.local_agent_count:
                 host.retry_storage(lambda: self._heartbeat_client.location_watcher.start(store))
-            if state.head is None:
-                self._register_deadline(prepared.completed_fingerprint)
             host.prepared = prepared
             self._heartbeat_client.request_heartbeat()
-
-    def _register_deadline(self, fingerprint: str) -> None:
-        """Until a commit has the time of `training.deadline`, the metadata store keeps it."""
-        host, text = self._host, self._host.job.training.deadline
-        if text and host.deadline_time:
-            deadline = Deadline(text, host.deadline_time)
-            host.deadline_time = self._retry_store_call(
-                lambda: self._metadata.register_deadline(fingerprint, deadline)
-            ).time
 
     def _find_final_outcome(self, state: JobState, fingerprint: str | None) -> Outcome | None:
         """Return the stored outcome if the job is unchanged and has nothing left to publish."""

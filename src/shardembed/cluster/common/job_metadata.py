@@ -19,7 +19,6 @@ from msgspec.structs import replace
 
 from shardembed.checkpoint.fencing import RunToken
 from shardembed.checkpoint.format.records import CommitHead
-from shardembed.config.deadline import Deadline
 from shardembed.errors import AbortedError, InvalidJobError, RecoverableError
 from shardembed.faults import reach_fault_point
 from shardembed.metadata.store import MetadataStore, MetadataUnavailableError
@@ -193,18 +192,6 @@ class JobMetadata:
             for entry in entries
             if entry.revision >= min_revision
         ]
-
-    def register_deadline(self, fingerprint: str, deadline: Deadline) -> Deadline:
-        """Store `deadline`, or return the one with its text that the job `fingerprint` has."""
-        key = f"{self.prefix}deadlines/{fingerprint}"
-        while True:
-            entry = self.store.get(key)
-            stored = msgspec.json.decode(entry.value, type=Deadline) if entry else None
-            if stored and stored.text == deadline.text:
-                return stored
-            comparisons = {key: entry.revision if entry else 0}
-            if self.store.transact(comparisons, {key: msgspec.json.encode(deadline)}):
-                return deadline
 
     def list_registered_addresses(self) -> set[str]:
         """Return the addresses of the agents whose lease is alive, of all jobs in the store."""
