@@ -105,16 +105,6 @@ def read_output_state(directory: ExportDirectory) -> OutputState:
     return OutputState(content, index, rebuild_publication(directory, index, file_names))
 
 
-def find_stored_index(
-    directory: ExportDirectory, state: OutputState, export: StoredExport
-) -> tuple[bytes, ExportIndex] | None:
-    """Return None if the export has been evicted since `state` was read."""
-    if state.content and state.published and state.published.export_id == export.export_id:
-        return state.content, state.published
-    found = directory.find_index(str(export.index_name))
-    return found if found and found[1].export_id == export.export_id else None
-
-
 def select_marker_files(file_names: Collection[str]) -> set[str]:
     return {name for name in file_names if MARKER_PATTERN.fullmatch(name)}
 

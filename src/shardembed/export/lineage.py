@@ -18,13 +18,8 @@ from shardembed.config.redaction import redact_exported_job
 from shardembed.data.listing import Listing, get_patterns
 from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
 from shardembed.export.directory import ExportDirectory
-from shardembed.export.history import (
-    OutputState,
-    find_stored_index,
-    read_index_copies,
-    read_output_state,
-)
-from shardembed.export.index import INDEX_FILE_NAME, ExportIndex, InvalidExportError, StoredExport
+from shardembed.export.history import OutputState, read_index_copies, read_output_state
+from shardembed.export.index import INDEX_FILE_NAME, ExportIndex, InvalidExportError
 from shardembed.export.model_identity import (
     ModelIdentity,
     get_job_marker_name,
@@ -47,7 +42,7 @@ from shardembed.export.provenance import (
 from shardembed.export.training_window import TrainingWindow
 from shardembed.export.volumes import find_unmounted_path, read_directory_inodes
 from shardembed.export.warm_start import list_loaded_names
-from shardembed.models.layout import DenseLayout, ModelConstants
+from shardembed.models.layout import DenseLayout
 from shardembed.outages import is_outage
 from shardembed.system.threads import start_thread
 from shardembed.telemetry.summary import Summary
@@ -432,40 +427,21 @@ def is_result_replaced(
     return is_later_job and get_creation_time(published) > (provenance.finish_time or math.inf)
 
 
-def has_other_probe_logits(layout: DenseLayout, stored: DenseLayout) -> bool:
-    """Return whether two factories give different scores for the same fixed weights and samples."""
-    probes = [
-        ModelConstants({}, {}, each.code.constants.probe_logits)
-        for each in (stored, layout)
-        if each.code and each.code.constants
-    ]
-    return len(probes) == 2 and probes[0].find_difference(probes[1]) is not None
-
-
-def corrects_withdrawn_model(
-    job: Job, identity: ModelIdentity, layout: DenseLayout, url: str, state: OutputState
+def corrects_raw_outputs(
+    job: Job, identity: ModelIdentity, layout: DenseLayout, state: OutputState
 ) -> bool:
     """Return whether the output has these weights only as withdrawn exports with other outputs.
 
-    An edit of the code that changes no score must not undo a rollback, so hashes do not suffice.
+    `model.raw_outputs` must differ too, because releases infer other types from an unchanged job.
     """
-
-    def has_other_outputs(export: StoredExport) -> bool:
-        # The setting must differ too, because releases infer other types from an unchanged job.
-        has_other_types = export.raw_labels not in (None, layout.raw_labels)
-        if has_other_types and export.raw_outputs != job.model.raw_outputs:
-            return True
-        found = (
-            find_stored_index(ExportDirectory(url), state, export) if job.model.factory else None
-        )
-        return found is not None and has_other_probe_logits(layout, found[1].dense_layout)
-
     exports = [item for item in state.list_exports() if item[0].model_digest == identity.digest]
     return (
         bool(exports)
         and identity.get_marker_names()[1] not in state.publication.marker_names
         and all(
-            export_state == "withdrawn" and has_other_outputs(export)
+            export_state == "withdrawn"
+            and export.raw_labels not in (None, layout.raw_labels)
+            and export.raw_outputs != job.model.raw_outputs
             for export, export_state in exports
         )
     )
@@ -502,7 +478,7 @@ def describe_outdated_result(
         *(get_marker_name(each.model_digest) for each in retried_results),
     )
     # The weights' earlier publication and rollback were those of another model.
-    is_correction = corrects_withdrawn_model(job, identity, dense_layout, url, state)
+    is_correction = corrects_raw_outputs(job, identity, dense_layout, state)
     is_marked = state.is_withdrawn(identity) or set(marker_names) & set(publication.marker_names)
     if is_marked and not is_correction:
         return format_refusal(url, is_withdrawn=True)

@@ -16,7 +16,6 @@ from shardembed.export.history import (
     ExportState,
     OutputState,
     find_exports_with_files,
-    find_stored_index,
     get_identity,
     read_output_state,
 )
@@ -67,6 +66,16 @@ def list_stored_exports(
         for export, export_state in (*exports[len(newer) :], *newer)
         if export_state == "published" or export.export_id in stored_ids
     ]
+
+
+def find_stored_index(
+    directory: ExportDirectory, state: OutputState, export: StoredExport
+) -> tuple[bytes, ExportIndex] | None:
+    """Return None if the export has been evicted since `state` was read."""
+    if state.content and state.published and state.published.export_id == export.export_id:
+        return state.content, state.published
+    found = directory.find_index(str(export.index_name))
+    return found if found and found[1].export_id == export.export_id else None
 
 
 def describe_index(index: ExportIndex, export_state: ExportState) -> dict[str, Any]:
