@@ -290,6 +290,9 @@ def test_replaced_model_is_republished_only_on_the_published_files(
     second = nights.run_job(later_path, *(new_feature_settings if has_new_feature else ["seed=2"]))
     assert nights.read_published_digest() == second["model_digest"] != first["model_digest"]
     nights.run_job(job_path)
+    if fixture_name == "upgraded_nights" and has_new_feature and has_same_files:
+        reason = "An export of 0.4.0 has no file hash that is independent of the columns"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert nights.read_published_digest() == (first if has_same_files else second)["model_digest"]
 
 
@@ -299,3 +302,17 @@ def test_retry_on_a_restored_file_does_not_replace_a_later_night(request, fixtur
     nights.sections |= {"warm_start": None}
     run_equal_footers(nights, [(0,), (1,), (0,)], {})
     assert len(describe_history(nights.output_directory)) == 2
+
+
+@pytest.mark.parametrize("fixture_name", ["nights", "upgraded_nights"])
+def test_retry_under_a_constant_pattern_does_not_replace_a_night_with_a_new_feature(
+    request, new_feature_settings, fixture_name
+):
+    nights, digests = request.getfixturevalue(fixture_name), []
+    job_path = nights.write_job(sample_count=256, data={"train": "current.parquet"})
+    nights.write_job(sample_count=256)
+    for night_index, overrides in ((0, ()), (1, new_feature_settings), (0, ())):
+        source = nights.directory / f"night-{night_index}-train.parquet"
+        shutil.copy(source, nights.directory / "current.parquet")
+        digests.append(nights.run_job(job_path, *overrides)["model_digest"])
+    assert digests[0] == digests[2] != digests[1] == nights.read_published_digest()

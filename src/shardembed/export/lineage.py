@@ -379,10 +379,10 @@ def describe_replacement(url: str, model_digest: str | None, commit_time: float)
 
 
 def has_same_training_files(job: Job, provenance: Provenance, index: ExportIndex) -> bool:
-    """Compare the training files of `job` with those of `index`, by its most exact record."""
-    patterns = [get_patterns(redact_exported_job(each), "train") for each in (job, index.job)]
-    if (other := index.provenance) is None:  # An import has no steps, and no training files.
-        return index.progress.step > 0 and patterns[0] == patterns[1]
+    """Return whether the hashes in `index` show that it has the training files of `job`."""
+    # Equal `data.train` patterns do not suffice, because they can match replaced files.
+    if (other := index.provenance) is None:
+        return False
     # The content checksum of a Parquet file covers only the columns that its job reads.
     has_other_columns = set(job.get_column_names()) != set(index.job.get_column_names())
     if other.file_hashes:
@@ -392,8 +392,7 @@ def has_same_training_files(job: Job, provenance: Provenance, index: ExportIndex
         )
     # Release 0.4.0 recorded the files only as a part of `training_hash`.
     inputs = (*describe_training(index.job, index.dense_layout), provenance.samples_hash)
-    has_same_samples = hash_document(inputs) == other.training_hash
-    return has_same_samples or (has_other_columns and patterns[0] == patterns[1])
+    return hash_document(inputs) == other.training_hash
 
 
 def is_result_replaced(
