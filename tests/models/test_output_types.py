@@ -402,6 +402,39 @@ def test_regression_in_a_branch_for_a_large_category_is_no_logit():
     assert infer_is_raw("(x - y) ** 2 if (click == 77).any() else 0 * y", 64) is True
 
 
+@pytest.mark.parametrize(
+    ("loss", "expected"), [("(x - y) ** 2", True), ("F.softplus(x) - y * x", False)]
+)
+def test_branch_for_a_category_and_a_zero_label_is_probed(loss, expected):
+    def compute_loss(outputs, labels):
+        mask = (labels["domain"] == 77) & (labels["is_bot"] == 0)
+        return (
+            mask * eval(loss, DEFINITIONS | labels | {"x": outputs["y"]})
+            if mask.any()
+            else 0.0 * mask
+        )
+
+    values = torch.rand(4, 64, generator=torch.Generator().manual_seed(0))
+    labels = dict(zip(("y", "domain", "is_bot"), values[1:].round(), strict=True))
+    assert is_raw_output("y", compute_loss, [({"y": values[0] - 0.5}, labels)]) is expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Probes also set the divisor to 0.")
+@pytest.mark.parametrize(
+    ("condition", "loss", "expected"),
+    [("domain == 77", "(x - y) ** 2", True), ("domain != -1", "F.softplus(x) - y * x", False)],
+)
+def test_mask_with_a_zero_label_is_probed_with_a_nonzero_divisor(condition, loss, expected):
+    def compute_loss(outputs, labels):
+        mask = eval(condition, dict(labels)) & (labels["is_bot"] == 0)
+        losses = eval(loss, DEFINITIONS | labels | {"x": outputs["y"]})
+        return mask * (1 / labels["propensity"]) * losses if mask.any() else 0.0 * mask
+
+    values = torch.rand(5, 64, generator=torch.Generator().manual_seed(0))
+    labels = dict(zip(("y", "domain", "is_bot", "propensity"), values[1:].round(), strict=True))
+    assert is_raw_output("y", compute_loss, [({"y": values[0] - 0.5}, labels)]) is expected
+
+
 @pytest.mark.xfail(strict=True, reason="No probe has this category, so the output seems unused.")
 @pytest.mark.parametrize(
     "test",

@@ -111,9 +111,13 @@ def bind_auxiliary_labels(
 
     best = max(iterate_candidate_labels(names, sample_count), key=count_terms)
     draws = torch.tensor(draw_values(sample_count, 3))
+    # The same mask can also require 0 in another label, which `best` may lack.
+    columns = torch.tensor(draw_values(len(names) * sample_count, 2)).reshape(-1, sample_count)
+    binary_labels = dict(zip(names, columns.round(), strict=True))
     # A category is valid only for the label that is compared with it: -1 is an invalid weight.
     candidates = [
-        best | {key: build_category_labels(draws, category)}
+        other_labels | {key: build_category_labels(draws, category)}
         for key, category in find_compared_categories(loss_function, calls[0], names)
+        for other_labels in (best, binary_labels)
     ]
     return bind_labels(loss_function, max([best, *candidates], key=count_terms))
