@@ -202,3 +202,15 @@ def test_kept_uuid_beside_strings_becomes_its_text(tmp_path, value):
     run_command("predict", tmp_path / "model", tmp_path / "requests-*.parquet", *options)
     keys = pq.read_table(tmp_path / "scores.parquet")["key"]
     assert keys.to_pylist() == [str(value), None, "a", "b"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Types are chosen per column")
+def test_kept_struct_has_an_integer_and_a_float_field_from_two_integer_fields(tmp_path):
+    write_sharded_export(tmp_path / "model", create_job(tmp_path))
+    expected = [{"id": 2**60 + 1, "price": 3}, {"id": 7.0, "price": 2.5}]
+    for index, value in enumerate(expected):
+        samples = pq.read_table(tmp_path / "eval")[:1].append_column("offer", pa.array([value]))
+        pq.write_table(samples, tmp_path / f"requests-{index}.parquet")
+    options = ["--keep=offer", "--output", tmp_path / "scores.parquet"]
+    run_command("predict", tmp_path / "model", tmp_path / "requests-*.parquet", *options)
+    assert pq.read_table(tmp_path / "scores.parquet")["offer"].to_pylist() == expected

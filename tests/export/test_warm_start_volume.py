@@ -57,3 +57,12 @@ def test_rollback_of_a_moved_warm_start_withholds_the_model(tmp_path):
     restore_previous_export(tmp_path / "mount/model")
     (tmp_path / "mount/model").rename(tmp_path / "moved")
     assert not judge_candidate(candidate, str(tmp_path / "output")).is_publishable
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The output's mount is not checked")
+def test_unmounted_warm_start_that_is_also_the_output_withholds_the_model(tmp_path):
+    candidate = train_candidate(tmp_path)
+    restore_previous_export(tmp_path / "mount/model")
+    (tmp_path / "mount").rename(tmp_path / "volume")
+    (tmp_path / "mount").mkdir()
+    assert not judge_candidate(candidate, candidate.job.warm_start.path).is_publishable
