@@ -449,6 +449,34 @@ def test_worse_model_is_withheld_if_its_loss_ignores_the_labels(tmp_path, penalt
     check_withheld(nights, "rose from", changes, model={"kwargs": kwargs})
 
 
+SESSION_RANKER_SOURCE = """
+import torch
+
+class Model(torch.nn.Module):
+    def __init__(self, spec):
+        super().__init__()
+        self.weights = torch.nn.Parameter(torch.ones(spec.padded_width))
+
+    def forward(self, dense, embeddings):
+        sessions = (1000 * dense[:, 0]).long() % 2
+        offsets = sessions * (16 - len(self.weights))
+        return {"label": embeddings["item"] @ self.weights[:8] + offsets, "session": sessions}
+
+def compute_loss(outputs, labels):
+    scores, clicks, sessions = outputs["label"], labels["label"], outputs["session"]
+    pairs = clicks[:, None] * (1 - clicks) * (sessions[:, None] == sessions)
+    return (pairs * torch.nn.functional.softplus(scores - scores[:, None])).mean(1)
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=QualityGateError, reason="Its global AUC is judged.")
+def test_session_ranker_is_published_after_its_offsets_per_session_change(tmp_path):
+    (tmp_path / "ranker.py").write_text(SESSION_RANKER_SOURCE)
+    nights = Nights(tmp_path, model={"factory": "ranker:Model", "loss": "ranker:compute_loss"})
+    nights.run_night(tables=[ITEM_TABLE, CITY_TABLE])
+    check_published(nights, tables=[ITEM_TABLE])
+
+
 def test_lower_penalty_does_not_hide_a_worse_pairwise_ranker(tmp_path):
     (tmp_path / "ranker.py").write_text(PENALTY_SOURCE + PAIRWISE_LOSS_SOURCE)
     model = {"factory": "ranker:Model", "loss": "ranker:compute_pairwise_loss"}
