@@ -7,6 +7,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from shardembed.checkpoint.errors import CommitUnavailableError
 from shardembed.checkpoint.histories import archive_history
 from tests.checkpoint.test_hand_over import hand_over_files
 from tests.checkpoint.test_receiver_histories import (
@@ -15,6 +16,7 @@ from tests.checkpoint.test_receiver_histories import (
     list_archives,
     train_members,
 )
+from tests.support.checkpoints import Host
 
 
 @pytest.fixture
@@ -63,3 +65,79 @@ def test_linked_pieces_can_be_archived_again(cluster, longer_head):
     directory = cluster.hosts[8].checkpointer.locations.directory
     archive_history(directory, longer_head)
     assert not directory.list_files()
+
+
+def start_hosts(cluster, numbers):
+    for number in numbers:
+        directory = cluster.directory / f"host-{number}"
+        cluster.hosts[number] = Host(cluster.job, cluster.layouts, directory)
+
+
+@pytest.mark.parametrize("empty_spares", [[], [4]])
+def test_leaving_host_hands_over_required_archived_pieces(cluster, longer_head, empty_spares):
+    start_hosts(cluster, [7, 9, *empty_spares])
+    view = hand_over_files(cluster, [8], [7, 9, *empty_spares])
+    check_commit([cluster.hosts[number].directory for number in (7, 9)], longer_head)
+    if empty_spares:
+        assert view.error_message is None
+        check_commit([cluster.hosts[4].directory], cluster.head)
+    else:
+        assert "another history" in view.error_message and not view.has_copied_all
+    cluster.destroy_hosts(8)
+    restore_head(cluster, longer_head, [7, 9, *empty_spares])
+
+
+@pytest.mark.parametrize("empty_spares", [[], [4]])
+def test_failed_copy_of_archived_pieces_releases_no_host(
+    cluster, longer_head, empty_spares, monkeypatch
+):
+    start_hosts(cluster, [7, 9, *empty_spares])
+    for number in (7, 9):
+        directory = cluster.hosts[number].checkpointer.locations.directory
+        error = OSError(errno.ENOSPC, "no space left on device")
+        monkeypatch.setattr(directory, "publish_contents", Mock(side_effect=error))
+    view = hand_over_files(cluster, [8], [7, 9, *empty_spares])
+    assert view.error_message and not view.has_copied_all
+    assert len(list_archives(cluster)) == 1
+
+
+def test_archive_of_a_leaving_host_is_a_source_for_the_stored_head(cluster, longer_head):
+    start_hosts(cluster, [7, 9])
+    cluster.head = longer_head
+    assert hand_over_files(cluster, [8], [7, 9]).error_message is None
+    check_commit([cluster.hosts[number].directory for number in (7, 9)], longer_head)
+
+
+def test_archive_of_an_incomplete_history_does_not_block_a_hand_over(cluster, longer_head):
+    start_hosts(cluster, [7])
+    assert hand_over_files(cluster, [8], [7]).error_message is None
+    check_commit([cluster.hosts[7].directory], cluster.head)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=CommitUnavailableError,
+    reason="journal/bug-leaving-host-drops-archived-pieces.md",
+)
+def test_archived_pieces_are_handed_over_before_their_history_is_restorable(cluster, longer_head):
+    start_hosts(cluster, [4])
+    assert hand_over_files(cluster, [8], [4]).error_message is None
+    cluster.destroy_hosts(8)
+    restore_head(cluster, longer_head, [4, 7, 9])
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bug-hand-over-ignores-archives-of-receivers.md",
+)
+def test_hand_over_counts_the_archived_pieces_of_a_receiver(cluster, longer_head):
+    start_hosts(cluster, [7, 9])
+    cluster.head = longer_head
+    assert hand_over_files(cluster, [7, 9], [8]).error_message is None
+
+
+def test_file_with_the_prefix_of_an_archive_hides_no_archive(cluster, longer_head):
+    (archive,) = list_archives(cluster)
+    archive.with_name("history-backup.tar.gz").touch()
+    restore_head(cluster, longer_head, [7, 8, 9])

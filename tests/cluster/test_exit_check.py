@@ -272,3 +272,17 @@ def test_leaving_coordinator_without_a_successor_releases_the_other_hosts(
     if not has_successor:
         assert list_released(observation) == "bc"
         assert is_end(decide_action(replace(observation, idle_seconds=5000), POLICY))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bug-leaving-coordinators-repeat-hand-over.md",
+)
+def test_one_cut_off_host_is_no_successor_even_if_it_could_train_alone():
+    changes = {key: {"is_leaving": True, "leaving_seconds": 8} for key in "abc"}
+    changes |= {"d": {"worker_count": 0}, "e": {"heartbeat_age_seconds": 9}}
+    hand_over = HandOverView(frozenset("abc"), frozenset("d"))
+    observation = observe("abcde", changes, hand_over=hand_over)
+    policy = replace(POLICY, required_host_count=1)
+    assert isinstance(decide_action(observation, policy), decisions.Wait)

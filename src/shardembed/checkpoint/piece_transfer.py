@@ -140,7 +140,7 @@ class PieceTransfer:
         The copies precede the checks, since the notice may end. See `CopyPlanner.protect_files`.
         """
         while True:
-            planner = self._create_planner(head, is_urgent=not tolerates_loss)
+            planner = self._create_planner(head, is_urgent=not tolerates_loss, files=files)
             is_readable = planner.protect_files(files, tolerates_loss)
             if self._send_copies(planner, head, sequence, is_urgent=not tolerates_loss):
                 continue
@@ -222,11 +222,28 @@ class PieceTransfer:
         is_blocked = address in blocked and address in self.remaining_addresses
         return is_blocked and any(each not in blocked for each in self._receivers)
 
-    def _create_planner(self, head: CommitHead | None, is_urgent: bool = False) -> CopyPlanner:
+    def _create_planner(
+        self, head: CommitHead | None, is_urgent: bool = False, files: Sequence[StoredFile] = ()
+    ) -> CopyPlanner:
+        """The pieces of `files` in the archives of leaving hosts are sources too."""
         slow_addresses = self._overdue_addresses.union(self._slow_addresses)
         fast_receivers = [a for a in self._receivers if a not in slow_addresses]
         receivers = fast_receivers if is_urgent and fast_receivers else self._receivers
-        return CopyPlanner(self._list_intact_pieces(head), self._leaving_addresses, receivers)
+        listings = self._list_intact_pieces(head)
+        for piece in self._list_archived_sources(files):
+            listings.setdefault(piece.source_address, {}).setdefault(piece.name, piece.size)
+        return CopyPlanner(listings, self._leaving_addresses, receivers)
+
+    def _list_archived_sources(self, files: Sequence[StoredFile]) -> set[PieceCopy]:
+        pieces = {
+            PieceCopy(name, size, address)
+            for address, inventory in self.inventories.items()
+            if inventory.archived_files
+            and address in self._leaving_addresses
+            and address not in self._source_errors
+            for name, size in inventory.archived_files.items() & list_piece_keys(files)
+        }
+        return pieces - self._unreadable_copies
 
     def _send_copies(
         self, planner: CopyPlanner, head: CommitHead | None, sequence: int, is_urgent: bool = False

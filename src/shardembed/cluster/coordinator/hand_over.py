@@ -22,7 +22,10 @@ from shardembed.cluster.common.job_metadata import JobMetadata, MemberRecord
 from shardembed.cluster.common.messages import Heartbeat
 from shardembed.cluster.coordinator.hedged_copies import CopiedCommit, HedgedCopies
 from shardembed.cluster.coordinator.observation import AgentView, HandOverView
-from shardembed.cluster.coordinator.receiver_histories import separate_histories
+from shardembed.cluster.coordinator.receiver_histories import (
+    protect_archived_pieces,
+    separate_histories,
+)
 from shardembed.cluster.coordinator.unrelated_histories import read_related_shared_head
 from shardembed.errors import RecoverableError
 from shardembed.faults import reach_fault_point
@@ -247,7 +250,7 @@ class HandOver:
             )
 
     def _separate_histories(self, job_head: CommitHead | None, is_head_stored: bool) -> bool:
-        """Return whether the history of a leaving host has been omitted from the transfer."""
+        """Return whether the transfer omits a history or a required archive of a leaving host."""
         if job_head is None:
             return False
         heads = [h for h in self._list_heads(self._leaving) if h.history_id == job_head.history_id]
@@ -257,10 +260,14 @@ class HandOver:
         head = select_latest_head([job_head, *(h for h in heads if h.time > job_head.time)])
         assert head
         addresses = {member.address for member in self._remaining}
+        timeout = self._host.timeouts.host_seconds
+        are_archives_protected = protect_archived_pieces(
+            self._checkpointer, self._transfer, head, timeout, self._cancellation
+        )
         omitted_addresses = separate_histories(
             self._checkpointer, self._transfer, head, is_head_stored, addresses
         )
-        return not addresses.issuperset(omitted_addresses)
+        return not (are_archives_protected and addresses.issuperset(omitted_addresses))
 
     def _read_shared_head(self, own_head: CommitHead | None) -> CommitHead | None:
         inventories = list(self._transfer.inventories.values())

@@ -5,13 +5,16 @@ No generation can do it while too few hosts remain. Files are archived, never de
 
 from collections.abc import Collection, Sequence
 
+from msgspec.structs import replace
+
 from shardembed.checkpoint.coordinator import CommitCoordinator
 from shardembed.checkpoint.errors import CommitUnavailableError
-from shardembed.checkpoint.format.records import CommitHead, Inventory
+from shardembed.checkpoint.format.records import CommitHead, Inventory, select_latest_head
 from shardembed.checkpoint.histories import is_other_history
 from shardembed.checkpoint.host import HostCheckpointer
-from shardembed.checkpoint.piece_transfer import PieceTransfer
+from shardembed.checkpoint.piece_transfer import PieceTransfer, list_piece_keys
 from shardembed.cluster.coordinator.unrelated_histories import has_same_origin
+from shardembed.system.cancellation import Cancellation
 
 
 def has_all_files(
@@ -47,6 +50,54 @@ def find_competing_heads(
     return competing_heads
 
 
+def select_holder_inventories(
+    inventories: Sequence[Inventory], heads: Collection[CommitHead]
+) -> list[Inventory]:
+    """Return the inventories with one of `heads`, and only the archived pieces of the others."""
+    return [
+        each if each.head in heads else replace(each, head=None, files={})
+        for each in inventories
+        if each.head in heads or each.archived_files
+    ]
+
+
+def protect_archived_pieces(
+    checkpointer: HostCheckpointer,
+    transfer: PieceTransfer,
+    job_head: CommitHead,
+    timeout: float,
+    cancellation: Cancellation,
+) -> bool:
+    """Complete a longer history on its remaining hosts if it needs the archives of leaving hosts.
+
+    Return False if it still needs them. A history that the connected hosts cannot restore does not.
+    """
+    inventories, remaining = list(transfer.inventories.values()), transfer.remaining_addresses
+    archives = [each.archived_files for each in inventories if each.address not in remaining]
+    if not any(archives):
+        return True
+    competing_heads = find_competing_heads(checkpointer, job_head, inventories)
+    related_heads = [head for head, is_unrelated in competing_heads.items() if not is_unrelated]
+    head = select_latest_head(each for each in related_heads if each.step > job_head.step)
+    holders = select_holder_inventories(inventories, related_heads)
+    remaining_holders = [each for each in holders if each.address in remaining]
+    receivers = [each.address for each in remaining_holders if each.head == head]
+    if head is None or not receivers or has_all_files(checkpointer, head, remaining_holders):
+        return True
+    try:
+        files = CommitCoordinator(checkpointer, head, holders, None, cancellation).list_files()
+    except CommitUnavailableError:
+        return True
+    if list_piece_keys(files).isdisjoint(key for sizes in archives for key in sizes.items()):
+        return True
+    sources = [each.address for each in holders if each.address not in receivers]
+    archive_transfer = PieceTransfer(checkpointer, receivers, sources, timeout, cancellation)
+    archive_transfer.collect_inventories()
+    is_protected = archive_transfer.protect_files(files, False, head, head.sequence)
+    transfer.collect_inventories()
+    return is_protected
+
+
 def select_incomplete_history(
     checkpointer: HostCheckpointer,
     inventories: Sequence[Inventory],
@@ -57,7 +108,7 @@ def select_incomplete_history(
 
     That history may be this job's. If its other hosts return, it tolerates the loss of this one.
     """
-    others = [each for each in inventories if each.head in competing_heads]
+    others = select_holder_inventories(inventories, competing_heads)
     if checkpointer.read_shared_head():
         return {}
     if any(has_all_files(checkpointer, head, others) for head in competing_heads):
