@@ -19,3 +19,7 @@ A copy that pauses at the first read after the last commit passed 6 of 6 runs wi
 trigger, in which the agents check the output one after the other, passed 5 of 5. The product is unchanged.
 
 **Wrong guess.** `_start_job` reads `model.json` only if the output lists it, and this output is new.
+
+On the final code, such a copy counted two attempts in 3 of 83 runs. The request log of one shows that the second was the replaced
+coordinator's own, which wrote its parts before it learned of its successor. It deleted nothing, and the successor exported once.
+One more run, on an overloaded machine, had not ended after 120 s and left no log. That did not recur in the next 64.
