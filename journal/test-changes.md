@@ -303,3 +303,6 @@ It ran no campaign. No comparison of digests or sample counts was relaxed, and n
 | `cluster/test_deadline_reserve.py`, `d03f17d`, and the doubles in `simulation/` and `support/` | Yes | Every earlier case keeps its expected result |
 
 No other review has read these repairs.
+
+A further review read the changes up to `685108a`. Three tests of undone or narrowed fixes became expected failures. One of them
+also showed that withdrawn code stays withdrawn after a warm start; that case is a passing test again in `test_corrected_code.py`.

@@ -25,8 +25,9 @@ def publish_with_offset(nights, job_path, expression):
     return read_index(nights.output_directory).export_id != export_id
 
 
-def test_edit_that_changes_no_real_score_stays_withdrawn(nights):
-    job_path = nights.write_job(sample_count=256, warm_start=None)
+@pytest.mark.parametrize("warm_start", [None, {"path": "model"}])
+def test_edit_that_changes_no_real_score_stays_withdrawn(nights, warm_start):
+    job_path = nights.write_job(sample_count=256, warm_start=warm_start)
     assert publish_with_offset(nights, job_path, "0")
     restore_previous_export(nights.output_directory)
     for expression in ("0", "1 - 1", "logits.clamp(-30, 30) - logits"):
