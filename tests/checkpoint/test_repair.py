@@ -225,3 +225,11 @@ def test_copies_are_deleted_when_the_lost_host_returns(tmp_path):
         cluster.train()
         assert not list_duplicates(cluster)
         check_repaired(cluster, range(6))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a leaving member takes no copies")
+def test_first_commit_after_a_loss_is_redundant_with_leaving_members(degraded):
+    for number in SURVIVORS[1:]:
+        degraded.hosts[number].checkpointer.piece_copier.close()
+    degraded.commit()
+    check_repaired(degraded, SURVIVORS)
