@@ -26,6 +26,15 @@ A second series, with pre-images as the default, ran while the hypervisor took C
 The stolen time favours `957f2a7`, so the medians understate the cost. In the only pair without it, the rate is 15% lower
 and the median step 9% longer; that run also has four commits instead of three. All digests are equal, and both exports pass `verify`.
 
+A third series, after the last change of the training step, had under 0.05% of stolen time:
+
+| Revision | Each run | Median | Step p50 of each run, ms | Commits |
+|---|---|---|---|---|
+| 0.4.0 (`77a41d4`) | 35,094; 33,061; 32,653 | 33,061 | 109; 116; 117 | 3; 3; 3 |
+| `0353a47` | 28,324; 34,936; 32,130 | 32,130 | 129; 109; 120 | 4; 3; 4 |
+
+The median is 3% lower, and the ranges overlap. The digests are equal again, and both exports pass `verify`.
+
 ## 0.4.0 against TorchRec and 0.2.0
 
 Seed 140871, on 32-core virtual machines. Two cases ran at once, each on 16 cores, and they shared one disk.
