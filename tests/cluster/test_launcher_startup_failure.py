@@ -14,6 +14,7 @@ def test_failed_status_does_not_count_as_training(harness, monkeypatch):
         if host.process:
             host.process.wait()
             launcher._update_status()
+            assert launcher.status.phase == "waiting"  # Other phases reset the wait timeout.
         assert host.start_count <= 1
         return supervise_host(launcher, host)
 

@@ -271,7 +271,7 @@ class Launcher:
         status = read_latest_status(host.directory for host in self._hosts)
         if status and status.time >= self._launch_time:
             self._agent_status = status
-            self._has_trained |= status.phase not in ("waiting", "planning", "restoring", "failed")
+            self._has_trained |= status.phase not in ("waiting", "planning", "restoring")
         status, directory, reason = self._agent_status, self._cluster.state_directory, None
         running_names = {host.name for host in self._hosts if host.process}
         self._failures.record_status(status, running_names, self._status_time)

@@ -56,7 +56,7 @@ from shardembed.cluster.common.summary import (
 )
 from shardembed.cluster.coordinator.control_loop import Coordinator
 from shardembed.cluster.coordinator.planning import Planning
-from shardembed.errors import RESUMABLE_EXIT_STATUS, InvalidJobError, PeerError
+from shardembed.errors import RESUMABLE_EXIT_STATUS, PeerError
 from shardembed.faults import reach_fault_point
 from shardembed.metadata.store import MetadataUnavailableError
 from shardembed.system.threads import start_thread
@@ -443,8 +443,8 @@ class Supervisor:
         status = self._coordinator.status if self._coordinator else self.get_status()
         status = status.keep_latest_commit(self._status)
         is_startup_failure = outcome.phase == "failed" and self._host.prepared is None
-        if self._host.settings.local_agent_count:  # `train` may restart it after other errors.
-            is_startup_failure &= outcome.exit_status == InvalidJobError.exit_status
+        # `train` may restart the agent, and reports the run's outcome itself.
+        is_startup_failure &= not self._host.settings.local_agent_count
         if not (outcome.is_job_ended or (is_startup_failure and self._launcher)):
             return status
         summary = outcome.summary
