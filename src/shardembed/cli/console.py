@@ -26,7 +26,8 @@ output_console = RedactingConsole(markup=False, highlight=False, emoji=False)
 
 def print_json(value: object) -> None:
     """Print `value` on one line of standard output."""
-    print(encode_redacted_json(value).decode(), flush=True)
+    # One write, so that agents that share an unbuffered output do not join their lines.
+    print(encode_redacted_json(value).decode() + "\n", end="", flush=True)
 
 
 def report_error(error: ShardembedError) -> int:
