@@ -82,11 +82,16 @@ def is_match(expected, actual):
     return expected in str(actual) if isinstance(actual, Path) else expected == actual
 
 
+def find_instances(cls):
+    """`gc.get_objects` would reference other threads' unfinished tuples, whose resizing fails."""
+    return [value for value in gc.get_referrers(cls) if type(value) is cls]
+
+
 def corrupt_unchanged_row():
     """In a worker, change the last row of the first shard, which the test's samples never use."""
     from shardembed.exchange.routing import Routing
 
-    (routing,) = [value for value in gc.get_objects() if type(value) is Routing]
+    (routing,) = find_instances(Routing)
     routing.store.shards[0].weights[-1] += 1
 
 
@@ -95,7 +100,7 @@ def break_connection():
     from shardembed.transport.mesh import Mesh
 
     gc.unfreeze()
-    (mesh,) = [value for value in gc.get_objects() if type(value) is Mesh and value._sockets]
+    (mesh,) = [value for value in find_instances(Mesh) if value._sockets]
     next(iter(mesh._sockets.values())).shutdown(socket.SHUT_RDWR)
 
 
@@ -107,7 +112,7 @@ def delay_commit(sequence, path, released_path):
     if (name := parse_file_name(path.name)) is None or name.sequence != sequence:
         return
     gc.unfreeze()
-    (checkpointer,) = [value for value in gc.get_objects() if type(value) is HostCheckpointer]
+    (checkpointer,) = find_instances(HostCheckpointer)
     while not released_path.exists():
         checkpointer._count_activity()
         time.sleep(POLL_SECONDS)
