@@ -1,0 +1,79 @@
+"""The pieces to add to one file, so that it satisfies a loss policy."""
+
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+from shardembed.redundancy.policy import LossPolicy
+from shardembed.redundancy.tolerance import Holders, is_readable
+
+
+class PieceAddition(NamedTuple):
+    piece_index: int
+    receiver: str
+
+
+def plan_repair(
+    data_stripe_count: int,
+    holders: Holders,
+    receivers: Sequence[str],
+    policy: LossPolicy,
+    loads: Mapping[str, float] | None = None,
+    max_size_ratio: float = float("inf"),
+) -> list[PieceAddition] | None:
+    """Return the additions, in order. A piece that has no holder must be rebuilt from the others.
+
+    Return None if the file is unreadable, `receivers` are too few, or the additions would exceed
+    `max_size_ratio` times the file's size. Of equal receivers, that with the least load is chosen.
+    """
+    if not is_readable(data_stripe_count, holders):
+        return None
+    planned = [set(addresses) for addresses in holders]
+    additions: list[PieceAddition] = []
+    size_ratio = 0.0
+    while (loss := policy.find_fatal_loss(data_stripe_count, planned)) is not None:
+        candidates = [address for address in receivers if address not in loss]
+        index = choose_piece(data_stripe_count, planned, loss)
+        size_ratio += 1 / data_stripe_count if index else 1
+        if not candidates or size_ratio > max_size_ratio:
+            return None
+        # Pieces that share a host are lost together.
+        piece_counts = Counter(address for addresses in planned for address in addresses)
+        candidates.sort(key=lambda each: (piece_counts[each], (loads or {}).get(each, 0)))
+        unused = [address for address in candidates if not piece_counts[address]]
+        receiver = find_remotest_host(unused, list(piece_counts), policy) or candidates[0]
+        planned[index].add(receiver)
+        additions.append(PieceAddition(index, receiver))
+    return additions
+
+
+def choose_piece(data_stripe_count: int, holders: Holders, loss: frozenset[str]) -> int:
+    """Return the index of a piece that does not survive `loss`."""
+    if data_stripe_count <= 1:  # All pieces have the same payload, so none is rebuilt.
+        return next(index for index, addresses in enumerate(holders) if addresses)
+    if not holders[0]:
+        return 0
+
+    def get_rank(index: int) -> tuple[bool, int]:
+        # Without further hosts, many copies of one stripe cost less than one copy of each.
+        holder_count = len(holders[index] - holders[0])
+        return holder_count > 0, -holder_count
+
+    return min((i for i in range(1, len(holders)) if holders[i] <= loss), key=get_rank)
+
+
+def find_remotest_host(
+    candidates: Sequence[str], holder_addresses: Sequence[str], policy: LossPolicy
+) -> str | None:
+    """Return the candidate that shares a domain, and then a third, with the fewest holders."""
+    domain_counts: dict[str, int] = {}
+    for domain in policy.domains:
+        domain_counts |= dict.fromkeys(domain, len(domain.intersection(holder_addresses)))
+    third_counts = [0] * (len(policy.ranks) + 1)  # The last is for hosts without a rank.
+    for ranks, hosts in sorted(policy.iterate_thirds(holder_addresses), key=lambda e: len(e[1])):
+        third_counts[ranks.start : ranks.stop] = [len(hosts)] * len(ranks)
+    return min(
+        candidates,
+        key=lambda each: (domain_counts.get(each, 0), third_counts[policy.ranks.get(each, -1)]),
+        default=None,
+    )

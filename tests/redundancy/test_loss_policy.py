@@ -1,0 +1,161 @@
+"""Groups, tolerances and repair plans, compared with an enumeration of the losses."""
+
+import itertools
+import math
+import random
+
+import pytest
+
+from shardembed.redundancy.groups import assign_groups, build_groups, sort_hosts
+from shardembed.redundancy.policy import build_loss_policy, describe_tolerance, measure_tolerance
+from shardembed.redundancy.repair import plan_repair
+from shardembed.redundancy.tolerance import count_tolerated_losses
+
+
+def list_addresses(host_count):
+    return [f"10.0.{index // 200}.{index % 200}:7700" for index in range(host_count)]
+
+
+def build_file(group):
+    return len(group.addresses) - group.loss_count, [{address} for address in group.addresses]
+
+
+def survives_loss(data_stripe_count, holders, lost_addresses):
+    is_present = [bool(addresses - set(lost_addresses)) for addresses in holders]
+    return is_present[0] or sum(is_present) >= data_stripe_count
+
+
+def enumerate_tolerance(data_stripe_count, holders):
+    addresses = set().union(*holders)
+    for count in itertools.count():
+        losses = itertools.combinations(addresses, count)
+        if not all(survives_loss(data_stripe_count, holders, loss) for loss in losses):
+            return count - 1
+
+
+def apply_repair(data_stripe_count, holders, members, domains):
+    holders = [addresses & set(members) for addresses in holders]
+    policy = build_loss_policy(members, domains)
+    additions = plan_repair(data_stripe_count, holders, members, policy)
+    for piece_index, receiver in additions:
+        holders[piece_index].add(receiver)
+    return holders, additions
+
+
+def test_tolerance_is_exact_for_any_copies():
+    rng = random.Random(0)
+    for _ in range(1500):
+        addresses, stripe_count = list_addresses(rng.randint(3, 8)), rng.randint(1, 7)
+        holders = [
+            set(rng.sample(addresses, rng.choice([0, 1, 1, 1, 2, 2, 3])))
+            for _ in range(stripe_count + 1)
+        ]
+        file = rng.randint(1, stripe_count), holders
+        assert count_tolerated_losses(*file) == enumerate_tolerance(*file), file
+
+
+def test_groups_tolerate_a_contiguous_third_at_a_cost_of_at_most_one_and_a_half():
+    for host_count in [*range(4, 150), 999, 1000, 1001]:
+        addresses, third = list_addresses(host_count), math.ceil(host_count / 3)
+        groups, policy = build_groups(addresses[::-1], {}), build_loss_policy(addresses, {})
+        assert sorted(each for group in groups for each in group.addresses) == sorted(addresses)
+        assert host_count > 24 or groups == [(tuple(addresses), max(2, third))]
+        thirds = [set(addresses[start : start + third]) for start in range(host_count)]
+        for group in groups:
+            data_stripe_count, holders = build_file(group)
+            assert len(holders) <= 26 and len(holders) - 1 <= 1.5 * data_stripe_count
+            assert max(len(each & set(group.addresses)) for each in thirds) <= group.loss_count
+            assert policy.is_satisfied(data_stripe_count, holders)
+
+
+@pytest.mark.parametrize("pattern", ["abc", "ab", "aabc", "baa", "abcdefg"])
+def test_groups_tolerate_each_declared_domain(pattern):
+    for host_count in range(4, 100):
+        domains = dict(zip(list_addresses(host_count), itertools.cycle(pattern)))
+        policy = build_loss_policy(domains, domains)
+        for group in build_groups(domains, domains):
+            data_stripe_count, holders = build_file(group)
+            for name in set(pattern):
+                loss = [address for address in domains if domains[address] == name]
+                assert survives_loss(data_stripe_count, holders, loss)
+                assert len(set(loss) & set(group.addresses)) <= group.loss_count
+            assert data_stripe_count >= 1 and policy.is_satisfied(data_stripe_count, holders)
+            if pattern.startswith("abc"):
+                assert len(holders) - 1 <= 1.5 * data_stripe_count
+
+
+@pytest.mark.parametrize(
+    ("pattern", "expected_text"),
+    [
+        ("abcabcabcabc", "any 4 hosts, or any 1 of 3 failure domains"),
+        ("aaaaaabbbbbb", "any 6 hosts, or any 1 of 2 failure domains"),
+        ("aaaaaaaaaaaa", "any 4 hosts; it needs the failure domain a"),
+        ("aaaaaaaaaaab", "any 4 hosts; it needs the failure domain a"),
+    ],
+)
+def test_tolerance_names_a_domain_that_is_too_large(pattern, expected_text):
+    domains = dict(zip(list_addresses(12), pattern, strict=True))
+    files = map(build_file, assign_groups(domains, domains).values())
+    assert describe_tolerance(measure_tolerance(files, domains)) == expected_text
+
+
+@pytest.mark.parametrize(
+    "addresses",
+    [
+        ["10.0.0.9:1", "10.0.0.10:1", "10.0.1.2:1"],
+        ["127.0.0.1:999", "127.0.0.1:1000"],
+        ["[fd00::9]:1", "[fd00::a]:1", "[fd00::10]:1"],
+        ["node2.example:1", "node10.example:1"],
+    ],
+)
+def test_addresses_are_sorted_numerically(addresses):
+    assert sort_hosts(addresses[::-1], {}) == addresses
+
+
+@pytest.mark.parametrize("host_count", range(3, 11))
+def test_repair_reaches_the_tolerance_of_the_new_members(host_count):
+    addresses = list_addresses(host_count + 3)
+    groups = assign_groups(addresses[:host_count], {})
+    for lost_count, new_count in itertools.product(range(3), range(4)):
+        members = addresses[lost_count : host_count + new_count]
+        expected_count = min(len(members) - 1, max(2, math.ceil(len(members) / 3)))
+        for writer in (addresses[0], addresses[host_count - 1]):
+            data_stripe_count, holders = build_file(groups[writer])
+            holders, _ = apply_repair(data_stripe_count, holders, members, {})
+            assert enumerate_tolerance(data_stripe_count, holders) >= expected_count
+
+
+@pytest.mark.parametrize(("host_count", "spare_count"), [(12, 1), (24, 1), (48, 0), (200, 1)])
+def test_loss_of_one_host_moves_only_its_pieces(host_count, spare_count):
+    addresses = list_addresses(host_count + spare_count)
+    members = addresses[:5] + addresses[6:]
+    for group in assign_groups(addresses[:host_count], {}).values():
+        _, additions = apply_repair(*build_file(group), members, {})
+        lost_indices = [i for i, address in enumerate(group.addresses) if address == addresses[5]]
+        assert [addition.piece_index for addition in additions] == lost_indices
+
+
+@pytest.mark.parametrize(("host_count", "new_count"), [(4, 2), (10, 2), (100, 5), (1000, 60)])
+def test_join_within_the_tolerance_moves_no_piece(host_count, new_count):
+    addresses = list_addresses(host_count + new_count)
+    policy = build_loss_policy(addresses, {})
+    for group in build_groups(addresses[:host_count], {}):
+        assert policy.is_satisfied(*build_file(group))
+
+
+def test_repair_covers_domains_that_are_declared_later():
+    domains = dict(zip(list_addresses(8), "aaaabbbb", strict=True))
+    for group in assign_groups(domains, {}).values():
+        data_stripe_count, holders = build_file(group)
+        holders, _ = apply_repair(data_stripe_count, holders, list(domains), domains)
+        for loss in (list(domains)[:4], list(domains)[4:]):
+            assert survives_loss(data_stripe_count, holders, loss)
+
+
+def test_repair_fails_without_pieces_receivers_or_budget():
+    policy = build_loss_policy("abcd", {})
+    assert plan_repair(2, [set(), {"b"}, set(), set()], "abcd", policy) is None
+    holders = [{"a"}, {"b"}, {"c"}, set()]
+    assert plan_repair(2, holders, "ab", policy) is None
+    assert plan_repair(2, holders, "abcd", policy, max_size_ratio=0.4) is None
+    assert plan_repair(2, holders, "abcd", policy, max_size_ratio=0.5) == [(3, "d")]
