@@ -38,14 +38,26 @@ a module that the factory loads with `importlib`; the test of two exports in one
 |---|---|
 | Raw whenever `model.loss` is set | Focal loss, and `examples/two_labels` |
 | Raw if a label is outside [0, 1] | Squared error on a watch ratio. It also needs state in commits |
-| A required setting | Breaks every job with a custom loss |
 | The sign of the loss's gradient at outputs -0.25 and 1.25 (0.3.0) | A loss that is masked for labels below 2, a clamped probability, a standardized label, a label that the loss thresholds |
-| The operations between the output and the loss, then the gradient (chosen) | None known that is silent. A `softplus` with a thresholded label is refused |
+| The operations between the output and the loss, then the gradient (0.4.0) | Wrong for 888 of about 5,650 model-labelled losses, mostly with a penalty or a ranking term |
+| The same for each term of the loss, with probes of the other labels (0.4.1) | Wrong for 28 of those, on which it was developed, and for 47 of 350 later ones. 784 lines, and up to 125 ms per output |
+| A required `model.raw_outputs` (chosen) | None. Every job with `model.loss` needs one more line |
 
-Any probe of values needs labels in the range of the data, and reads a zero gradient as evidence. The
-autograd graph has neither problem: a mask is a multiplication, whatever its values. The chosen rule
-classifies the 25 losses of `tests/export/test_regression.py`, and refuses three more. Its first
-version refused every output that the loss does not read, which included the score of two towers.
+The required setting was rejected twice because it breaks jobs. That was a wrong guess: no rule can be
+complete. `(x / 4 - y) ** 2` plus a small cross-entropy is a regression or a classifier, and only its author knows which.
+
+Exports before 0.3.0 record no types. A load reads the autograd graph of their loss, and accepts only the
+two clear cases: no exponential function, or only a sigmoid. Serving all as logits, as their release did,
+would silently change the regressions that 0.3.0 to 0.4.1 served raw.
+
+### The labels of the model check
+
+| Labels | Result |
+|---|---|
+| 0 and 1 | Refuses `LogNormal`, `Pareto` and any loss that validates its labels |
+| 0.01 instead of 0 after an error of `torch.distributions` (0.4.1) | Accepts only the first of these |
+| Always those of the first micro-batch | With rare clicks all are 0, so a pairwise loss would count as mixing samples on some nights only. Workers could not start during the listing |
+| 0 and 1, and rows of 256 training samples if the loss raises an exception (chosen) | Accepts every loss that accepts the data. Other jobs keep their fingerprints. Each host lists the input once more |
 
 ## Attention
 

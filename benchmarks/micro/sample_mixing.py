@@ -136,6 +136,7 @@ def compare_model(rows: Tensors, is_two_tower: bool, seed: int, overrides: list[
         "model": {
             "factory": f"benchmarks.micro.sample_mixing:{factory.__name__}",
             "loss": f"benchmarks.micro.sample_mixing:{loss.__name__}",
+            "raw_outputs": [],
         },
         "tables": [
             {"name": name, "num_embeddings": count, "embedding_dim": EMBEDDING_DIM}

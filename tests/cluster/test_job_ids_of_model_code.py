@@ -83,7 +83,9 @@ def test_other_constant_is_another_job_but_other_rounding_is_not(harness, source
 
 def test_other_constant_of_the_loss_is_another_job(harness, monkeypatch):
     commit = {"url": str(harness.directory / "shared")}
-    harness.write_job(8, commit=commit, model={"name": "mlp", "loss": "url_loss:compute_loss"})
+    harness.write_job(
+        8, commit=commit, model={"name": "mlp", "loss": "url_loss:compute_loss", "raw_outputs": []}
+    )
     harness.job_path.with_name("url_loss.py").write_text(LOSS_SOURCE)
     harness.start_train(1).wait_for_exit()
     assert choose_new_job_id(harness) == read_job_id(harness.state_directory)

@@ -66,7 +66,11 @@ def test_rollback_during_the_export_withholds_the_model_until_it_is_undone(harne
 
 
 def test_hosts_score_the_export_like_the_reference(harness, nights):
-    model = {"factory": "nightly_model:Model", "loss": "nightly_model:compute_masked_loss"}
+    model = {
+        "factory": "nightly_model:Model",
+        "loss": "nightly_model:compute_masked_loss",
+        "raw_outputs": [],
+    }
     nights.sections |= {"model": model, "data": {"label": ["label", "purchase"]}}
     nights.run_night()
     corrupt = {"label": np.random.default_rng(0).permutation}

@@ -82,7 +82,7 @@ def test_slow_deletion_of_an_evicted_export_is_no_stall(harness, nights):
 
 def test_rerun_with_corrected_raw_outputs_is_published_after_a_rollback(harness, nights):
     nights.sections |= {
-        "model": {"loss": "nightly_model:compute_masked_loss"},
+        "model": {"loss": "nightly_model:compute_masked_loss", "raw_outputs": []},
         "data": {"label": ["label", "purchase"]},
     }
     nights.run_night(sample_count=256)
@@ -95,21 +95,21 @@ def test_rerun_with_corrected_raw_outputs_is_published_after_a_rollback(harness,
     assert (index.model_digest, index.dense_layout.raw_labels) == (digest, ())
 
 
-def test_resume_with_other_inferred_output_types_is_refused(harness, nights):
+def test_resume_without_declared_output_types_is_refused(harness, nights):
     nights.sections |= {
         "model": {"loss": "nightly_model:compute_masked_loss"},
         "data": {"label": ["label", "purchase"]},
     }
     harness.job_path = nights.write_job(sample_count=256)
     harness.start_train(1, '--set=model.raw_outputs=["purchase"]').wait_for_exit()
-    assert "Set model.raw_outputs = ['purchase']" in harness.start_train(1).wait_for_exit(2).stderr
+    assert "requires model.raw_outputs" in harness.start_train(1).wait_for_exit(2).stderr
     index = ExportDirectory(harness.output_directory).read_index()
     assert index.dense_layout.raw_labels == ("purchase",)
 
 
 def test_finished_agent_exports_again_with_corrected_raw_outputs(harness, nights, etcd):
     nights.sections |= {
-        "model": {"loss": "nightly_model:compute_masked_loss"},
+        "model": {"loss": "nightly_model:compute_masked_loss", "raw_outputs": []},
         "data": {"label": ["label", "purchase"]},
     }
     harness.job_path = nights.write_job(sample_count=1000)

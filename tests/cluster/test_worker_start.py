@@ -32,7 +32,11 @@ def job_harness(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "model", [{"factory": "ranker:ConfigurableModel"}, {"loss": "ranker:compute_squared_error"}]
+    "model",
+    [
+        {"factory": "ranker:ConfigurableModel"},
+        {"loss": "ranker:compute_squared_error", "raw_outputs": ["label"]},
+    ],
 )
 def test_workers_run_backward_passes_with_an_accelerator_visible(job_harness, model):
     job_harness.write_job(step_count=4, model=model)
@@ -44,7 +48,7 @@ def test_workers_run_backward_passes_with_an_accelerator_visible(job_harness, mo
 
 @pytest.mark.parametrize("setting", ["factory", "loss"])
 def test_process_in_model_code_exits_when_the_launcher_is_killed(job_harness, setting):
-    job_harness.write_job(step_count=4, model={setting: "ranker:block_forever"})
+    job_harness.write_job(step_count=4, model={setting: "ranker:block_forever", "raw_outputs": []})
     directory = job_harness.job_path.parent
     (directory / "ranker.py").write_text(BLOCKING_SOURCE)
     command = job_harness.start_train(1)

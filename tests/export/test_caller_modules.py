@@ -199,7 +199,7 @@ def test_factory_reads_registry_that_the_caller_filled(tmp_path, monkeypatch):
 
 
 def test_loss_that_exits_on_extreme_outputs_trains(tmp_path):
-    model = {"loss": "stateful_ranking:compute_guarded_loss"}
+    model = {"loss": "stateful_ranking:compute_guarded_loss", "raw_outputs": []}
     job = create_model_job(tmp_path, "", "pass", GUARDED_LOSS, model=model)
     run_reference(job, tmp_path / "model")
     assert shardembed.load_model(tmp_path / "model").job.model.loss == model["loss"]

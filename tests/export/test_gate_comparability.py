@@ -41,7 +41,7 @@ def compute_probability_loss(outputs, labels):
 
 SIGN = 1
 """
-WEIGHTED_LOSS = {"loss": "nightly_losses:compute_weighted_loss"}
+WEIGHTED_LOSS = {"loss": "nightly_losses:compute_weighted_loss", "raw_outputs": []}
 BLIND_SOURCE = MODEL_SOURCE.replace("embeddings.get_padded()", "0 * embeddings.get_padded()")
 SCALED_SOURCE = MODEL_SOURCE.replace("dense], 1)", "dense * self.scales], 1)").replace(
     "super().__init__()",
@@ -68,7 +68,11 @@ def compute_loss(outputs, labels):
     return F.cross_entropy(scores, torch.arange(len(scores)), reduction="none")
 """
 TOWERS = {
-    "model": {"factory": "nightly_towers:Model", "loss": "nightly_towers:compute_loss"},
+    "model": {
+        "factory": "nightly_towers:Model",
+        "loss": "nightly_towers:compute_loss",
+        "raw_outputs": [],
+    },
     "tables": [ITEM_TABLE, CITY_TABLE],
 }
 FAULT_SOURCE = """
@@ -108,7 +112,7 @@ def forbid_scorer(monkeypatch):
 def test_new_loss_does_not_judge_itself(tmp_path, forbid_scorer):
     nights = create_nights(tmp_path)
     nights.run_night()
-    model = {"loss": "nightly_losses:compute_inverted_loss"}
+    model = {"loss": "nightly_losses:compute_inverted_loss", "raw_outputs": []}
     check_withheld(nights, "log loss of label 'label' rose", model=model)
 
 
@@ -198,7 +202,7 @@ def test_unchanged_night_needs_no_scoring_process(tmp_path, forbid_scorer):
     ],
 )
 def test_corrupt_labels_are_withheld_without_recorded_metrics(tmp_path, loss, corrupt, message):
-    nights = create_nights(tmp_path, model={"loss": f"nightly_losses:{loss}"})
+    nights = create_nights(tmp_path, model={"loss": f"nightly_losses:{loss}", "raw_outputs": []})
     nights.run_night(data={"eval": None})
     check_withheld(nights, message, {"label": corrupt})
     check_published(nights)

@@ -195,7 +195,7 @@ def test_new_table_alone_does_not_change_a_penalty(
 
 def test_lower_penalty_of_the_model_does_not_hide_a_worse_model(tmp_path):
     (tmp_path / "penalized.py").write_text(PENALTY_SOURCE)
-    model = {"factory": "penalized:Model", "loss": "penalized:compute_loss"}
+    model = {"factory": "penalized:Model", "loss": "penalized:compute_loss", "raw_outputs": []}
     nights = Nights(tmp_path, model=model | {"kwargs": {"penalty": 0.5, "scale": 1.0}})
     nights.run_night()
     message = "log loss of label 'label' rose"
@@ -380,7 +380,7 @@ def test_new_table_that_lowers_a_mean_penalty_does_not_hide_a_worse_model(
     tmp_path, corrupt, is_frozen, dense_tensors, message
 ):
     (tmp_path / "penalized.py").write_text(MEAN_PENALTY_SOURCE)
-    model = {"factory": "penalized:Model", "loss": "penalized:compute_loss"}
+    model = {"factory": "penalized:Model", "loss": "penalized:compute_loss", "raw_outputs": []}
     nights = Nights(tmp_path, model=model | {"kwargs": {"penalty": 0.6, "scale": 1.0}})
     table = ITEM_TABLE | {"initializer": "normal", "initializer_scale": 1.0}
     nights.run_night(tables=[table], sample_count=20000)
@@ -396,7 +396,7 @@ def test_new_table_that_lowers_a_mean_penalty_does_not_hide_a_worse_model(
 def test_new_table_does_not_hide_a_worse_model_with_the_default_warm_start(tmp_path):
     source = MEAN_PENALTY_SOURCE.replace("3 * torch.ones", "torch.zeros")
     (tmp_path / "penalized.py").write_text(source)
-    model = {"factory": "penalized:Model", "loss": "penalized:compute_loss"}
+    model = {"factory": "penalized:Model", "loss": "penalized:compute_loss", "raw_outputs": []}
     nights = Nights(tmp_path, model=model | {"kwargs": {"penalty": 0.6, "scale": 1.0}})
     tables = [ITEM_TABLE | {"initializer": "normal", "initializer_scale": 1.0}, CITY_TABLE]
     nights.run_night(tables=tables[:1], sample_count=30000)
@@ -425,7 +425,7 @@ def test_pairwise_ranker_is_published_after_a_removed_table_shifts_its_scores(
 ):
     source = PENALTY_SOURCE.replace("+ self.bias", "+ (16 - embeddings.get_padded().shape[1]) / 4")
     (tmp_path / "ranker.py").write_text(source + PAIRWISE_LOSS_SOURCE)
-    model = {"factory": "ranker:Model", "loss": "ranker:compute_pairwise_loss"}
+    model = {"factory": "ranker:Model", "loss": "ranker:compute_pairwise_loss", "raw_outputs": []}
     nights = Nights(tmp_path, model=model | {"kwargs": {"penalty": 1e-5, "scale": 1.0}})
     nights.run_night(tables=[ITEM_TABLE, CITY_TABLE])
     if has_corrupt_night:
@@ -442,7 +442,7 @@ KEEPS_PENALTY = pytest.mark.xfail(
 def test_worse_model_is_withheld_if_its_loss_ignores_the_labels(tmp_path, penalty):
     source = PENALTY_SOURCE.replace('labels["label"]', 'torch.ones_like(outputs["label"])')
     (tmp_path / "penalized.py").write_text(source)
-    model = {"factory": "penalized:Model", "loss": "penalized:compute_loss"}
+    model = {"factory": "penalized:Model", "loss": "penalized:compute_loss", "raw_outputs": []}
     nights = Nights(tmp_path, model=model | {"kwargs": {"penalty": 1.0, "scale": 1.0}})
     nights.run_night(changes := {"label": np.ones_like})
     kwargs = {"penalty": penalty, "scale": 0.0}
@@ -472,14 +472,17 @@ def compute_loss(outputs, labels):
 @pytest.mark.xfail(strict=True, raises=QualityGateError, reason="Its global AUC is judged.")
 def test_session_ranker_is_published_after_its_offsets_per_session_change(tmp_path):
     (tmp_path / "ranker.py").write_text(SESSION_RANKER_SOURCE)
-    nights = Nights(tmp_path, model={"factory": "ranker:Model", "loss": "ranker:compute_loss"})
+    nights = Nights(
+        tmp_path,
+        model={"factory": "ranker:Model", "loss": "ranker:compute_loss", "raw_outputs": []},
+    )
     nights.run_night(tables=[ITEM_TABLE, CITY_TABLE])
     check_published(nights, tables=[ITEM_TABLE])
 
 
 def test_lower_penalty_does_not_hide_a_worse_pairwise_ranker(tmp_path):
     (tmp_path / "ranker.py").write_text(PENALTY_SOURCE + PAIRWISE_LOSS_SOURCE)
-    model = {"factory": "ranker:Model", "loss": "ranker:compute_pairwise_loss"}
+    model = {"factory": "ranker:Model", "loss": "ranker:compute_pairwise_loss", "raw_outputs": []}
     nights = Nights(tmp_path, model=model | {"kwargs": {"penalty": 0.5, "scale": 1.0}})
     nights.run_night()
     kwargs = {"penalty": 0.0, "scale": 0.0}
@@ -494,7 +497,7 @@ def test_class_weight_does_not_hide_a_lower_auc_after_a_new_table(tmp_path, labe
     source = MEAN_PENALTY_SOURCE.replace("reduction=", "pos_weight=torch.tensor(8.0), reduction=")
     source = source.replace('"label": logits', f"**dict.fromkeys({label_names}, logits)")
     (tmp_path / "penalized.py").write_text(source)
-    model = {"factory": "penalized:Model", "loss": "penalized:compute_loss"}
+    model = {"factory": "penalized:Model", "loss": "penalized:compute_loss", "raw_outputs": []}
     model |= {"kwargs": {"penalty": 4.0, "scale": 1.0}, "raw_outputs": label_names[1:]}
     nights = Nights(tmp_path, model=model, data={"label": label_names})
     # This table dominates the mean penalty, and the new one lowers that mean.
@@ -538,7 +541,7 @@ def compute_loss(outputs, labels):
 def test_model_is_published_if_zeroed_outputs_give_another_loss_function(tmp_path, outputs, loss):
     source = ADDITIONAL_OUTPUT_SOURCE.format(outputs=outputs, loss=loss)
     (tmp_path / "penalized.py").write_text(source)
-    model = {"factory": "penalized:Model", "loss": "penalized:compute_loss"}
+    model = {"factory": "penalized:Model", "loss": "penalized:compute_loss", "raw_outputs": []}
     nights = Nights(tmp_path, model=model)
     nights.run_night()
     check_published(nights, tables=[ITEM_TABLE, CITY_TABLE])

@@ -15,7 +15,6 @@ from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import InvalidExportError
 from shardembed.export.rollback import describe_history, restore_previous_export
 from shardembed.export.verdict import Candidate, judge_candidate
-from shardembed.models import code_description
 from shardembed.outages import get_exit_status
 from shardembed.reference.trainer import ReferenceTrainer, run_reference
 from shardembed.telemetry.summary import Summary
@@ -328,7 +327,7 @@ def test_short_job_replaces_only_the_model_that_it_began_as(nights, path, exit_s
 def test_corrected_raw_outputs_are_published_after_a_rollback(tmp_path, warm_start, caplog):
     nights = Nights(
         tmp_path,
-        model={"loss": "nightly_model:compute_masked_loss"},
+        model={"loss": "nightly_model:compute_masked_loss", "raw_outputs": []},
         data={"label": ["label", "purchase"]},
         export={"max_log_loss_increase": "off"},
     )
@@ -360,29 +359,6 @@ def test_rerun_does_not_replace_the_result_of_a_copy_of_its_state_with_more_step
     provenance = replace(shorter.provenance, training_hash="more steps")
     trainer.export_model(str(nights.output_directory), summary, provenance)
     assert not is_publishable(build_candidate(shorter), nights)
-
-
-@pytest.mark.parametrize("warm_start", [None, {"path": "model"}])
-def test_other_inferred_outputs_do_not_undo_a_rollback(tmp_path, warm_start, monkeypatch, caplog):
-    nights = Nights(
-        tmp_path,
-        model={"loss": "nightly_model:compute_masked_loss"},
-        data={"label": ["label", "purchase"]},
-        export={"max_log_loss_increase": "off"},
-    )
-    expected = nights.run_night(sample_count=256)["model_digest"]
-    path = nights.write_job(sample_count=256, warm_start=warm_start)
-    with monkeypatch.context() as patch:  # Another release infers other types from this loss.
-        patch.setattr(code_description, "find_raw_labels", lambda runner: ("purchase",))
-        # Release 0.4.0 does not compare them with those of the warm start.
-        patch.setattr("shardembed.export.warm_start.check_output_types", lambda *_: None)
-        nights.run_job(path)
-    assert read_index(nights.output_directory).dense_layout.raw_labels == ("purchase",)
-    restore_previous_export(nights.output_directory)
-    nights.run_job(path)
-    assert nights.read_published_digest() == expected and "was rolled back" in caplog.text
-    nights.run_job(path, "model.raw_outputs=[]")
-    assert nights.read_published_digest() != expected
 
 
 @pytest.mark.parametrize(

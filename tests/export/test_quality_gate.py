@@ -15,11 +15,11 @@ from tests.support.simulated_nights import evaluate_simulated_models
 FACTORY = {"factory": "nightly_model:Model"}
 MASKED = {
     "data": {"label": ["label", "purchase"]},
-    "model": FACTORY | {"loss": "nightly_model:compute_masked_loss"},
+    "model": FACTORY | {"loss": "nightly_model:compute_masked_loss", "raw_outputs": []},
 }
 REGRESSION = {
     "data": {"label": "seconds"},
-    "model": {"loss": "nightly_model:compute_squared_error"},
+    "model": {"loss": "nightly_model:compute_squared_error", "raw_outputs": ["seconds"]},
 }
 
 
@@ -128,7 +128,9 @@ def test_masked_task_is_judged_by_the_trained_loss(tmp_path):
 
 
 def test_loss_that_works_only_in_training_falls_back_to_the_log_loss(tmp_path):
-    nights = Nights(tmp_path, model=FACTORY | {"loss": "nightly_model:compute_training_loss"})
+    nights = Nights(
+        tmp_path, model=FACTORY | {"loss": "nightly_model:compute_training_loss", "raw_outputs": []}
+    )
     nights.run_night()
     check_withheld(nights, "log loss of label 'label' rose", {"label": shuffle}, False)
     assert nights.run_night()["model_digest"] == nights.read_published_digest()

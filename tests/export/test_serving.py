@@ -87,7 +87,7 @@ def train_user_model(directory, sample_count):
     job = create_job(
         directory,
         tables=[user, item | {"features": {"history": {"pooling": "none"}}}, tag],
-        model={"factory": "ranker:Model", "loss": "ranker:compute_loss"},
+        model={"factory": "ranker:Model", "loss": "ranker:compute_loss", "raw_outputs": []},
         data={"label": ["click", "price"]},
     )
     run_reference(job, directory / "model")

@@ -95,7 +95,12 @@ def test_hosts_compare_the_constants_of_the_loss(tmp_path):
         "    errors = (outputs['label'] - labels['label']) ** 2\n"
         "    return errors * WEIGHTS[labels['label'].clamp(0, 2).long()]"
     )
-    model = {"factory": None, "name": "mlp", "loss": "stateful_ranking:compute_loss"}
+    model = {
+        "factory": None,
+        "name": "mlp",
+        "loss": "stateful_ranking:compute_loss",
+        "raw_outputs": [],
+    }
     job = create_model_job(tmp_path, definitions=definitions, model=model)
     identity = describe_host(job)[1]
     change_setting(tmp_path, 5)
@@ -168,7 +173,7 @@ def test_single_number_of_the_loss_is_compared_if_it_affects_training(tmp_path):
         "    if RANK == 7: print(outputs)\n"
         "    return (outputs['label'] - labels['label'].clamp(max=CAP)) ** 2"
     )
-    model = {"loss": "stateful_ranking:compute_loss"}
+    model = {"loss": "stateful_ranking:compute_loss", "raw_outputs": []}
     job = create_model_job(tmp_path, definitions=definitions, model=model, setting=[30.0, 0])
     identity = describe_host(job)[1]
     assert sys.modules["stateful_ranking"].CAP == 30

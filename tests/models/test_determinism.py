@@ -62,7 +62,10 @@ def test_caches_dropout_buffers_and_squeezed_outputs_are_accepted(tmp_path, fact
         ({"factory": "tests.support.models:absent"}, "no attribute 'absent'"),
         ({"factory": "builtins:str"}, "returned str"),
         ({"factory": "tests.support.models:LinearModel", "kwargs": {"depth": 1}}, "'depth'"),
-        ({"loss": "tests.support.models:compute_reduced_loss"}, 'reduction="none"'),
+        (
+            {"loss": "tests.support.models:compute_reduced_loss", "raw_outputs": []},
+            'reduction="none"',
+        ),
     ],
 )
 def test_invalid_reference_is_explained(tmp_path, model, message):

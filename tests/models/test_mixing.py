@@ -64,7 +64,7 @@ def test_only_models_that_mix_samples_are_interleaved(tmp_path, operation, micro
     ],
 )
 def test_only_losses_that_mix_samples_are_interleaved(tmp_path, model, loss, expected):
-    runner = create_runner(tmp_path, model=model | {"loss": f"{MODULE}:{loss}"})
+    runner = create_runner(tmp_path, model=model | {"loss": f"{MODULE}:{loss}", "raw_outputs": []})
     assert describe_model(runner).is_interleaved == expected
 
 
@@ -112,7 +112,7 @@ def test_running_statistics_keep_predictions_in_input_order(tmp_path):
 
 def test_in_batch_negatives_equal_the_reference_after_a_resume_on_fewer_hosts(tmp_path):
     with contextlib.closing(JobHarness(tmp_path)) as harness:
-        loss = {"loss": f"{MODULE}:compute_in_batch_softmax"}
+        loss = {"loss": f"{MODULE}:compute_in_batch_softmax", "raw_outputs": []}
         model = build_model_section("batch_norm_layer") | loss
         harness.write_job(step_count=8, model=model, data={"shuffle": True})
         harness.start_train(3, "--set", "training.max_steps=3").wait_for_exit()

@@ -21,7 +21,7 @@ from tests.models.test_constant_identity import (
 )
 from tests.support.stateful_models import create_model_job, write_setting
 
-LOSS = {"loss": "stateful_ranking:compute_loss"}
+LOSS = {"loss": "stateful_ranking:compute_loss", "raw_outputs": []}
 PRETRAINED = "self.table = nn.Embedding.from_pretrained(VALUE, freeze=False)"
 # The definitions, the constructor, and an expression of the forward pass that equals 2.
 ORDINARY_OBJECTS = {

@@ -125,7 +125,7 @@ def test_tied_unused_and_constant_tensors(tmp_path):
 
 @pytest.mark.parametrize("factory", [None, "NamedOutputsModel"])
 def test_custom_loss_receives_named_outputs_and_is_weighted(tmp_path, factory):
-    model = {"loss": "tests.support.models:compute_squared_error"}
+    model = {"loss": "tests.support.models:compute_squared_error", "raw_outputs": []}
     runner = create_runner(tmp_path, factory, model, data=TWO_LABELS)
     batch, vectors = draw_micro_batch(runner)
     logits = runner.predict_logits(batch, vectors)

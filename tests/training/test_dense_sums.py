@@ -23,7 +23,7 @@ def compute_loss(outputs, labels):
         ({"name": "dcn_v2", "cross_rank": 530, "cross_layer_count": 1}, 100, 4),
         ({"name": "dlrm"}, 100, 1),
         ({"name": "dlrm"}, 250, 1),
-        ({"name": "mlp", "loss": "squared_error:compute_loss"}, 64, 0),
+        ({"name": "mlp", "loss": "squared_error:compute_loss", "raw_outputs": ["label"]}, 64, 0),
     ],
 )
 def test_large_layers_equal_the_reference(tmp_path, model, micro_batch_size, deferred_count):

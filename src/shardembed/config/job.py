@@ -106,7 +106,7 @@ class ModelConfig(Section, frozen=True, kw_only=True):
     factory: str | None = None
     kwargs: dict[str, Any] = {}
     loss: str | None = None
-    # The labels that are served without a sigmoid. None infers them from the gradient of `loss`.
+    # The labels that are served without a sigmoid. It is required with `loss`.
     raw_outputs: tuple[str, ...] | None = None
     group_count: PositiveInt = 8
     hidden_sizes: tuple[PositiveInt, ...] = (256, 128)

@@ -219,6 +219,13 @@ def validate_training(job: Job) -> None:
             f'model.{key} = {reference!r} must have the form "package.module:function".',
         )
     require(
+        model.loss is None or model.raw_outputs is not None,
+        "model.loss requires model.raw_outputs: the labels whose output is not a logit, such as a "
+        "duration or a probability, and is served without a sigmoid. Add `raw_outputs = []` to "
+        f'[model] if all outputs are logits, or else `raw_outputs = ["{job.data.label_names[-1]}"]`'
+        " with each such label.",
+    )
+    require(
         job.optimizer.dense.name != "rowwise_adagrad",
         "optimizer.dense.name must be sgd, adagrad, adam or adamw.",
     )

@@ -218,6 +218,7 @@ class ExportedModel:
         return self.create_dense_model()
 
     def create_dense_model(self) -> DenseModel:
+        from shardembed.compatibility.raw_labels import find_raw_labels
         from shardembed.models.constants import (
             check_constants,
             record_initial_variables,
@@ -225,7 +226,6 @@ class ExportedModel:
         )
         from shardembed.models.mixing import should_interleave_predictions
         from shardembed.models.module_state import allocate_dense_values
-        from shardembed.models.output_types import find_raw_labels
         from shardembed.models.reused_modules import check_reused_variables
         from shardembed.models.runner import DenseRunner
         from shardembed.models.synthetic_lengths import call_with_accepted_lengths
@@ -246,7 +246,7 @@ class ExportedModel:
                 check_constants(runner, code.constants)
             if self._imports and self._imports.reuses_modules:
                 call_with_accepted_lengths(runner.spec, partial(check_reused_variables, runner))
-            raw_labels = code.raw_labels if code else find_raw_labels(runner, is_strict=False)
+            raw_labels = code.raw_labels if code else find_raw_labels(runner)
             interleaves_predictions = call_with_accepted_lengths(
                 runner.spec, partial(should_interleave_predictions, runner)
             )

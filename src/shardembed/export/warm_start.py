@@ -13,7 +13,7 @@ from shardembed.config.job import Job, TableConfig
 from shardembed.config.redaction import redact_text
 from shardembed.config.tables import TableLayout
 from shardembed.errors import InvalidJobError
-from shardembed.export.baseline import has_same_code, has_same_loss_code
+from shardembed.export.baseline import has_same_code
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import ExportIndex, InvalidExportError
 from shardembed.export.input_mapping import InputMapping, find_input_mapping
@@ -22,7 +22,7 @@ from shardembed.export.model_identity import LEGACY_PROBE_COUNT, has_same_consta
 from shardembed.export.reader import create_table_readers
 from shardembed.export.rounding import fits_float32, round_chunk
 from shardembed.export.rows import Region, RowChunk
-from shardembed.models.layout import DenseLayout, DenseTensor, LossProbe
+from shardembed.models.layout import DenseLayout, DenseTensor
 from shardembed.numerics.rows import permute_rows
 from shardembed.system.threads import map_lazily
 
@@ -153,42 +153,6 @@ def may_end_unrecorded_tie(job: Job, layout: DenseLayout, index: ExportIndex) ->
     )
 
 
-def has_explicit_types_for_loss(job: Job, index: ExportIndex, probe: LossProbe | None) -> bool:
-    """Return whether `index` has `model.raw_outputs`, and a loss with the values of `probe`.
-
-    If either side lacks such values, an equal `model.loss` setting identifies the loss.
-    """
-    if index.job.model.raw_outputs is None or probe is None:
-        return False
-    stored_values = index.provenance.loss_values if index.provenance else b""
-    if not (probe.values and stored_values):
-        return job.model.loss == index.job.model.loss
-    return not probe.differs_from(stored_values)
-
-
-def check_output_types(
-    job: Job, layout: DenseLayout, index: ExportIndex, loss_probe: LossProbe | None
-) -> None:
-    """Only `model.raw_outputs` or another loss may change the type of a label's output."""
-    shared_names = set(job.data.label_names) & set(index.job.data.label_names)
-    inferred = [name for name in job.data.label_names if name in layout.raw_labels]
-    stored = [
-        name
-        for name in job.data.label_names
-        if name in (index.dense_layout if name in shared_names else layout).raw_labels
-    ]
-    is_implicit_change = job.model.raw_outputs is None and inferred != stored
-    if is_implicit_change and (
-        has_same_loss_code(job, layout, index)
-        or has_explicit_types_for_loss(job, index, loss_probe)
-    ):
-        raise InvalidJobError(
-            f"warm_start: the export has the raw outputs {list(index.dense_layout.raw_labels)}, "
-            f"but {inferred} are inferred from the same model.loss. Set model.raw_outputs = "
-            f"{stored} to keep the output types, or {inferred} to change them."
-        )
-
-
 def read_warm_start_index(job: Job) -> ExportIndex:
     assert job.warm_start is not None
     directory = ExportDirectory(job.warm_start.path)
@@ -209,11 +173,10 @@ class WarmStart:
         dense_layout: DenseLayout,
         index: ExportIndex | None = None,
         updated_names: Collection[str] = (),
-        loss_probe: LossProbe | None = None,
     ) -> None:
         """`index` is the result of `read_warm_start_index`, if the caller has it.
 
-        `updated_names` and `loss_probe` are those of the job's `ModelDescription`.
+        `updated_names` are those of the job's `ModelDescription`.
         """
         assert job.warm_start is not None
         self._layouts = layouts
@@ -238,7 +201,6 @@ class WarmStart:
             raise InvalidJobError(
                 f"warm_start.path: no table or tensor of {self._directory.url} matches the job"
             )
-        check_output_types(job, dense_layout, self._index, loss_probe)
         self._check_tensor_precision()
         self.export_id = self._index.export_id
         self.report = WarmStartReport(redact_text(self.url), self.export_id, tuple(entries))

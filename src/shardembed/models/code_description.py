@@ -4,17 +4,16 @@ import msgspec
 
 from shardembed.models.constants import record_constants, record_initial_variables
 from shardembed.models.layout import DenseLayout, ModelCode
-from shardembed.models.output_types import find_raw_labels
 from shardembed.models.runner import DenseRunner
 from shardembed.models.sources import find_sources, get_entry_modules, is_local_module
-from shardembed.models.synthetic_lengths import call_with_accepted_lengths, copy_synthetic_settings
+from shardembed.models.synthetic_lengths import call_with_accepted_inputs, copy_synthetic_settings
 from shardembed.models.user_code import register_sources
 
 
 def build_stored_layout(runner: DenseRunner) -> DenseLayout:
     """Return the layout of `describe_code`, for a model that no check has run."""
     record_initial_variables(runner)
-    return call_with_accepted_lengths(runner.spec, lambda: describe_code(runner))[0]
+    return call_with_accepted_inputs(runner.job, runner.spec, lambda: describe_code(runner))[0]
 
 
 def describe_code(runner: DenseRunner) -> tuple[DenseLayout, dict[str, str]]:
@@ -31,6 +30,6 @@ def describe_code(runner: DenseRunner) -> tuple[DenseLayout, dict[str, str]]:
     new_runner = DenseRunner(runner.job) if runner.job.model.factory else runner
     copy_synthetic_settings(runner.spec, new_runner.spec)
     constants, hashes = record_constants(new_runner)
-    code = ModelCode(fingerprints, find_raw_labels(runner), constants)
+    code = ModelCode(fingerprints, runner.job.model.raw_outputs or (), constants)
     layout = msgspec.structs.replace(runner.layout, code=code, late_ties=runner.state.late_ties)
     return layout, hashes

@@ -13,7 +13,7 @@ from shardembed.models.layout import ModelDescription
 from shardembed.models.loss_probe import probe_loss
 from shardembed.models.mixing import detect_sample_mixing, should_interleave_predictions
 from shardembed.models.runner import DenseRunner
-from shardembed.models.synthetic_lengths import call_with_accepted_lengths
+from shardembed.models.synthetic_lengths import call_with_accepted_inputs
 
 
 def describe_model(runner: DenseRunner) -> ModelDescription:
@@ -21,7 +21,7 @@ def describe_model(runner: DenseRunner) -> ModelDescription:
     record_initial_variables(runner)
     bound_values = runner.bound_values
     try:
-        description = call_with_accepted_lengths(runner.spec, lambda: run_checks(runner))
+        description = call_with_accepted_inputs(runner.job, runner.spec, lambda: run_checks(runner))
     finally:
         runner.bind_values(bound_values)
     apply_description(runner, description)

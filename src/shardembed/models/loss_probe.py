@@ -7,16 +7,40 @@ import torch
 from torch import Tensor
 
 from shardembed.errors import InvalidJobError
-from shardembed.models.determinism import draw_values
+from shardembed.models.determinism import (
+    create_synthetic_input,
+    draw_values,
+    get_synthetic_sample_count,
+)
 from shardembed.models.layout import LossProbe
 from shardembed.models.loss import LossFunction
-from shardembed.models.output_types import MIN_SAMPLE_COUNT, LossArguments, record_loss_arguments
 from shardembed.models.runner import DenseRunner
 from shardembed.models.user_code import report_model_errors
 
 # Relative to the largest loss of a comparison. It covers float32 rounding in sums over samples.
 LOSS_TOLERANCE = 1e-5
 PROBE_OFFSETS = (-4.0, 4.0)
+MIN_SAMPLE_COUNT = 64
+
+LossArguments = tuple[dict[str, Tensor], dict[str, Tensor]]
+
+
+def record_loss_arguments(runner: DenseRunner, loss_function: LossFunction) -> list[LossArguments]:
+    """Return the arguments of the loss on fixed micro-batches, with any additional outputs."""
+    calls: list[LossArguments] = []
+
+    def record_call(outputs: dict[str, Tensor], labels: dict[str, Tensor]) -> Tensor:
+        calls.append((dict(outputs), {name: values.round() for name, values in labels.items()}))
+        return torch.zeros(sample_count)
+
+    sample_count = get_synthetic_sample_count(runner.job)
+    runner.loss_function = record_call
+    try:
+        for key in range(0, MIN_SAMPLE_COUNT, sample_count):
+            runner.train_micro_batch(*create_synthetic_input(runner.spec, sample_count, key), 0, 0)
+    finally:
+        runner.loss_function = loss_function
+    return calls
 
 
 @torch.enable_grad()

@@ -32,7 +32,8 @@ class ModelSpec:
         self.label_names = job.data.label_names
         self.table_names = [table.name for table in job.tables]
         self.length_pattern: LengthPattern = "independent"  # Of the fixed micro-batches.
-        self.positive_label_names: tuple[str, ...] = ()  # Those micro-batches avoid 0 for these.
+        # Their labels, if `model.loss` rejects 0 or 1: [sample_count, label_count].
+        self.training_labels: NDArray[np.float32] | None = None
         self._feature_indices: dict[str, list[int]] = {}
         for index, feature in enumerate(self.features):
             self._feature_indices.setdefault(feature.name, []).append(index)

@@ -1,20 +1,21 @@
 """The bag lengths and labels of the fixed micro-batches, for models that accept only some."""
 
-import itertools
 from collections.abc import Callable
 from typing import TypeVar, get_args
 
 import numpy as np
 from numpy.typing import NDArray
 
+from shardembed.config.job import Job
 from shardembed.errors import InvalidJobError
 from shardembed.models.layout import LengthPattern
+from shardembed.models.skipped_samples import find_placeholders
 from shardembed.models.specification import ModelSpec
+from shardembed.outages import retry_during_outage
 
 FULL_BAG_LENGTH = 2
-MIN_POSITIVE_LABEL = 0.01
-MAX_POSITIVE_LABEL_COUNT = 2
-SUPPORT_ERROR_TEXT = "within the support"  # In the ValueError of `Distribution.log_prob`.
+TRAINING_LABEL_COUNT = 256
+LABEL_READ_TIMEOUT_SECONDS = 600
 
 Result = TypeVar("Result")
 
@@ -31,35 +32,60 @@ def apply_length_pattern(spec: ModelSpec, lengths: NDArray) -> NDArray[np.int64]
 
 
 def create_labels(spec: ModelSpec, draws: NDArray[np.float32]) -> NDArray[np.float32]:
-    """Round [sample_count, label_count] `draws` to 0 or MIN_POSITIVE_LABEL, and 1."""
-    is_positive = [name in spec.positive_label_names for name in spec.label_names]
-    return np.maximum(np.rint(draws), np.float32(MIN_POSITIVE_LABEL) * np.array(is_positive))
+    """Map [sample_count, label_count] `draws` to rows of `spec.training_labels`, or to 0 and 1."""
+    if (labels := spec.training_labels) is None:
+        return np.rint(draws)
+    return labels.take((draws[:, 0] * len(labels)).astype(np.int64), axis=0, mode="clip")
+
+
+def read_training_labels(job: Job) -> NDArray[np.float32]:
+    """Return the labels of some training samples, which are the same on every host."""
+    # Workers otherwise import no reader.
+    from shardembed.data.listing import list_dataset
+    from shardembed.data.sampling import read_sample_batches
+
+    batches = retry_during_outage(
+        lambda: read_sample_batches(job, list_dataset(job, "train"), TRAINING_LABEL_COUNT),
+        LABEL_READ_TIMEOUT_SECONDS,
+        lambda _: None,
+    )
+    return np.concatenate([batch.labels[~find_placeholders(batch)] for batch in batches])
 
 
 def copy_synthetic_settings(source: ModelSpec, target: ModelSpec) -> None:
     target.length_pattern = source.length_pattern
-    target.positive_label_names = source.positive_label_names
+    target.training_labels = source.training_labels
+
+
+def is_model_exception(error: InvalidJobError | SystemExit) -> bool:
+    """Return whether the user's code raised `error`, and no check of the model."""
+    return isinstance(error, SystemExit) or error.__cause__ is not None
 
 
 def call_with_accepted_lengths(spec: ModelSpec, function: Callable[[], Result]) -> Result:
     """Call `function` with each `spec.length_pattern` in turn until the model raises no exception.
 
-    The input may pair the IDs of two sequences, or always fill them. If `torch.distributions`
-    rejects a value, the calls are repeated with the smallest sets of `spec.positive_label_names`.
+    The input may pair the IDs of two sequences, or always fill them.
     """
     errors: list[BaseException] = []
-    counts = range(MAX_POSITIVE_LABEL_COUNT + 1)
-    subsets = (each for count in counts for each in itertools.combinations(spec.label_names, count))
-    for spec.positive_label_names in subsets:
-        for spec.length_pattern in get_args(LengthPattern):
-            try:
-                return function()
-            except InvalidJobError as error:
-                if error.__cause__ is None:  # It is a refusal, and no exception of the model.
-                    raise
-                errors.append(error)
-            except SystemExit as error:
-                errors.append(error)
-        if not any(SUPPORT_ERROR_TEXT in str(error) for error in errors):
-            break
+    for spec.length_pattern in get_args(LengthPattern):
+        try:
+            return function()
+        except (InvalidJobError, SystemExit) as error:
+            if not is_model_exception(error):
+                raise
+            errors.append(error)
     raise errors[0]
+
+
+def call_with_accepted_inputs(job: Job, spec: ModelSpec, function: Callable[[], Result]) -> Result:
+    """Do as `call_with_accepted_lengths`, with training labels if `model.loss` rejects 0 or 1."""
+    try:
+        return call_with_accepted_lengths(spec, function)
+    except (InvalidJobError, SystemExit) as error:
+        if job.model.loss is None or not is_model_exception(error):
+            raise
+        if not len(labels := read_training_labels(job)):
+            raise
+    spec.training_labels = labels
+    return call_with_accepted_lengths(spec, function)

@@ -149,9 +149,7 @@ class ReferenceTrainer:
             self.warm_start_index = index = read_warm_start_index(job)
             self.job = inherit_id_notations(job, index.job)
             try:
-                warm_start = WarmStart(
-                    job, self.layouts, dense_layout, index, self.updated_names, self.loss_probe
-                )
+                warm_start = WarmStart(job, self.layouts, dense_layout, index, self.updated_names)
                 self._load_warm_start(warm_start)
             except InvalidExportError:
                 check_warm_start_unchanged(job, index)

@@ -351,9 +351,7 @@ class CommandHandler:
         if not host.job.warm_start:
             return RestoreResult(digest)
         names = prepared.workers.describe_model().updated_names
-        warm_start = WarmStart(
-            host.job, prepared.layouts, prepared.dense_layout, None, names, prepared.loss_probe
-        )
+        warm_start = WarmStart(host.job, prepared.layouts, prepared.dense_layout, None, names)
         mark_rows = host.checkpointer.mark_loaded_rows
         load_warm_start(warm_start, prepared.store.shards, mark_rows, self.record_work)
         report = warm_start.report.format_summary() if self.host_index == 0 else ()

@@ -103,18 +103,6 @@ def check_same_constants(
         raise build_constant_error(path)
 
 
-def check_same_output_types(manifest: Manifest, job: Job, layout: DenseLayout) -> None:
-    """Only `model.raw_outputs` may change them. Another release may infer other types."""
-    code = manifest.dense_layout.code
-    if code and job.model.raw_outputs is None and set(code.raw_labels) != set(layout.raw_labels):
-        stored, inferred = list(code.raw_labels), list(layout.raw_labels)
-        raise InvalidJobError(
-            f"The last commit has the raw outputs {stored}, but {inferred} are inferred from "
-            f"model.loss. Set model.raw_outputs = {stored} to keep the output types, or "
-            f"{inferred} to change them."
-        )
-
-
 def migrate_baseline(baseline: Baseline, stored_job: Job, eval_listing: Listing) -> Baseline:
     """Replace a fingerprint of 0.4.0, which only the job that 0.4.0 stored can reproduce."""
     listings = (eval_listing, restore_names(eval_listing, stored_job))
@@ -138,7 +126,6 @@ def check_commit(
     if enables_portable:
         check_same_definition(manifest.dense_layout, prepared.dense_layout)
     check_same_constants(manifest.dense_layout, prepared.dense_layout, not enables_portable)
-    check_same_output_types(manifest, job, prepared.dense_layout)
     check_same_warm_start(manifest.job, cluster_state.warm_start_id, job)
     check_step_count(manifest, job, prepared.step_count)
     if baseline := cluster_state.baseline:
