@@ -3,11 +3,14 @@
 Each archive has a job of 6 steps, and the results of its release for
 `train job.toml --hosts 4 --state-dir state --output model --set training.max_steps=3`.
 Those from 0.3.0 on also have `final-model` from `reference`, the serving export `serving` of
-`model`, and `serving-update` from it to `final-model`. That of 0.4.0 adds:
+`model`, and `serving-update` from it to `final-model`. Those from 0.4.0 on add:
 
 - `commits` and `url-state`, from the same command on 2 hosts with `commit.url = "commits"`;
 - `nights`, an output with that export and two warm starts, of which `rollback` withdrew the last;
 - `custom-state` and `custom-model` of `custom.toml`, whose model has buffers and constants.
+
+That of 0.4.1 adds `custom-serving` of `custom-model`, and `archived-commits`, a copy of the files
+of `custom-state` that the release's `archive_history` has moved to a subdirectory.
 
 Never regenerate an archive.
 """
@@ -33,6 +36,7 @@ COMMITTED_DIGESTS = {
     "0.2.0": "97d8df865a53844d",
     "0.3.0": "97d8df865a53844d",
     "0.4.0": "97d8df865a53844d",
+    "0.4.1": "97d8df865a53844d",
 }
 # The results of each release's `reference` command.
 FINAL_DIGESTS = {
@@ -40,6 +44,7 @@ FINAL_DIGESTS = {
     "0.2.0": "b1f8b27390530d44",
     "0.3.0": "b1f8b27390530d44",
     "0.4.0": "b1f8b27390530d44",
+    "0.4.1": "b1f8b27390530d44",
 }
 # The result of 0.3.0's `reference` command with `warm_start.path = "model"`.
 WARM_START_DIGEST = "fc0463e51fa515fe"
@@ -48,9 +53,16 @@ COMMITTED_SCORES = [0.39128593, 0.38693476, 0.39128593, 0.39100283]
 FINAL_SCORES = [0.39321500, 0.38727236, 0.39284623, 0.39307648]
 CUSTOM_SCORES = [0.47972259, 0.45716134, 0.46660870, 0.50536495]
 NIGHT_STATES = {
-    "5c1651d79378bcd1": "published",
-    "97d8df865a53844d": "kept",
-    "d503f1d212d2d2e1": "withdrawn",
+    "0.4.0": {
+        "5c1651d79378bcd1": "published",
+        "97d8df865a53844d": "kept",
+        "d503f1d212d2d2e1": "withdrawn",
+    },
+    "0.4.1": {
+        "f91446bca9aa3c50": "published",
+        "97d8df865a53844d": "kept",
+        "2fd4057e2c052f51": "withdrawn",
+    },
 }
 
 
@@ -84,7 +96,7 @@ def test_training_resumes_from_the_commit(release, version, lost_hosts):
     assert release.read_events("training_started")[-1]["step"] == 3
 
 
-@pytest.mark.parametrize("version", ["0.2.0", "0.3.0", "0.4.0"])
+@pytest.mark.parametrize("version", ["0.2.0", "0.3.0", "0.4.0", "0.4.1"])
 def test_export_predicts_the_scores_of_its_release(release):
     samples = pq.read_table(release.directory / "train")
     scores = shardembed.load_model(release.output_directory).predict(samples)
@@ -115,7 +127,7 @@ def test_export_is_a_warm_start(release, version):
     assert restored["model_digest"] == COMMITTED_DIGESTS[version]
 
 
-@pytest.mark.parametrize("version", ["0.3.0", "0.4.0"])
+@pytest.mark.parametrize("version", ["0.3.0", "0.4.0", "0.4.1"])
 @pytest.mark.parametrize("is_update_new", [False, True])
 def test_serving_export_loads_and_accepts_updates(release, is_update_new):
     base, update = release.directory / "serving", release.directory / "serving-update"
@@ -130,7 +142,7 @@ def test_serving_export_loads_and_accepts_updates(release, is_update_new):
     assert model.predict(request) == pytest.approx(FINAL_SCORES)
 
 
-@pytest.mark.parametrize("version", ["0.4.0"])
+@pytest.mark.parametrize("version", ["0.4.0", "0.4.1"])
 @pytest.mark.parametrize("state_name", ["url-state", "new-state"])
 def test_training_resumes_from_the_commit_url(release, version, state_name):
     shutil.rmtree(release.output_directory)
@@ -140,11 +152,11 @@ def test_training_resumes_from_the_commit_url(release, version, state_name):
     assert release.read_events("training_started")[-1]["step"] == 3
 
 
-@pytest.mark.parametrize("version", ["0.4.0"])
-def test_history_of_an_output_is_listed_and_rolled_back(release):
+@pytest.mark.parametrize("version", ["0.4.0", "0.4.1"])
+def test_history_of_an_output_is_listed_and_rolled_back(release, version):
     output = release.directory / "nights"
     exports = release.start_command("rollback", output, "--list").get_summary()["exports"]
-    assert {export["model_digest"]: export["state"] for export in exports} == NIGHT_STATES
+    assert {export["model_digest"]: export["state"] for export in exports} == NIGHT_STATES[version]
     for export in reversed(exports):
         command = release.start_command("rollback", output, "--to", export["export_id"])
         assert command.get_summary()["model_digest"] == export["model_digest"]
@@ -152,7 +164,7 @@ def test_history_of_an_output_is_listed_and_rolled_back(release):
         assert result["model_digest"] == export["model_digest"]
 
 
-@pytest.mark.parametrize("version", ["0.4.0"])
+@pytest.mark.parametrize("version", ["0.4.0", "0.4.1"])
 def test_model_with_buffers_and_constants_scores_and_resumes(release):
     release.job_path = release.directory / "custom.toml"
     release.state_directory = release.directory / "custom-state"
@@ -163,6 +175,20 @@ def test_model_with_buffers_and_constants_scores_and_resumes(release):
     assert scores[:4] == pytest.approx(CUSTOM_SCORES)
     assert release.start_train(2).get_summary()["committed_step"] == 6
     assert release.read_events("training_started")[-1]["step"] == 3
+
+
+@pytest.mark.parametrize("version", ["0.4.1"])
+def test_serving_export_of_a_custom_model_loads(release):
+    request = pq.read_table(release.directory / "train").slice(0, 4).to_pydict()
+    model = ServingModel(release.directory / "custom-serving")
+    assert model.predict(request) == pytest.approx(CUSTOM_SCORES)
+
+
+@pytest.mark.parametrize("version", ["0.4.1"])
+def test_archived_commit_is_intact(release):
+    (archive,) = release.directory.glob("archived-commits/history-*")
+    result = release.start_command("verify", archive, "--json").get_summary()
+    assert (result["step"], result["model_digest"]) == (3, "dba5df4640f97bb6")
 
 
 @pytest.mark.parametrize("version", ["0.3.0", "0.4.0"])
