@@ -69,3 +69,32 @@ type, separator and format select the same rows as that release's source.
 
 A warm start does not inherit the rules. A nightly chain would then never get the fix. The exception is
 [`id_notations`](bug-warm-start-changes-id-rules.md).
+
+## Null elements of sequences
+
+Until 0.4.1 the decoder removed nulls from sequences as it does from pooled bags. The brands
+`[7, null, null]` and `[null, null, 7]` of three clicked items then had one score. `padding_idx`, IDs
+that are unseen in evaluation, and `max_length`, which counted only IDs, shifted elements in the same way.
+
+| Representation | Verdict |
+|---|---|
+| Look up a dummy row with weight 0 | It crosses the link, and a zero gradient still changes a row under Adam |
+| An ID of -1 | Every kernel of the exchange, the reference and the planner would have to skip it |
+| An index per ID | It loses trailing nulls, so parallel sequences without `max_length` get different widths. Slicing, permuting and packing need a third array |
+| A second set of bags, with 0 or 1 per element | Chosen. The existing kernels slice, permute and pack it, at 1 bit per element on the link, and the exchange never sees it. Its offsets are the length that float lists of side information can share |
+
+Keeping indices harms one documented use: a list that is padded on the right to 100 elements, with
+`max_length = 50`, would keep mostly padding. Two rules to detect that were rejected. Removing trailing
+padding first misaligns a last item whose brand is `padding_idx`. Removing the trailing indices that no
+sequence of the sample uses empties the shorter of two unrelated histories. So the job declares it
+with `data.sequence_nulls`, and such a list is refused until it does. A trailing null is not refused,
+since that is how missing side information looks.
+
+`get_lengths` still counts IDs, so a mean over a sequence keeps its divisor. The serving program used
+to derive masks from these lengths, and now receives them.
+
+Trimming a text cell also removed leading separators that are whitespace, such as a tab. They now
+delimit elements, except for spaces, which NumPy prints for alignment.
+
+The page decoder discards Parquet's definition levels, so it leaves a row group with a null element in
+a sequence to Arrow.

@@ -154,7 +154,7 @@ def test_corrupt_file_gives_the_samples_or_the_error_of_arrow(tmp_path, monkeypa
     table = draw_table(rng, 300, is_hashed=False).drop_columns("unused")
     job = write_input(tmp_path, table, **draw_writer_options(rng), store_schema=False)
     original = np.fromfile(tmp_path / "a.parquet", np.uint8)
-    intact, error_count = [array.tobytes() for array in read_split(job)], 0
+    intact, error_count = [array.tobytes() for array in read_split(job)[:6]], 0
     for _ in range(100):
         content = original.copy()
         content[rng.integers(len(content))] = rng.integers(256)
@@ -163,7 +163,7 @@ def test_corrupt_file_gives_the_samples_or_the_error_of_arrow(tmp_path, monkeypa
         for min_row_count in (256, 10**9):
             monkeypatch.setattr(page_decoder, "MIN_ROW_COUNT", min_row_count)
             try:
-                outcomes.append([array.tobytes() for array in read_split(job)])
+                outcomes.append([array.tobytes() for array in read_split(job)[:6]])
             except InvalidInputError as error:
                 outcomes.append(str(error))
         error_count += isinstance(outcomes[0], str)

@@ -41,7 +41,7 @@ def test_bits_depend_on_neither_addresses_nor_earlier_micro_batches(tmp_path, op
         compute_gradients(runner, *draw_micro_batch(runner, offset, seed=offset), step=offset)
         runner.predict_logits(batch, vectors)
         runner.bind_values(copy_with_offset(runner.get_initial_values(), offset))
-        moved = type(batch)(*(copy_with_offset(array, offset) for array in batch))
+        moved = type(batch)(*(copy_with_offset(array, offset) for array in batch[:6]))
         inputs = copy_with_offset(vectors, offset)
         output = inputs if offset % 2 else copy_with_offset(vectors * np.nan, offset)
         check_equal(compute_gradients(runner, moved, inputs, gradient_output=output), expected)

@@ -16,8 +16,9 @@ def list_bags(batch, feature_index=0, field="ids"):
 
 def convert_to_lists(batch):
     """Return a value that is equal for two batches exactly if they hold the same samples."""
-    assert all(array.flags.c_contiguous and array.flags.writeable for array in batch)
-    return [(array.dtype.name, array.shape, array.tolist()) for array in batch]
+    arrays = [*batch[:3], *batch.bags, *(batch.sequence_masks or ())]
+    assert all(array.flags.c_contiguous and array.flags.writeable for array in arrays)
+    return [(array.dtype.name, array.shape, array.tolist()) for array in arrays]
 
 
 def read_split(job, split="train"):

@@ -10,7 +10,9 @@ from msgspec.structs import replace
 
 from shardembed.config.job import Job
 
-UnrecordedSettings = tuple[Literal["id_notations", "na_is_null", "verbatim_ids"], ...]
+UnrecordedSettings = tuple[
+    Literal["id_notations", "na_is_null", "sequence_nulls", "verbatim_ids"], ...
+]
 
 
 def list_unrecorded_settings(stored_job: Job) -> UnrecordedSettings:
@@ -19,6 +21,8 @@ def list_unrecorded_settings(stored_job: Job) -> UnrecordedSettings:
         names += ("id_notations",)
     if stored_job.data.na_is_null == "unrecorded":
         names += ("na_is_null",)
+    if stored_job.data.sequence_nulls == "unrecorded":
+        names += ("sequence_nulls",)
     if all(table.verbatim_ids == "unrecorded" for table in stored_job.tables):
         names += ("verbatim_ids",)
     return names
@@ -40,6 +44,8 @@ def adopt_unrecorded_settings(job: Job, names: UnrecordedSettings) -> Job:
     job = replace(job, data=replace(job.data, id_notations=id_notations))
     if "na_is_null" in names:
         job = replace(job, data=replace(job.data, na_is_null="unrecorded"))
+    if "sequence_nulls" in names:
+        job = replace(job, data=replace(job.data, sequence_nulls="unrecorded"))
     if "verbatim_ids" in names:
         tables = tuple(replace(table, verbatim_ids="unrecorded") for table in job.tables)
         job = replace(job, tables=tables)

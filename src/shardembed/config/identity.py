@@ -20,6 +20,7 @@ IGNORED_SETTINGS = frozenset(
         "data.eval",
         "data.id_notations",  # A resumed job takes it over. See `id_rules`.
         "data.max_invalid_rows",
+        "data.sequence_nulls",  # It counts only for a job with sequences.
         "data.train",
         "evaluation",
         "export",
@@ -40,6 +41,7 @@ TABLE_FIELDS = [
     if field.name not in IGNORED_TABLE_SETTINGS
 ]
 MAX_SHOWN_VALUE_LENGTH = 200
+UNRECORDED_VALUES = {"data.na_is_null": '"unrecorded"', "data.sequence_nulls": "unset"}
 
 
 def format_value(value: Any) -> str:
@@ -63,6 +65,9 @@ def describe_arithmetic(job: Job) -> dict[str, str]:
     if job.training.lr_schedule != "constant":  # The schedule ends at the last step.
         settings["training.epochs"] = format_value(job.training.epochs)
         settings["training.max_steps"] = format_value(job.training.max_steps)
+    has_sequences = any(feature.pooling == "none" for feature in job.features)
+    if has_sequences and job.data.sequence_nulls != "unrecorded":
+        settings["data.sequence_nulls"] = format_value(job.data.sequence_nulls or "keep")
     settings["tables"] = format_value([table.name for table in job.tables])
     for table in job.tables:
         values = msgspec.structs.asdict(table)
@@ -89,7 +94,7 @@ def check_same_arithmetic(stored: Mapping[str, str], current: Mapping[str, str])
     for key in {**stored, **current}:
         old, new = stored.get(key, "unset"), current.get(key, "unset")
         # A resumed job takes over an unrecorded value. See `id_rules`.
-        if old == new or (key, old) == ("data.na_is_null", '"unrecorded"'):
+        if old == new or UNRECORDED_VALUES.get(key) == old:
             continue
         if key.startswith("tables.") and key in stored and key in current:
             old_table, new_table = msgspec.json.decode(old), msgspec.json.decode(new)

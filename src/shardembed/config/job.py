@@ -15,6 +15,7 @@ Sharding = Literal["table_wise", "row_wise", "column_wise", "row_column_wise", "
 Scheme = Literal["dedup", "pooled"]
 Route = Literal["direct", "host", "grid"]
 Auto = Literal["auto"]
+SequenceNulls = Literal["keep", "drop", "unrecorded"]
 
 # A step's gradient quantization coarsens with its longest bag. See journal/long-bags.md.
 MAX_BAG_LENGTH = 2**20
@@ -67,6 +68,10 @@ class DataConfig(Section, frozen=True, kw_only=True):
     # Not a key of the job file. Jobs stored before 0.4.1 have "unrecorded": they hash `-0.0`, and
     # list elements such as `UUID('...')`, as text.
     id_notations: Literal["0.4.1", "unrecorded"] = "0.4.1"
+    # Whether an element without a lookup keeps its index in a sequence. None is "keep", but refuses
+    # a list in which trailing `padding_idx` elements would displace IDs beyond `max_length`. Jobs
+    # stored before 0.5.0 have "unrecorded", which decodes as "drop". See journal/id-decoding.md.
+    sequence_nulls: SequenceNulls | None = None
     # Lets a job pass a few corrupt rows. 0 by default, because an invalid row usually means a wrong
     # job file; raise it after reading the error. See journal/invalid-rows.md.
     max_invalid_rows: NonNegativeInt = 0
@@ -276,6 +281,14 @@ class Job(Section, frozen=True, kw_only=True, dict=True):
             for name in table.feature_names or (table.name,)
             for override in [table.features.get(name, FeatureConfig())]
         )
+
+    @cached_property
+    def masked_feature_indices(self) -> list[int]:
+        return [index for index, feature in enumerate(self.features) if self.has_mask(feature)]
+
+    def has_mask(self, feature: Feature) -> bool:
+        """Return whether `feature` is a sequence in which a null element keeps its index."""
+        return feature.pooling == "none" and self.data.sequence_nulls in (None, "keep")
 
     def get_column_names(self, has_labels: bool = True) -> list[str]:
         """Return the distinct input columns that the job reads."""

@@ -61,6 +61,8 @@ def build_job(document: Document, base_directory: str, overrides: Sequence[str] 
         raise InvalidJobError(describe_schema_error(error, document)) from None
     if job.data.id_notations == "unrecorded":
         raise InvalidJobError("data.id_notations cannot be set: only a stored job records it.")
+    if job.data.sequence_nulls == "unrecorded":
+        raise InvalidJobError('data.sequence_nulls is "unrecorded"; expected "keep" or "drop".')
     validate_job(job)
     return resolve_paths(job, resolve_path(job.base_directory, base_directory))
 

@@ -18,6 +18,7 @@ RENAMED_SETTINGS: dict[str, str] = {}
 ADDED_SETTINGS: dict[str, Any] = {
     "data.id_notations": "unrecorded",
     "data.na_is_null": "unrecorded",
+    "data.sequence_nulls": "unrecorded",
     "plan.early_replies": False,
     "tables.*.verbatim_ids": "unrecorded",
 }

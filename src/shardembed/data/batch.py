@@ -8,7 +8,7 @@ import pyarrow as pa
 from numpy.typing import DTypeLike, NDArray
 
 from shardembed.config.job import Job
-from shardembed.data.kernels.bags import append_bags, gather_bags, slice_bags
+from shardembed.data.kernels.bags import Bags, append_bags, gather_bags, slice_bags
 from shardembed.errors import InvalidInputError
 
 MAX_IDS_PER_BATCH = 2**31 - 1
@@ -22,6 +22,10 @@ class SampleBatch(NamedTuple):
     The bag of feature `f` (an index into `job.features`) and sample `s` is
     `ids[offsets[f * sample_count + s] : offsets[f * sample_count + s + 1]]`. IDs are valid row
     indices: hashing, truncation and the removal of nulls have been applied.
+
+    `sequence_masks` has the same layout, with one bag per sample for each of
+    `job.masked_feature_indices`. That bag has 1 for each element of the sequence that is an ID, and
+    0 for each other element. None means that every element is an ID.
     """
 
     labels: NDArray[np.float32]  # [sample_count, label_count]
@@ -30,20 +34,30 @@ class SampleBatch(NamedTuple):
     offsets: NDArray[np.int32]  # [feature_count * sample_count + 1], beginning with 0
     ids: NDArray[np.int64]
     id_weights: NDArray[np.float32]  # As long as `ids`, or empty if no feature has weights.
+    sequence_masks: Bags | None = None
 
     @property
     def sample_count(self) -> int:
         return len(self.labels)
 
+    @property
+    def bags(self) -> Bags:
+        return self.offsets, self.ids, self.id_weights
 
-def create_empty_batch(job: Job) -> SampleBatch:
+
+def create_empty_bags(bag_count: int) -> Bags:
+    return np.zeros(bag_count + 1, np.int32), np.empty(0, np.int64), np.empty(0, np.float32)
+
+
+def create_empty_batch(job: Job, sample_count: int = 0) -> SampleBatch:
+    """Return samples without IDs, whose labels, weights and dense features are 0."""
+    sequence_count = len(job.masked_feature_indices)
     return SampleBatch(
-        labels=np.empty((0, len(job.data.label_names)), np.float32),
-        sample_weights=np.empty(0, np.float32),
-        dense=np.empty((0, len(job.data.dense_features)), np.float32),
-        offsets=np.zeros(1, np.int32),
-        ids=np.empty(0, np.int64),
-        id_weights=np.empty(0, np.float32),
+        np.zeros((sample_count, len(job.data.label_names)), np.float32),
+        np.zeros(sample_count, np.float32),
+        np.zeros((sample_count, len(job.data.dense_features)), np.float32),
+        *create_empty_bags(len(job.features) * sample_count),
+        create_empty_bags(sequence_count * sample_count) if sequence_count else None,
     )
 
 
@@ -54,7 +68,7 @@ def allocate_array(dtype: DTypeLike, length: int) -> NDArray:
 
 def allocate_bags(
     bag_count: int, id_count: int, has_id_weights: bool, allocate: Allocator = allocate_array
-) -> tuple[NDArray[np.int32], NDArray[np.int64], NDArray[np.float32]]:
+) -> Bags:
     """Return the uninitialized `offsets`, `ids` and `id_weights` of a batch."""
     if id_count > MAX_IDS_PER_BATCH:
         raise InvalidInputError(
@@ -68,6 +82,12 @@ def allocate_bags(
     )
 
 
+def trim_masks(masks: Bags) -> Bags | None:
+    """Return the `sequence_masks` that a kernel has written to a result of `allocate_bags`."""
+    offsets, values, weights = masks
+    return (offsets, values[: offsets[-1]], weights) if len(offsets) > 1 else None
+
+
 def slice_batch(batch: SampleBatch, start: int, stop: int) -> SampleBatch:
     """Return samples `start` to `stop`, clipped to the batch. Per-sample arrays are views."""
     start, stop, _ = slice(start, max(start, stop)).indices(batch.sample_count)
@@ -75,7 +95,8 @@ def slice_batch(batch: SampleBatch, start: int, stop: int) -> SampleBatch:
         batch.labels[start:stop],
         batch.sample_weights[start:stop],
         batch.dense[start:stop],
-        *slice_bags(batch.offsets, batch.ids, batch.id_weights, batch.sample_count, start, stop),
+        *slice_bags(*batch.bags, batch.sample_count, start, stop),
+        batch.sequence_masks and slice_bags(*batch.sequence_masks, batch.sample_count, start, stop),
     )
 
 
@@ -83,11 +104,39 @@ def permute_batch(
     batch: SampleBatch, order: NDArray[np.int64], allocate: Allocator = allocate_array
 ) -> SampleBatch:
     """Return a batch whose sample `i` is sample `order[i]` of the non-empty `batch`."""
-    bags = allocate_bags(
-        len(batch.offsets) - 1, len(batch.ids), len(batch.id_weights) > 0, allocate
+
+    def permute_bags(bags: Bags) -> Bags:
+        offsets, ids, id_weights = bags
+        permuted = allocate_bags(len(offsets) - 1, len(ids), len(id_weights) > 0, allocate)
+        gather_bags(*bags, order, *permuted)
+        return permuted
+
+    return SampleBatch(
+        batch.labels[order],
+        batch.sample_weights[order],
+        batch.dense[order],
+        *permute_bags(batch.bags),
+        batch.sequence_masks and permute_bags(batch.sequence_masks),
     )
-    gather_bags(batch.offsets, batch.ids, batch.id_weights, order, *bags)
-    return SampleBatch(batch.labels[order], batch.sample_weights[order], batch.dense[order], *bags)
+
+
+def concatenate_bags(parts: Sequence[Bags], sample_counts: Sequence[int]) -> Bags:
+    """`sample_counts` has the positive number of samples of each of `parts`."""
+    sized_parts = list(zip(parts, sample_counts, strict=True))
+    part_id_counts = [np.diff(offsets[::count]) for (offsets, _, _), count in sized_parts]
+    id_counts = np.array(part_id_counts, np.int64).sum(axis=0)
+    cursors = np.cumsum(id_counts) - id_counts
+    offsets, ids, id_weights = allocate_bags(
+        len(id_counts) * sum(sample_counts),
+        int(id_counts.sum()),
+        any(len(weights) for _, _, weights in parts),
+    )
+    sample_start = 0
+    for part, sample_count in sized_parts:
+        append_bags(*part, sample_start, cursors, offsets, ids, id_weights)
+        sample_start += sample_count
+    offsets[-1] = len(ids)
+    return offsets, ids, id_weights
 
 
 def concatenate_batches(batches: Sequence[SampleBatch]) -> SampleBatch:
@@ -95,28 +144,14 @@ def concatenate_batches(batches: Sequence[SampleBatch]) -> SampleBatch:
     parts = [batch for batch in batches if batch.sample_count]
     if len(parts) <= 1:
         return (parts or batches)[0]
-    part_id_counts = [np.diff(part.offsets[:: part.sample_count]) for part in parts]
-    id_counts = np.array(part_id_counts, np.int64).sum(axis=0)
-    cursors = np.cumsum(id_counts) - id_counts
-    offsets, ids, id_weights = allocate_bags(
-        len(id_counts) * sum(part.sample_count for part in parts),
-        int(id_counts.sum()),
-        any(len(part.id_weights) for part in parts),
-    )
-    sample_start = 0
-    for part in parts:
-        append_bags(
-            part.offsets, part.ids, part.id_weights, sample_start, cursors, offsets, ids, id_weights
-        )
-        sample_start += part.sample_count
-    offsets[-1] = len(ids)
+    sample_counts = [part.sample_count for part in parts]
+    masks = [part.sequence_masks for part in parts if part.sequence_masks]
     return SampleBatch(
         np.concatenate([part.labels for part in parts]),
         np.concatenate([part.sample_weights for part in parts]),
         np.concatenate([part.dense for part in parts]),
-        offsets,
-        ids,
-        id_weights,
+        *concatenate_bags([part.bags for part in parts], sample_counts),
+        concatenate_bags(masks, sample_counts) if masks else None,
     )
 
 

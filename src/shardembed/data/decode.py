@@ -11,7 +11,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from shardembed.config.job import MAX_BAG_LENGTH, Feature, Job, TableConfig
+from shardembed.config.job import MAX_BAG_LENGTH, Feature, Job
 from shardembed.config.suggestions import suggest_name
 from shardembed.data import columns, nested
 from shardembed.data.batch import (
@@ -19,6 +19,7 @@ from shardembed.data.batch import (
     allocate_bags,
     concatenate_batches,
     create_empty_batch,
+    trim_masks,
 )
 from shardembed.data.columns import InvalidValueError, format_value
 from shardembed.data.ids import (
@@ -31,6 +32,7 @@ from shardembed.data.ids import (
     split_unrecorded_text,
 )
 from shardembed.data.kernels import arrow_bags
+from shardembed.data.kernels.bags import Bags
 from shardembed.data.kernels.keys import apply_signed_log1p
 from shardembed.data.list_text import split_text
 from shardembed.errors import InvalidInputError
@@ -203,9 +205,9 @@ class SampleDecoder:
         if self.descriptors is None or not batch.schema.equals(self.described_schema):
             self.descriptors = self.describe_features(batch.schema, plan.feature_indices)
             self.described_schema = batch.schema
-        numbers = self.decode_numbers(rows)
+        labels, weights, dense = self.decode_numbers(rows)
         if bags := self.decode_bags(rows, batch, self.descriptors):
-            return SampleBatch(*numbers, *bags)
+            return SampleBatch(labels, weights, dense, *bags)
         for index in np.flatnonzero(self.descriptors["needs_conversion"]):
             self.converted_names.add(self.job.features[index].name)
         self.plan = None
@@ -234,10 +236,11 @@ class SampleDecoder:
             plan.conversions.append((name, conversion))
             return len(schema) + len(plan.conversions) - 1
 
-        def split_strings(values: pa.Array, table: TableConfig) -> pa.Array:
-            return self.split_cells(columns.convert_text(values) if is_text else values, table)
+        def split_strings(values: pa.Array, feature: Feature) -> pa.Array:
+            return self.split_cells(columns.convert_text(values) if is_text else values, feature)
 
-        def convert_bags(values: pa.Array, table: TableConfig) -> pa.Array:
+        def convert_bags(values: pa.Array, feature: Feature) -> pa.Array:
+            table = self.job.tables[feature.table_index]
             convert = partial(
                 convert_ids,
                 table=table,
@@ -247,28 +250,27 @@ class SampleDecoder:
             if has_unrecorded_rules(table):
                 is_delimited = is_text or separator is not None or data.format in ("csv", "tsv")
                 convert = partial(convert_unrecorded_ids, table=table, is_text=is_delimited)
-            return columns.convert_elements(split_strings(values, table), convert)
+            return columns.convert_elements(split_strings(values, feature), convert)
 
         for feature in self.job.features:
             data_type = schema.field(feature.name).type
             element_type = data_type.value_type if columns.is_list(data_type) else data_type
-            table = self.job.tables[feature.table_index]
-            conversion: Conversion | None = partial(convert_bags, table=table)
+            conversion: Conversion | None = partial(convert_bags, feature=feature)
             if pa.types.is_integer(element_type):
                 conversion = None
             elif feature.name not in self.converted_names:
                 if is_text or (separator and columns.is_any_string(data_type)):
-                    conversion = partial(split_strings, table=table)
+                    conversion = partial(split_strings, feature=feature)
                 elif element_type in (pa.string(), pa.large_string()):
                     conversion = None
             plan.feature_indices.append(select_column(feature.name, conversion))
         return plan
 
-    def split_cells(self, values: pa.Array, table: TableConfig) -> pa.Array:
-        data = self.job.data
-        if has_unrecorded_rules(table):
+    def split_cells(self, values: pa.Array, feature: Feature) -> pa.Array:
+        data, has_mask = self.job.data, self.job.has_mask(feature)
+        if has_unrecorded_rules(self.job.tables[feature.table_index]):
             return split_unrecorded_text(values, data.list_separator)
-        return split_text(values, data.list_separator, has_current_notations(data))
+        return split_text(values, data.list_separator, has_current_notations(data), has_mask)
 
     def describe_features(self, schema: pa.Schema, column_indices: list[int]) -> NDArray:
         descriptors = []
@@ -292,6 +294,8 @@ class SampleDecoder:
                     self.skips_unseen_ids and not table.hash,
                     table.num_embeddings,
                     feature.max_length or 0,
+                    self.job.has_mask(feature),
+                    self.job.data.sequence_nulls is None,
                 )
             )
         return np.array(descriptors, arrow_bags.FEATURE_DTYPE)
@@ -339,7 +343,7 @@ class SampleDecoder:
 
     def decode_bags(
         self, rows: RawRows, batch: pa.RecordBatch, descriptors: NDArray
-    ) -> tuple[NDArray[np.int32], NDArray[np.int64], NDArray[np.float32]] | None:
+    ) -> tuple[NDArray[np.int32], NDArray[np.int64], NDArray[np.float32], Bags | None] | None:
         """Return None after setting `needs_conversion` in one or more of `descriptors`."""
         sample_count = batch.num_rows
         capsules = batch.__arrow_c_array__()  # They own the structs until this method returns.
@@ -349,8 +353,11 @@ class SampleDecoder:
             arrow_bags.count_elements(address, descriptors, sample_count),
             bool(self.weighted_features),
         )
+        sequences = descriptors.take(self.job.masked_feature_indices)
+        element_count = arrow_bags.count_elements(address, sequences, sample_count)
+        masks = allocate_bags(len(sequences) * sample_count, element_count, False)
         status, feature_index, index, value = arrow_bags.convert_bags(
-            address, descriptors, sample_count, offsets, ids, id_weights
+            address, descriptors, sample_count, offsets, ids, id_weights, *masks[:2]
         )
         if status == arrow_bags.NEEDS_CONVERSION:
             return None
@@ -364,7 +371,7 @@ class SampleDecoder:
             bounds = offsets[feature_index * sample_count : (feature_index + 1) * sample_count + 1]
             self.gather_weights(rows, feature, np.diff(bounds), id_weights[bounds[0] : bounds[-1]])
         self.unseen_id_count += value
-        return offsets, ids[: offsets[-1]], id_weights[: offsets[-1]]
+        return offsets, ids[: offsets[-1]], id_weights[: offsets[-1]], trim_masks(masks)
 
     def describe_bag_problem(
         self, status: int, feature: Feature, cell: pa.Scalar, value: int
@@ -374,6 +381,13 @@ class SampleDecoder:
                 f"the bag has {value} IDs, more than the limit of {MAX_BAG_LENGTH}. "
                 "Set max_length to truncate it"
             )
+        if status == arrow_bags.DISPLACED_BY_PADDING:
+            return (
+                f"the list of {value} elements ends with padding_idx, so max_length = "
+                f"{feature.max_length} would keep padding and discard IDs. Add "
+                'data.sequence_nulls = "drop" if the lists are padded, or '
+                'data.sequence_nulls = "keep" if padding_idx marks a missing element'
+            )
         if columns.get_element_type(cell.type) == pa.uint64():
             value %= 2**64
         return describe_out_of_range_id(value, self.job.tables[feature.table_index])
@@ -382,15 +396,15 @@ class SampleDecoder:
         self, rows: RawRows, feature: Feature, bag_lengths: NDArray, weights: NDArray[np.float32]
     ) -> None:
         """Replace each entry of `weights`, the index of an ID in its list, by the ID's weight."""
-        name, table = str(feature.weight_column), self.job.tables[feature.table_index]
+        name = str(feature.weight_column)
 
         def convert(values: pa.Array) -> pa.Array:
-            values = self.split_cells(values, table)
+            values = self.split_cells(values, feature)
             return columns.convert_elements(values, columns.convert_numbers)
 
         values = convert_column(rows, name, convert)
         counts = count_list_elements(values)
-        id_counts = count_list_elements(self.split_cells(rows.batch[feature.name], table))
+        id_counts = count_list_elements(self.split_cells(rows.batch[feature.name], feature))
         if len(mismatches := np.flatnonzero((counts != id_counts) & (bag_lengths > 0))):
             index = int(mismatches[0])
             problem = f"{counts[index]} weights for {id_counts[index]} IDs of {feature.name!r}"

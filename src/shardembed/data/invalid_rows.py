@@ -101,13 +101,8 @@ def create_placeholder(job: Job) -> SampleBatch:
 
     The negative sign of the weight distinguishes it from a valid row. See `find_placeholders`.
     """
-    empty = create_empty_batch(job)
-    return empty._replace(
-        labels=np.ones((1, empty.labels.shape[1]), np.float32),
-        sample_weights=np.full(1, -0.0, np.float32),
-        dense=np.zeros((1, empty.dense.shape[1]), np.float32),
-        offsets=np.zeros(len(job.features) + 1, np.int32),
-    )
+    empty = create_empty_batch(job, sample_count=1)
+    return empty._replace(labels=np.ones_like(empty.labels), sample_weights=-empty.sample_weights)
 
 
 def read_valid_batches(

@@ -12,14 +12,26 @@ FEATURES = np.zeros(1, arrow_bags.FEATURE_DTYPE)
 
 
 def load_arrow_kernels() -> None:
-    load_kernel(arrow_bags.convert_bags, 0, FEATURES, 0, *allocate_bags(0, 0, False))
+    bags = allocate_bags(0, 0, False)
+    load_kernel(arrow_bags.convert_bags, 0, FEATURES, 0, *bags, *bags[:2])
     load_kernel(arrow_bags.count_elements, 0, FEATURES, 0)
 
 
 def load_page_kernels() -> None:
     content, chunks = np.empty(0, np.uint8), np.empty((1, 0), parquet_pages.CHUNK_DTYPE)
     columns, (offsets, ids, _) = np.empty(0, parquet_pages.COLUMN_DTYPE), allocate_bags(0, 0, False)
-    arguments = (content, chunks[0], columns, FEATURES, content, content, offsets, ids)
+    arguments = (
+        content,
+        chunks[0],
+        columns,
+        FEATURES,
+        content,
+        content,
+        offsets,
+        ids,
+        offsets,
+        ids,
+    )
     load_kernel(parquet_pages.decode_chunks, *arguments)
     load_kernel(parquet_pages.read_chunk_table, np.frombuffer(b"", np.uint8), chunks)
 

@@ -1,5 +1,7 @@
 """Lists that a library or a database has printed as text."""
 
+import string
+
 import pyarrow as pa
 import pyarrow.compute as pc
 
@@ -57,15 +59,25 @@ OBJECT_PROBLEMS = {
 }
 
 
-def split_text(values: pa.Array, separator: str | None, reads_objects: bool = True) -> pa.Array:
+def split_text(
+    values: pa.Array, separator: str | None, reads_objects: bool = True, keeps_indices: bool = False
+) -> pa.Array:
     """Split strings such as `1|2` or `['a', 'b']` into lists. Other types are unchanged.
 
-    Without `reads_objects`, an element such as `UUID('...')` is ordinary text.
+    Without `reads_objects`, an element such as `UUID('...')` is ordinary text. With
+    `keeps_indices`, a leading or trailing separator such as a tab delimits an empty element.
+    Spaces never do, because NumPy aligns elements with them.
     """
     values = columns.unwrap_values(values)
     if separator is None or not columns.is_any_string(values.type):
         return values
-    text, is_enclosed = remove_enclosures(columns.trim_text(columns.convert_text(values)))
+    values = columns.convert_text(values)
+    keeps_separators = keeps_indices and separator.isspace() and separator != " "
+    whitespace = string.whitespace.replace(separator, "") if keeps_separators else string.whitespace
+    text, is_enclosed = remove_enclosures(columns.trim_text(values), whitespace)
+    if keeps_separators:
+        has_separator = pc.match_substring(values, separator)
+        text = pc.if_else(pc.and_not(has_separator, is_enclosed), values, text)
     is_truncated = pc.match_substring_regex(text, r"^\[[^\]]*\.\.\.$")
     columns.reject_values(text, is_truncated, TRUNCATION_PROBLEM)
     if reads_objects and is_enclosed.true_count:
@@ -109,7 +121,7 @@ def remove_outer_bytes(text: pa.Array) -> pa.Array:
     return pc.binary_slice(text.cast(pa.large_binary()), 1, -1).view(pa.large_string())
 
 
-def remove_enclosures(text: pa.Array) -> tuple[pa.Array, pa.BooleanArray]:
+def remove_enclosures(text: pa.Array, whitespace: str) -> tuple[pa.Array, pa.BooleanArray]:
     """Return `text` without the brackets and constructors of lists, and which values had them."""
     is_enclosed = pc.or_(
         *(
@@ -127,7 +139,7 @@ def remove_enclosures(text: pa.Array) -> tuple[pa.Array, pa.BooleanArray]:
         # Python prints a tuple of one element as `(3,)`.
         content = pc.if_else(is_call, pc.ascii_rtrim(arguments, ","), content)
         is_enclosed = pc.or_(is_enclosed, is_call)
-    return pc.ascii_trim_whitespace(content) if is_enclosed.true_count else text, is_enclosed
+    return pc.ascii_trim(content, whitespace) if is_enclosed.true_count else text, is_enclosed
 
 
 def unquote_elements(elements: pa.Array, reads_objects: bool) -> pa.Array:

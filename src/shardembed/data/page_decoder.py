@@ -11,7 +11,13 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from shardembed.data.batch import SampleBatch, allocate_array, allocate_bags, slice_batch
+from shardembed.data.batch import (
+    SampleBatch,
+    allocate_array,
+    allocate_bags,
+    slice_batch,
+    trim_masks,
+)
 from shardembed.data.columns import is_list
 from shardembed.data.decode import RawRows, SampleDecoder, append_nested_columns, check_schema
 from shardembed.data.kernels import parquet_pages
@@ -53,6 +59,7 @@ def plan_columns(decoder: SampleDecoder, source: ParquetSource) -> ColumnPlan | 
     paths = source.layout.column_paths
     leaves = {path[0]: index for index, path in enumerate(paths)}
     feature_leaves, columns = [leaves[feature.name] for feature in job.features], []
+    masked_names = {job.features[index].name for index in job.masked_feature_indices}
     for index, column in zip(
         indices, map(source.parquet_schema.column, feature_leaves), strict=True
     ):
@@ -62,7 +69,9 @@ def plan_columns(decoder: SampleDecoder, source: ParquetSource) -> ColumnPlan | 
         if not is_integer or levels[0] > MAX_DEFINITION_LEVEL:
             return None
         has_null_elements = is_list(data_type) and data_type.value_field.nullable
-        columns.append((VALUE_BYTES[column.physical_type], *levels, levels[0] - has_null_elements))
+        declines_nulls = has_null_elements and schema.field(index).name in masked_names
+        value_bytes = VALUE_BYTES[column.physical_type]
+        columns.append((value_bytes, *levels, levels[0] - has_null_elements, declines_nulls))
     return ColumnPlan(
         select_leaves(decoder.number_names, paths),
         feature_leaves,
@@ -174,10 +183,20 @@ class PageDecoder:
                 return None  # `ParquetSource.read_rows` names the column.
         level_counts = chunks["level_count"]
         offsets, ids, id_weights = allocate_bags(len(chunks) * row_count, level_counts.sum(), False)
+        mask_counts = level_counts[decoder.job.masked_feature_indices]
+        masks = allocate_bags(len(mask_counts) * row_count, mask_counts.sum(), False)
         page_buffer = allocate_array(np.uint8, chunks["uncompressed_size"].max() + SLACK_BYTES)
         levels = allocate_array(np.uint8, 2 * (level_counts.max() + SLACK_BYTES))
         unseen_id_count = parquet_pages.decode_chunks(
-            content, chunks, plan.columns, plan.features, page_buffer, levels, offsets, ids
+            content,
+            chunks,
+            plan.columns,
+            plan.features,
+            page_buffer,
+            levels,
+            offsets,
+            ids,
+            *masks[:2],
         )
         if unseen_id_count < 0 or table.num_rows != row_count:
             return None
@@ -186,4 +205,4 @@ class PageDecoder:
             append_nested_columns(decoder.job, decoder.nested_names, rows)
         )
         decoder.unseen_id_count += unseen_id_count
-        return SampleBatch(*numbers, offsets, ids[: offsets[-1]], id_weights)
+        return SampleBatch(*numbers, offsets, ids[: offsets[-1]], id_weights, trim_masks(masks))

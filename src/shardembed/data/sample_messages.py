@@ -2,7 +2,8 @@
 
 A sample message is a concatenation of sample ranges. A sample range holds consecutive samples of
 one step: a header, the float32 labels, sample weights and dense features, and the bags of
-`data.kernels.bit_packing`.
+`data.kernels.bit_packing`. With sequence masks, their element count precedes the bags, and they
+follow the bags, as bags of 1-bit values.
 """
 
 import struct
@@ -14,13 +15,15 @@ from numpy.typing import NDArray
 
 from shardembed.config.job import MAX_BAG_LENGTH, Job
 from shardembed.data.batch import Allocator, SampleBatch, allocate_array, allocate_bags
-from shardembed.data.kernels.bit_packing import measure_bags, pack_bags, unpack_bags
+from shardembed.data.kernels.bags import Bags
+from shardembed.data.kernels.bit_packing import PADDING_BYTES, measure_bags, pack_bags, unpack_bags
 from shardembed.errors import PeerError
 
 Buffer = bytes | bytearray | memoryview | NDArray[np.uint8]
 
 # Byte count, position in the step, sample count, ID count.
 SAMPLE_RANGE_HEADER = struct.Struct("<qqqq")
+ELEMENT_COUNT = struct.Struct("<Q")
 
 
 class EncodedSampleRange(NamedTuple):
@@ -45,9 +48,16 @@ class SampleCodec:
         has_sample_weights = bool(job.data.sample_weight or job.data.max_invalid_rows)
         self.dense_start = self.label_count + has_sample_weights
         self.float_count = self.dense_start + len(job.data.dense_features)
+        self.mask_count = count = len(job.masked_feature_indices)
+        self.mask_widths, self.has_mask_weights = (
+            np.ones(count, np.int64),
+            np.zeros(count, np.bool_),
+        )
+        self.mask_limits = (np.full(count, 2), self.max_lengths[job.masked_feature_indices])
 
     def get_prefix_bytes(self, sample_count: int) -> int:
-        return SAMPLE_RANGE_HEADER.size + 4 * self.float_count * sample_count
+        count_bytes = ELEMENT_COUNT.size if self.mask_count else 0
+        return SAMPLE_RANGE_HEADER.size + 4 * self.float_count * sample_count + count_bytes
 
     def view_floats(self, content: NDArray[np.uint8], sample_count: int) -> NDArray[np.float32]:
         shape = (sample_count, self.float_count)
@@ -60,11 +70,20 @@ class SampleCodec:
         selection = (self.id_widths, self.has_weights, start, stop)
         headers, bag_bytes, id_count = measure_bags(batch.offsets, *selection)
         prefix_bytes = self.get_prefix_bytes(stop - start)
+        mask_bytes = 0
+        if masks := batch.sequence_masks:
+            mask_selection = (self.mask_widths, self.has_mask_weights, start, stop)
+            mask_headers, mask_bytes, element_count = measure_bags(masks[0], *mask_selection)
+            bag_bytes -= PADDING_BYTES  # Only the end of the sample range is padded.
         # A multiple of 8 bytes keeps the floats of the next sample range of a sample message
         # aligned.
-        content = allocate_array(np.uint8, (prefix_bytes + bag_bytes + 7) & -8)
+        content = allocate_array(np.uint8, (prefix_bytes + bag_bytes + mask_bytes + 7) & -8)
         output = content[prefix_bytes:]
         pack_bags(batch.offsets, batch.ids, batch.id_weights, *selection, headers, output)
+        if masks:
+            offsets, values, weights = masks
+            pack_bags(offsets, values, weights, *mask_selection, mask_headers, output[bag_bytes:])
+            ELEMENT_COUNT.pack_into(content.data, prefix_bytes - ELEMENT_COUNT.size, element_count)
         SAMPLE_RANGE_HEADER.pack_into(
             content.data, 0, len(content), position, stop - start, id_count
         )
@@ -131,9 +150,19 @@ class SampleCodec:
             addresses[index] = address + self.get_prefix_bytes(count)
             end_addresses[index], sample_counts[index] = address + len(content), count
         features = (self.id_widths, self.has_weights, self.row_counts, self.max_lengths)
-        if not unpack_bags(
-            addresses, end_addresses, sample_counts, *features, offsets, ids, id_weights
-        ):
+        sources = (addresses, end_addresses, sample_counts)
+        masks = self.allocate_masks(sample_ranges, allocate) if self.mask_count else None
+        is_valid = unpack_bags(*sources, *features, offsets, ids, id_weights)
+        if is_valid and masks:
+            arguments = (
+                *sources,
+                self.mask_widths,
+                self.has_mask_weights,
+                *self.mask_limits,
+                *masks,
+            )
+            is_valid = unpack_bags(*arguments)
+        if not is_valid:
             raise PeerError(f"The bags of samples {start} to {stop} of a step are malformed.")
         has_sample_weights = self.dense_start > self.label_count
         return SampleBatch(
@@ -145,4 +174,18 @@ class SampleCodec:
             offsets,
             ids,
             id_weights,
+            masks,
         )
+
+    def allocate_masks(self, sample_ranges: list[EncodedSampleRange], allocate: Allocator) -> Bags:
+        bag_count = element_count = 0
+        for _, sample_count, _, content in sample_ranges:
+            offset = self.get_prefix_bytes(sample_count) - ELEMENT_COUNT.size
+            (count,) = ELEMENT_COUNT.unpack_from(content.data, offset)
+            if count > 8 * len(content):
+                raise PeerError(
+                    f"A sample range of {len(content)} bytes has {count} sequence elements."
+                )
+            bag_count += self.mask_count * sample_count
+            element_count += count
+        return allocate_bags(bag_count, element_count, False, allocate)

@@ -50,10 +50,16 @@ class RequestDecoder:
     def __init__(self, job: Job) -> None:
         self._decoder = SampleDecoder(job, has_labels=False, skips_unseen_ids=True)
         self._split_text: Splitter | None = None
+        self._sequence_splitters: dict[str | None, Splitter] = {}
         if separator := job.data.list_separator:
             self._split_text = functools.partial(
                 split_text, separator=separator, reads_objects=has_current_notations(job.data)
             )
+            self._sequence_splitters = {
+                name: functools.partial(self._split_text, keeps_indices=True)
+                for feature in filter(job.has_mask, job.features)
+                for name in (feature.name, feature.weight_column)
+            }
         # The job's columns, and the structs and vectors that may contain them.
         self._source_names = {
             name[: match.start()]
@@ -92,7 +98,7 @@ class RequestDecoder:
         names = [name for name, _ in items]
         check_columns(list(self._source_names.intersection(names)), names, "The input")
         arrays = {
-            name: convert_column(name, values, self._split_text)
+            name: convert_column(name, values, self._sequence_splitters.get(name, self._split_text))
             for name, values in items
             if name in self._source_names
         }

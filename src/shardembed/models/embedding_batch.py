@@ -24,7 +24,7 @@ class Bags(NamedTuple):
 
 
 class PaddedSequence(NamedTuple):
-    """The vectors of each sample's IDs in input order, followed by zeros."""
+    """The vector of each ID at its index in the sequence, and zeros at all other indices."""
 
     vectors: Tensor  # [sample_count, max_length, embedding_dim]
     mask: Tensor  # [sample_count, max_length], True where there is an ID
@@ -115,11 +115,9 @@ class EmbeddingBatch:
         """Return the vectors of a feature that has `pooling = "none"`."""
         index, selected = self._select_feature(name, table, is_sequence=True)
         feature = self.spec.features[index]
-        lengths = self._get_lengths(index)
-        max_length = max(feature.max_length or 1, int(lengths.max(initial=0)))
-        mask = np.arange(max_length) < lengths[:, None]
+        mask = self._build_mask(index)
         starts = np.flatnonzero(mask) * feature.embedding_dim
-        shape = (self.sample_count, max_length, feature.embedding_dim)
+        shape = (*mask.shape, feature.embedding_dim)
         return PaddedSequence(
             self._scatter_vectors(selected, starts, shape), torch.from_numpy(mask)
         )
@@ -127,13 +125,13 @@ class EmbeddingBatch:
     def get_unpadded_sequence(self, name: str, table: str | None = None) -> UnpaddedSequence:
         """Do as `get_sequence`, without padding."""
         index, selected = self._select_feature(name, table, is_sequence=True)
-        width, lengths = self.spec.features[index].embedding_dim, self._get_lengths(index)
-        samples = np.repeat(np.arange(self.sample_count), lengths)
+        width, (lengths, is_id) = self.spec.features[index].embedding_dim, self._get_elements(index)
+        samples = np.repeat(np.arange(self.sample_count), lengths)[is_id]
         rows = np.arange(len(samples))
         return UnpaddedSequence(
             self._scatter_vectors(selected, rows * width, (len(rows), width)),
             torch.from_numpy(samples),
-            torch.from_numpy(rows - (np.cumsum(lengths) - lengths)[samples]),
+            torch.from_numpy(np.flatnonzero(is_id) - (np.cumsum(lengths) - lengths)[samples]),
         )
 
     def get_lengths(self, name: str, table: str | None = None) -> Tensor:
@@ -143,6 +141,23 @@ class EmbeddingBatch:
     def _get_lengths(self, feature: int) -> NDArray[np.int64]:
         offsets = self.flat_vectors.batch.offsets[feature * self.sample_count :]
         return np.diff(offsets[: self.sample_count + 1]).astype(np.int64)
+
+    def _get_elements(self, feature: int) -> tuple[NDArray[np.int64], NDArray[np.bool_]]:
+        """Return the element count of each sample's sequence, and which elements are IDs."""
+        if (masks := self.flat_vectors.batch.sequence_masks) is None:
+            lengths = self._get_lengths(feature)
+            return lengths, np.ones(lengths.sum(), np.bool_)
+        offsets, values, _ = masks
+        start = np.count_nonzero(self.spec.columns.is_sequence[:feature]) * self.sample_count
+        bounds = offsets[start : start + self.sample_count + 1].astype(np.int64)
+        return np.diff(bounds), values[bounds[0] : bounds[-1]] != 0
+
+    def _build_mask(self, feature: int) -> NDArray[np.bool_]:
+        lengths, is_id = self._get_elements(feature)
+        max_length = max(self.spec.features[feature].max_length or 1, int(lengths.max(initial=0)))
+        mask = np.zeros((self.sample_count, max_length), np.bool_)
+        mask[np.arange(max_length) < lengths[:, None]] = is_id
+        return mask
 
     def _get_sample_indices(self, selected: slice | NDArray[np.int64]) -> NDArray[np.int64]:
         return self.flat_vectors.index.sample_indices[selected].astype(np.int64)

@@ -12,7 +12,8 @@ def find_placeholders(batch: SampleBatch) -> NDArray[np.bool_]:
     """Return which samples `create_placeholder` has made: they have the weight -0.0 and no ID."""
     is_placeholder = np.signbit(batch.sample_weights)
     if is_placeholder.any():
-        is_placeholder &= ~np.diff(batch.offsets).reshape(-1, batch.sample_count).any(axis=0)
+        for offsets, _, _ in filter(None, (batch.bags, batch.sequence_masks)):
+            is_placeholder &= ~np.diff(offsets).reshape(-1, batch.sample_count).any(axis=0)
     return is_placeholder
 
 
@@ -27,12 +28,17 @@ def count_empty_micro_batches(batch: SampleBatch, micro_batch_size: int) -> int:
 def remove_samples(batch: SampleBatch, is_removed: NDArray[np.bool_]) -> SampleBatch:
     """The removed samples have no IDs, so the vectors of `batch` are also those of the result."""
     is_kept = ~is_removed
-    starts = batch.offsets[:-1].reshape(-1, batch.sample_count)[:, is_kept]
+    masks = batch.sequence_masks
+
+    def select_offsets(offsets: NDArray[np.int32]) -> NDArray[np.int32]:
+        return np.append(offsets[:-1].reshape(-1, batch.sample_count)[:, is_kept], offsets[-1:])
+
     return batch._replace(
         labels=batch.labels[is_kept],
         sample_weights=batch.sample_weights[is_kept],
         dense=batch.dense[is_kept],
-        offsets=np.append(starts, batch.offsets[-1:]),
+        offsets=select_offsets(batch.offsets),
+        sequence_masks=masks and (select_offsets(masks[0]), *masks[1:]),
     )
 
 

@@ -28,6 +28,7 @@ class ModelSpec:
 
     def __init__(self, job: Job) -> None:
         self.features = job.features
+        self.has_sequence_masks = bool(job.masked_feature_indices)
         self.dense_feature_names = job.data.dense_features
         self.label_names = job.data.label_names
         self.table_names = [table.name for table in job.tables]

@@ -32,10 +32,12 @@ FEATURE_DTYPE = np.dtype(
         ("skips_unseen_ids", np.int64),  # Whether an ID outside the table means no lookup
         ("row_count", np.int64),
         ("max_length", np.int64),  # 0 for no truncation
+        ("has_mask", np.int64),  # Whether it is one of `Job.masked_feature_indices`
+        ("checks_padding", np.int64),  # Whether trailing padding must not displace an ID
     ]
 )
 
-SUCCESS, OUT_OF_RANGE, BAG_TOO_LONG, NEEDS_CONVERSION = range(4)
+SUCCESS, OUT_OF_RANGE, BAG_TOO_LONG, NEEDS_CONVERSION, DISPLACED_BY_PADDING = range(5)
 
 
 @inline_kernel
@@ -196,6 +198,56 @@ def filter_lists(
     return unseen_count
 
 
+@kernel
+def filter_sequences(
+    column: int,
+    values: int,
+    feature: np.record,
+    keys: NDArray[np.int64],
+    bounds: NDArray[np.int64],
+    element_indices: NDArray[np.float32],
+    mask_stops: NDArray[np.int32],
+    masks: NDArray[np.int64],
+) -> tuple[int, int, int]:
+    """Do as `filter_lists`, but keep the IDs among the last `max_length` elements of any kind.
+
+    Write the mask of those elements from `masks[mask_stops[0]]` on. Return the status, sample and
+    value, as `convert_bags` does.
+    """
+    list_validity, list_offset = get_validity(column), load_word(column + OFFSET_FIELD)
+    validity, offset = get_validity(values), load_word(values + OFFSET_FIELD)
+    first = stop = bounds[0]
+    bounds[0] = count = unseen_count = 0
+    mask_count = np.int64(mask_stops[0])
+    for sample in range(len(bounds) - 1):
+        start, stop = stop, bounds[sample + 1]
+        if not list_validity or read_bit(list_validity, list_offset + sample):
+            kept_start = max(start, stop - feature.max_length) if feature.max_length else start
+            if stop - kept_start > MAX_BAG_LENGTH:
+                return BAG_TOO_LONG, sample, stop - kept_start
+            has_truncated_id = ends_with_padding = False
+            for element in range(start, stop):
+                key = keys[element - first]
+                is_valid = validity == 0 or read_bit(validity, offset + element) != 0
+                is_id = is_valid and not is_skipped(feature, key)
+                ends_with_padding = is_valid and is_padding(feature, key)
+                unseen_count += is_valid and not is_id and not ends_with_padding
+                if element < kept_start:
+                    has_truncated_id |= is_id
+                    continue
+                masks[mask_count] = is_id
+                mask_count += 1
+                if is_id:
+                    keys[count] = key
+                    if len(element_indices):
+                        element_indices[count] = element - start
+                    count += 1
+            if has_truncated_id and ends_with_padding and feature.checks_padding:
+                return DISPLACED_BY_PADDING, sample, stop - start
+        bounds[sample + 1], mask_stops[sample + 1] = count, mask_count
+    return SUCCESS, 0, unseen_count
+
+
 @inline_kernel
 def count_null_list_elements(column: int, bounds: NDArray[np.int64]) -> int:
     """Arrow allows a null list to span elements. The Parquet reader never produces one."""
@@ -234,6 +286,8 @@ def convert_bags(
     offsets: NDArray[np.int32],
     ids: NDArray[np.int64],
     id_weights: NDArray[np.float32],
+    mask_offsets: NDArray[np.int32],
+    masks: NDArray[np.int64],
 ) -> tuple[int, int, int, int]:
     """Fill the arrays of a SampleBatch. Return the status, feature index, sample and value.
 
@@ -241,7 +295,7 @@ def convert_bags(
     For a feature with weights, `id_weights` receives each ID's index within its input list.
     """
     bounds = np.empty(sample_count + 1, np.int64)
-    cursor = unseen_count = 0
+    mask_offsets[0] = cursor = unseen_count = 0
     status = SUCCESS
     for feature_index in range(len(features)):
         feature = features[feature_index]
@@ -262,7 +316,16 @@ def convert_bags(
         weights[:] = 0.0 if feature.has_weights else 1.0
         longest = find_max_length(bounds)
         has_skipped_keys = count_skipped_keys(feature, keys) > 0
-        if not feature.list_offset_format and not has_skipped_keys:
+        element_indices = weights[: len(weights) * feature.has_weights]
+        if feature.has_mask:
+            sequence_status, sample, value = filter_sequences(
+                column, values, feature, keys, bounds, element_indices, mask_offsets, masks
+            )
+            if sequence_status != SUCCESS:
+                return sequence_status, feature_index, sample, value
+            unseen_count += value
+            mask_offsets, longest = mask_offsets[sample_count:], 0
+        elif not feature.list_offset_format and not has_skipped_keys:
             if get_validity(column):
                 filter_scalars(column, keys, bounds)
         elif (
@@ -272,7 +335,6 @@ def convert_bags(
             or 0 < feature.max_length < longest
             or count_null_list_elements(column, bounds)
         ):
-            element_indices = weights[: len(weights) * feature.has_weights]
             unseen_count += filter_lists(column, values, feature, keys, bounds, element_indices)
             longest = find_max_length(bounds)
         first = bounds[0]

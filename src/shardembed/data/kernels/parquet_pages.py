@@ -10,8 +10,10 @@ from numpy.typing import NDArray
 
 from shardembed.config.job import MAX_BAG_LENGTH
 from shardembed.data.kernels.arrow_bags import (
+    SUCCESS,
     count_skipped_keys,
     filter_lists,
+    filter_sequences,
     find_invalid_key,
     find_max_length,
 )
@@ -50,7 +52,10 @@ MAX_RUN_LENGTH = 2**28
 
 CHUNK_DTYPE = define_record("start", "size", "uncompressed_size", "level_count", "codec")
 # A definition level below `element_definition` is a null or empty list.
-COLUMN_DTYPE = define_record("value_bytes", "max_definition", "is_list", "element_definition")
+# With `declines_null_elements`, a list with a null element leaves the row group to Arrow.
+COLUMN_DTYPE = define_record(
+    "value_bytes", "max_definition", "is_list", "element_definition", "declines_null_elements"
+)
 # All fields after `encoding` are addresses.
 PAGE_DTYPE = define_record(
     *("type", "count", "encoding", "repetitions", "repetitions_end"),
@@ -334,6 +339,8 @@ def decode_chunk(
             return False
         if column.max_definition == 2 and count_levels(definitions, 3):
             return False
+        if column.declines_null_elements and count_levels(definitions, column.element_definition):
+            return False
         first = stops[row]
         start_count = write_stops(repetitions, definitions, column.max_definition, stops[row:])
         if start_count < 0 or (row == 0 and len(repetitions) > 0 and repetitions[0] != 0):
@@ -360,14 +367,28 @@ def truncate_keys(keys: NDArray[np.int64], integer_format: int) -> None:
 
 
 @kernel
-def convert_keys(feature: Record, stops: NDArray[np.int32], ids: NDArray[np.int64]) -> int:
+def convert_keys(
+    feature: Record,
+    stops: NDArray[np.int32],
+    ids: NDArray[np.int64],
+    mask_stops: NDArray[np.int32],
+    masks: NDArray[np.int64],
+) -> int:
     """Filter and hash one feature in place. Return its unseen ID count, or -1 if it is invalid."""
     first, longest, unseen_count = stops[0], find_max_length(stops), 0
     keys = ids[first : stops[-1]]
     truncate_keys(keys, feature.value_format)
-    if count_skipped_keys(feature, keys) or 0 < feature.max_length < longest:
+    if feature.has_mask or count_skipped_keys(feature, keys) or 0 < feature.max_length < longest:
         array, bounds = get_address(ARRAY_WITHOUT_NULLS), stops.astype(np.int64)
-        unseen_count = filter_lists(array, array, feature, keys, bounds, np.empty(0, np.float32))
+        element_indices = np.empty(0, np.float32)
+        if feature.has_mask:
+            status, _, unseen_count = filter_sequences(
+                array, array, feature, keys, bounds, element_indices, mask_stops, masks
+            )
+            if status != SUCCESS:
+                return -1
+        else:
+            unseen_count = filter_lists(array, array, feature, keys, bounds, element_indices)
         for index in range(len(stops)):
             stops[index] = first + bounds[index]
         keys, longest = keys[: bounds[-1]], find_max_length(stops)
@@ -387,16 +408,18 @@ def decode_chunks(
     levels: NDArray[np.uint8],
     offsets: NDArray[np.int32],
     ids: NDArray[np.int64],
+    mask_offsets: NDArray[np.int32],
+    masks: NDArray[np.int64],
 ) -> int:
     """Decode one chunk per feature. Return the number of skipped unseen IDs, or -1 on failure.
 
     The `start` of a chunk is an index into `content`. `content`, `page_buffer` and each half of
     `levels` need SLACK_BYTES of padding. Each half of `levels` must hold the levels of any chunk,
-    and `ids` those of all chunks.
+    `ids` those of all chunks, and `masks` those of the features with `has_mask`.
     """
     fields, pages = np.empty(SCRATCH_LENGTH, np.int64), np.zeros(1, PAGE_DTYPE)
     sample_count = (len(offsets) - 1) // len(columns)
-    offsets[0] = total_unseen_count = 0
+    offsets[0] = mask_offsets[0] = total_unseen_count = 0
     for feature in range(len(columns)):
         chunk, column = chunks[feature], columns[feature]
         stops = offsets[feature * sample_count : (feature + 1) * sample_count + 1]
@@ -405,7 +428,8 @@ def decode_chunks(
             address, chunk, column, fields, page_buffer, pages[0], levels, stops, ids
         ):
             return -1
-        unseen_count = convert_keys(features[feature], stops, ids)
+        unseen_count = convert_keys(features[feature], stops, ids, mask_offsets, masks)
+        mask_offsets = mask_offsets[sample_count * features[feature].has_mask :]
         if unseen_count < 0:
             return -1
         total_unseen_count += unseen_count

@@ -13,6 +13,7 @@ from shardembed.config.job import (
     Feature,
     FeatureConfig,
     Job,
+    SequenceNulls,
     TableConfig,
     TrainingConfig,
 )
@@ -23,8 +24,10 @@ CHECKSUM_KEY = "index_checksum"
 FORMAT = "shardembed-serving-3"
 # Its loaders ignore `id_notations`, and split some bracketed lists wrongly.
 PREVIOUS_FORMAT = "shardembed-serving-2"
+# The program has the argument `masks`, which the loaders of the other formats do not pass.
+MASKED_FORMAT = "shardembed-serving-4"
 # The defaults of `ServingIndex` are the rules of the first format.
-READABLE_FORMATS = ("shardembed-serving-1", PREVIOUS_FORMAT, FORMAT)
+READABLE_FORMATS = ("shardembed-serving-1", PREVIOUS_FORMAT, FORMAT, MASKED_FORMAT)
 
 TableType = Literal["float32", "float16", "int8"]
 
@@ -70,6 +73,7 @@ class ServingIndex(Struct, frozen=True, dict=True):
     na_is_null: bool = True
     data_format: Literal["auto", "parquet", "csv", "tsv"] = "auto"
     id_notations: Literal["0.4.1", "unrecorded"] = "unrecorded"
+    sequence_nulls: SequenceNulls | None = "unrecorded"
 
     @cached_property
     def job(self) -> Job:
@@ -100,6 +104,7 @@ class ServingIndex(Struct, frozen=True, dict=True):
             list_separator=self.list_separator,
             na_is_null=self.na_is_null,
             id_notations=self.id_notations,
+            sequence_nulls=self.sequence_nulls,
             format=self.data_format,
         )
         training = TrainingConfig(exchange_bits=self.exchange_bits)

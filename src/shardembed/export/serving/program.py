@@ -32,8 +32,15 @@ class TensorEmbeddingBatch(EmbeddingBatch):
     """Computes the same values with operations that `torch.export` can trace."""
 
     def __init__(
-        self, spec: ModelSpec, pooled: Tensor, lengths: Tensor, sequences: tuple[Tensor, ...]
+        self,
+        spec: ModelSpec,
+        pooled: Tensor,
+        lengths: Tensor,
+        sequences: tuple[Tensor, ...],
+        masks: tuple[Tensor, ...] = (),
     ) -> None:
+        """Without `masks`, no sequence has a null element."""
+        self._masks = masks
         self.spec, self.sample_count = spec, lengths.shape[0]
         self._pooled, self._lengths, self._sequences = pooled, lengths, sequences
 
@@ -59,7 +66,10 @@ class TensorEmbeddingBatch(EmbeddingBatch):
 
     def get_sequence(self, name: str, table: str | None = None) -> PaddedSequence:
         feature = self._find_feature(name, table, is_sequence=True)
-        vectors = self._sequences[self.spec.columns.is_sequence[:feature].sum()]
+        index = self.spec.columns.is_sequence[:feature].sum()
+        vectors = self._sequences[index]
+        if self._masks:
+            return PaddedSequence(vectors.clone(), self._masks[index].clone())
         mask = torch.arange(vectors.shape[1]) < self._lengths[:, feature, None]
         return PaddedSequence(vectors.clone(), mask)
 
@@ -81,11 +91,16 @@ class TensorModel(nn.Module):
         self.changing_buffer_names: list[str] = []
 
     def forward(
-        self, dense: Tensor, pooled: Tensor, lengths: Tensor, sequences: tuple[Tensor, ...]
+        self,
+        dense: Tensor,
+        pooled: Tensor,
+        lengths: Tensor,
+        sequences: tuple[Tensor, ...],
+        masks: tuple[Tensor, ...] = (),
     ) -> Tensor:
         """Change only copies of the buffers, as `predict` resets them for each micro-batch."""
         buffers = {name: self.model.get_buffer(name).clone() for name in self.changing_buffer_names}
-        return self._run_model(buffers, dense, pooled, lengths, sequences)
+        return self._run_model(buffers, dense, pooled, lengths, sequences, masks)
 
     def find_changing_buffers(self, *inputs: Any) -> list[str]:
         copies = {name: buffer.clone() for name, buffer in self.model.named_buffers()}
@@ -129,6 +144,8 @@ def export_program(runner: DenseRunner, probe_module: nn.Module) -> DenseProgram
         torch.zeros(size, spec.padded_width),
         torch.ones(size, len(spec.features), dtype=torch.int64),
     )
+    masks = tuple(torch.ones(each.shape[:2], dtype=torch.bool) for each in sequences)
+    sequence_inputs = (sequences, masks) if runner.job.masked_feature_indices else (sequences,)
     static = torch.export.Dim.STATIC
     sequence_shapes = tuple({0: auto, 1: static if each.max_length else auto} for each in features)
     with (
@@ -137,12 +154,15 @@ def export_program(runner: DenseRunner, probe_module: nn.Module) -> DenseProgram
         disable_attention_fast_path(),
     ):
         model, probe = TensorModel(runner.module, spec), TensorModel(probe_module, spec)
-        model.changing_buffer_names = probe.find_changing_buffers(*inputs, sequences)
+        model.changing_buffer_names = probe.find_changing_buffers(*inputs, *sequence_inputs)
         runner.state.restore_shared_layers()
         program = torch.export.export(
             model,
-            (*inputs, sequences),
-            dynamic_shapes=(*({0: auto} for _ in inputs), sequence_shapes),
+            (*inputs, *sequence_inputs),
+            dynamic_shapes=(
+                *({0: auto} for _ in inputs),
+                *(sequence_shapes for _ in sequence_inputs),
+            ),
             strict=False,
         )
     # The example inputs stay in the file: without them, PyTorch does not check the guards.

@@ -26,16 +26,19 @@ def run_program(
     embeddings = EmbeddingBatch(PooledVectors(spec, batch, vectors, NO_GRADIENTS, buffer))
     lengths = np.diff(batch.offsets).reshape(-1, batch.sample_count).T.astype(np.int64, order="C")
     sequences = [
-        embeddings.get_sequence(feature.name, spec.table_names[feature.table_index]).vectors
+        embeddings.get_sequence(feature.name, spec.table_names[feature.table_index])
         for index in np.flatnonzero(spec.columns.is_sequence)
         for feature in [spec.features[index]]
     ]
     tensors = [torch.tensor(batch.dense), embeddings.get_padded(), torch.from_numpy(lengths)]
-    dense, pooled, counts, *sequences = (
-        pad_samples(tensor, padded_count) for tensor in tensors + sequences
-    )
+    arguments = [
+        *(pad_samples(tensor, padded_count) for tensor in tensors),
+        tuple(pad_samples(each.vectors, padded_count) for each in sequences),
+    ]
+    if spec.has_sequence_masks:
+        arguments.append(tuple(pad_samples(each.mask, padded_count) for each in sequences))
     with torch.autocast("cpu", enabled=False):
-        return program(dense, pooled, counts, tuple(sequences))[: batch.sample_count].numpy()
+        return program(*arguments)[: batch.sample_count].numpy()
 
 
 def pad_samples(tensor: Tensor, sample_count: int) -> Tensor:

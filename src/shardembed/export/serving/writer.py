@@ -14,6 +14,7 @@ from shardembed.export.model import load_model
 from shardembed.export.serving.index import (
     FORMAT,
     INDEX_FILE_NAME,
+    MASKED_FORMAT,
     PREVIOUS_FORMAT,
     PROGRAM_FILE_NAME,
     ServingIndex,
@@ -70,6 +71,7 @@ def write_serving_export(
         na_is_null=bool(job.data.na_is_null),
         data_format=job.data.format,
         id_notations=job.data.id_notations,
+        sequence_nulls=job.data.sequence_nulls,
         exchange_bits=job.training.exchange_bits,
         batch_size=program.batch_size,
         is_batch_size_fixed=program.is_batch_size_fixed,
@@ -90,6 +92,8 @@ def write_serving_export(
 
 def select_format(job: Job) -> str:
     """A running server decodes an update with its own code, so it must refuse newer ID rules."""
+    if job.masked_feature_indices:
+        return MASKED_FORMAT
     has_new_hashes = has_current_notations(job.data) and any(table.hash for table in job.tables)
     return FORMAT if has_new_hashes or job.data.list_separator else PREVIOUS_FORMAT
 
