@@ -38,13 +38,13 @@ COMMITTED_DIGESTS = {
     "0.4.0": "97d8df865a53844d",
     "0.4.1": "97d8df865a53844d",
 }
-# The results of each release's `reference` command.
+# After three steps of that release, and three with exact gradient sums.
 FINAL_DIGESTS = {
     "0.1.0": "3651aee8d61dd899",
-    "0.2.0": "b1f8b27390530d44",
-    "0.3.0": "b1f8b27390530d44",
-    "0.4.0": "b1f8b27390530d44",
-    "0.4.1": "b1f8b27390530d44",
+    "0.2.0": "123325ed4c39b89f",
+    "0.3.0": "123325ed4c39b89f",
+    "0.4.0": "123325ed4c39b89f",
+    "0.4.1": "123325ed4c39b89f",
 }
 # The result of 0.3.0's `reference` command with `warm_start.path = "model"`.
 WARM_START_DIGEST = "fc0463e51fa515fe"

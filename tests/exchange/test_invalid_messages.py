@@ -48,10 +48,10 @@ def test_mutated_messages_are_rejected_or_stay_in_bounds(tmp_path, pytestconfig)
     assert all(100 < rejection_counts[name] < MUTATION_COUNT - 10 for name in PARSER_NAMES), output
 
 
-def is_vector_accepted(incoming, header, byte_count):
-    message = np.array([header, 0, *[0] * byte_count], np.uint8)
+def is_vector_accepted(incoming, header, byte_count, is_gradient=False):
+    message = np.array([header & 255, header >> 8, *[0] * byte_count], np.uint8)
     return locate_vectors(
-        message.ctypes.data, 0, message.nbytes, incoming.widths, incoming.references
+        message.ctypes.data, 0, message.nbytes, incoming.widths, incoming.references, is_gradient
     )
 
 
@@ -71,6 +71,16 @@ def test_only_headers_that_the_encoder_writes_are_accepted(incoming):
     packed |= {(1 << 6 | bits, 2 * bits) for bits in range(3, 24)}
     with_block_exponents = {(bits, 2 * bits + 1) for bits in range(3, 24)}
     assert accepted == {(0, 64), (1, 128), *packed, *with_block_exponents}
+
+
+def test_only_gradients_may_be_expansions(incoming):
+    accepted = {
+        (term_count, is_gradient)
+        for term_count in range(1024)
+        for is_gradient in (False, True)
+        if is_vector_accepted(incoming, term_count << 6 | 63, 128 * term_count, is_gradient)
+    }
+    assert accepted == {(term_count, True) for term_count in range(2, 17)}
 
 
 @pytest.mark.parametrize("is_absent_first", [False, True])

@@ -90,8 +90,7 @@ def test_three_nights_equal_uninterrupted_training(tmp_path, optimizer):
         digest = trainer.get_digest()
         trainer = ReferenceTrainer(add_warm_start(job, tmp_path / "model"))
         assert trainer.get_digest() == digest and trainer.progress.step == 0
-    # The gradient quantization steps restart, which changes only the rounding.
-    np.testing.assert_allclose(trainer.dense_values, uninterrupted.dense_values, atol=1e-6)
+    assert trainer.get_digest() == uninterrupted.get_digest()
     assert trainer.progress.adam_step_offsets == (*[6 * (optimizer == "adam")] * 3, 6)
 
 

@@ -94,7 +94,7 @@ def test_agent_side_modules_do_not_import_torch():
         "models.layout",
         "models.environment",
         "models.metrics",
-        "numerics.gradient_exponents",
+        "numerics.progress",
     ]
     imports = "; ".join(f"import shardembed.{name}" for name in modules)
     script = f"import sys; {imports}; print('torch' in sys.modules)"

@@ -7,6 +7,7 @@ import torch
 from shardembed.errors import InvalidJobError
 from shardembed.models.description import describe_model
 from shardembed.models.module_state import allocate_dense_values
+from shardembed.numerics.dense_sums import DenseSums, round_dense_sums
 from tests.support.models import compute_gradients, create_runner, draw_micro_batch, get_tensor
 
 MODELS = [
@@ -152,50 +153,33 @@ def test_outputs_are_matched_to_labels_by_name(tmp_path):
 
 @pytest.mark.parametrize("options", MODELS, ids=str)
 @pytest.mark.parametrize("value", [np.nan, np.inf])
-def test_non_finite_input_gives_infinite_magnitude(tmp_path, options, value):
+def test_non_finite_input_is_reported(tmp_path, options, value):
     runner = create_runner(tmp_path, **options)
     batch, vectors = draw_micro_batch(runner)
     vectors[3] = value
     result = runner.train_micro_batch(batch, vectors, 0, 0)
-    sums, magnitudes = (
-        np.zeros((runner.layout.row_count, 128)),
-        np.zeros(len(runner.layout.tensors)),
-    )
-    runner.accumulate_dense_gradients(result, [-40] * len(magnitudes), sums, magnitudes)
-    assert magnitudes.max() == np.inf
+    is_non_finite = np.zeros(1 + len(runner.layout.tensors), bool)
+    sums = DenseSums.create_zeros(runner.layout.row_count, 1)
+    runner.accumulate_gradients(batch, result, sums, is_non_finite)
+    assert is_non_finite[1:].any()
 
 
 @pytest.mark.parametrize("options", MODELS, ids=str)
-def test_dense_sums_are_quantized_and_independent_of_order(tmp_path, options):
-    runner = create_runner(tmp_path, **options)
-    tensors, outcomes = runner.layout.tensors, []
+def test_dense_sums_are_exact_in_any_order(tmp_path, options):
+    runner, inputs = create_runner(tmp_path, **options), []
+    for index, weight in enumerate(np.float32([1, 1e-24, 1e12, 1e-12])):
+        batch, vectors = draw_micro_batch(runner, seed=index)
+        inputs.append((batch._replace(sample_weights=weight * batch.sample_weights), vectors))
+    parts = [compute_gradients(runner, *inputs[index], 0, index)[2].ravel() for index in range(4)]
+    expected = [math.fsum(column) for column in np.transpose(parts).tolist()]
+    is_non_finite = np.zeros(1 + len(runner.layout.tensors), bool)
     for order in ([0, 1, 2, 3], [2, 0, 3, 1]):
-        sums, magnitudes = np.zeros((runner.layout.row_count, 128)), np.zeros(len(tensors))
+        sums = DenseSums.create_zeros(runner.layout.row_count, len(order))
         for index in order:
-            result = runner.train_micro_batch(*draw_micro_batch(runner, seed=index), 0, index)
-            runner.accumulate_dense_gradients(result, [-20] * len(tensors), sums, magnitudes)
-        outcomes.append((sums, magnitudes))
-    check_equal(*outcomes)
-    # A nonzero element of a buffer keeps 26 bits of its stored value, if 2**-20 keeps less than 22.
-    exponents = np.full(sums.shape, -20)
-    for tensor in tensors:
-        if tensor.row_start >= runner.layout.buffer_row_start:
-            stored = tensor.get_stored_values(runner.bound_values)
-            scales = np.frexp(stored)[1]
-            is_fine = (stored != 0) & (scales - 22 < -20)
-            tensor.get_stored_values(exponents)[is_fine] = scales[is_fine] - 26
-    units = np.ldexp(sums, -exponents)
-    assert np.array_equal(np.rint(units), units)
-    parts = [
-        compute_gradients(runner, *draw_micro_batch(runner, seed=index), 0, index)[2]
-        for index in range(4)
-    ]
-    np.testing.assert_allclose(sums, sum(parts), rtol=0, atol=2**-19)
-    rounded_parts = [np.rint(np.ldexp(part, -exponents)) for part in parts]
-    buffer_rows = slice(runner.layout.buffer_row_start, None)
-    np.testing.assert_array_equal(units[buffer_rows], sum(rounded_parts)[buffer_rows])
-    expected = [max(np.abs(tensor.read(part)).max() for part in parts) for tensor in tensors]
-    np.testing.assert_allclose(magnitudes, expected, atol=2**-44)
+            result = runner.train_micro_batch(*inputs[index], 0, index)
+            runner.accumulate_gradients(inputs[index][0], result, sums, is_non_finite)
+        assert round_dense_sums(sums).ravel().tolist() == expected
+    assert not is_non_finite.any()
 
 
 def test_training_ignores_the_callers_gradient_mode(tmp_path):

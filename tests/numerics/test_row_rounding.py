@@ -51,12 +51,13 @@ def exchange_rows(rows, encoding, owner_bag_length, reply_count):
     addresses = memory.ctypes.data, scratch.ctypes.data
     sources = 4 * width * np.arange(len(rows)) << sums.HEADER_BITS
     replies = build_sums(sources, owner_bag_length, -width if reply_count == 1 else width)
+    message = (addresses[0] + rows.nbytes, memory.nbytes - rows.nbytes)
     byte_count = sums.encode_sums(
-        *addresses, replies, references, 0, len(references), addresses[0] + rows.nbytes, encoding
+        *addresses, replies, references, 0, len(references), *message, encoding
     )
     assert not memory.view(np.uint8).ravel()[rows.nbytes + byte_count :].any()
     widths = abs(replies.widths)
-    assert sums.locate_vectors(addresses[0], rows.nbytes, byte_count, widths, references)
+    assert sums.locate_vectors(addresses[0], rows.nbytes, byte_count, widths, references, False)
     inputs = build_sums(~np.arange(len(references)), reply_count, width)
     output = np.empty((len(inputs.widths), width), np.float32)
     sums.write_sums(

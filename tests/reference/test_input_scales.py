@@ -157,6 +157,36 @@ def test_weights_of_unnormalized_inputs_agree_with_pytorch(tmp_path, name, dense
     assert (own_errors < np.maximum(TOLERANCE, 4 * float32_errors)).all(), errors
 
 
+@pytest.mark.parametrize("name", ["mlp", "deepfm", "dlrm", "dcn_v2"])
+@pytest.mark.parametrize("scaled_input", ["features", "sample_weights"])
+def test_scales_that_differ_by_1e12_keep_the_error_of_float32(tmp_path, name, scaled_input):
+    """The optimizers normalize each gradient, so the small ones must be as precise as the large."""
+    errors, optimizer = [], {"lr": 0.001, "eps": 1e-15}
+    for seed in range(3):
+        (columns,), rng = create_raw_input_samples(tmp_path, seed, 0), np.random.default_rng(seed)
+        columns["weight"] = np.ones(len(columns["label"]))
+        if scaled_input == "features":
+            columns["dense_0"] = np.float32(1e-9) * np.float32(columns["dense_0"])
+            columns["dense_1"] = np.float32(1e3) * columns["dense_1"]
+        else:
+            columns["weight"] *= np.where(rng.random(len(columns["label"])) < 0.05, 2**20, 2**-20)
+        errors.append(
+            measure_errors(
+                tmp_path / str(seed),
+                model={"name": name, "cross_layer_count": 1, "cross_rank": 8},
+                seed=seed,
+                train_data=[columns],
+                data={"sample_weight": "weight"},
+                optimizer={
+                    "sparse": optimizer | {"name": "rowwise_adagrad"},
+                    "dense": optimizer | {"name": "adam"},
+                },
+            )
+        )
+    own_errors, float32_errors = np.median(errors, axis=0)
+    assert (own_errors < 3 * float32_errors).all(), errors
+
+
 @pytest.mark.parametrize("model", [{"name": "deepfm"}, DEFERRED_MODEL, STATEFUL_MODEL], ids=str)
 def test_unnormalized_inputs_have_the_same_bits_under_every_plan(tmp_path, monkeypatch, model):
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)
@@ -166,9 +196,6 @@ def test_unnormalized_inputs_have_the_same_bits_under_every_plan(tmp_path, monke
     is_large = (np.arange(300) // 64 % 2 == 0) & (rng.random(300) < 0.1)
     columns["dense_1"] = np.where(is_large, 1e6, 1) * columns["dense_1"]
     job = create_job(tmp_path, train_data=[columns], model=model)
-    trainer = ReferenceTrainer(job)
-    run_steps(trainer)
-    assert trainer.redo_count >= 4
     with ThreadCluster(job, [2, 1, 1, 1]) as cluster:
         expected = train_reference(job)
         for host_count in (1, 2, 3, 4, 4):

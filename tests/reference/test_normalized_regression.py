@@ -1,23 +1,19 @@
-"""Large labels beside normalized inputs cause neither repeated steps nor other rounding."""
+"""Large labels beside normalized inputs give exact sums in one pass per micro-batch."""
 
+import math
 import os
-from contextlib import closing
 from pathlib import Path
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from shardembed.data.listing import list_dataset
+from shardembed.data.reader import iterate_batches
+from shardembed.models.compiled import compute_gradient_values
 from shardembed.reference.trainer import ReferenceTrainer
-from shardembed.training.hooks import CommitFlags
-from tests.reference.test_input_scales import run_steps
 from tests.support.hosts import (
     ThreadCluster,
-    build_plan,
-    connect_meshes,
     draw_plan,
-    list_routes,
     train_reference,
 )
 from tests.support.jobs import create_job
@@ -50,40 +46,47 @@ def create_regression_job(
     )
 
 
-def check_shared_exponents(job, monkeypatch, max_measurement_count):
-    """Compare the job with a run that never measures element scales."""
-    trainer, expected = ReferenceTrainer(job), ReferenceTrainer(job)
-    run_steps(trainer)
-    monkeypatch.setattr("shardembed.models.element_scales.MIN_RAW_INPUT", np.inf)
-    run_steps(expected)
-    assert trainer.redo_count <= expected.redo_count + max_measurement_count
-    assert trainer.get_digest() == expected.get_digest()
+def check_single_exact_pass(job, monkeypatch):
+    """Each micro-batch runs once, and each step applies `math.fsum` of their dense gradients."""
+    trainer, gradients = ReferenceTrainer(job), []
+    train_micro_batch = trainer.runner.train_micro_batch
+
+    def record_gradients(*arguments, **options):
+        result = train_micro_batch(*arguments, **options)
+        gradients.append(np.concatenate([*map(compute_gradient_values, result.dense_gradients)]))
+        return result
+
+    monkeypatch.setattr(trainer.runner, "train_micro_batch", record_gradients)
+    for batch in iterate_batches(job, list_dataset(job, "train"), "train"):
+        gradients.clear()
+        trainer.run_step(batch)
+        assert len(gradients) == batch.sample_count // job.training.micro_batch_size
+        sums = trainer._dense_sums.terms[0]
+        actual = [tensor.get_stored_values(sums) for tensor in trainer.runner.layout.tensors]
+        expected = [math.fsum(column) for column in np.transpose(gradients).tolist()]
+        assert np.concatenate(actual).tolist() == expected
 
 
 @pytest.mark.parametrize(
-    ("optimizer_name", "kwargs", "max_measurement_count"),
+    ("optimizer_name", "kwargs"),
     [
-        ("adam", {}, 0),
-        ("adagrad", {"uses_logarithm": True}, 0),
-        ("adam", {"has_bias": False}, 4),
+        ("adam", {}),
+        ("adagrad", {"uses_logarithm": True}),
+        ("adam", {"has_bias": False}),
+        ("adam", {"has_bias": False, "uses_logarithm": True}),
     ],
 )
-def test_normalized_inputs_keep_the_shared_exponents(
-    tmp_path, monkeypatch, optimizer_name, kwargs, max_measurement_count
-):
+def test_normalized_inputs_need_one_exact_pass(tmp_path, monkeypatch, optimizer_name, kwargs):
     job = create_regression_job(tmp_path, 1024, 60, optimizer_name, **kwargs)
-    check_shared_exponents(job, monkeypatch, max_measurement_count)
+    check_single_exact_pass(job, monkeypatch)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the error is overestimated")
-def test_very_large_labels_keep_the_shared_exponents(tmp_path, monkeypatch):
+def test_very_large_labels_need_one_exact_pass(tmp_path, monkeypatch):
     job = create_regression_job(tmp_path, 4096, 1, label_mean=60_000, uses_logarithm=True)
-    check_shared_exponents(job, monkeypatch, 1)
+    check_single_exact_pass(job, monkeypatch)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the error is overestimated")
-def test_precise_regression_on_a_percentage_keeps_the_shared_exponents(tmp_path, monkeypatch):
-    # With this seed, the updates with and without element scales differ by 5.2e-6.
+def test_regression_on_a_percentage_needs_one_exact_pass(tmp_path, monkeypatch):
     rng, sample_count = np.random.default_rng(2), 4096
     columns = {
         "label": rng.exponential(1000, sample_count),
@@ -107,44 +110,14 @@ def test_precise_regression_on_a_percentage_keeps_the_shared_exponents(tmp_path,
         training={"batch_size": sample_count, "micro_batch_size": 128},
         optimizer={"dense": {"name": "adagrad"}, "sparse": {"name": "rowwise_adagrad"}},
     )
-    check_shared_exponents(job, monkeypatch, 1)
+    check_single_exact_pass(job, monkeypatch)
 
 
-def test_measuring_every_step_keeps_the_shared_exponents(tmp_path, monkeypatch):
-    job = create_regression_job(tmp_path, 1024, 60, has_bias=False, uses_logarithm=True)
-    check_shared_exponents(job, monkeypatch, 60)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="inputs from 8,192 on are measured")
-def test_logarithm_before_a_layer_without_bias_repeats_few_steps(tmp_path, monkeypatch):
-    job = create_regression_job(tmp_path, 1024, 20, has_bias=False, uses_logarithm=True)
-    check_shared_exponents(job, monkeypatch, 4)
-
-
-def test_exponent_limits_are_the_same_under_every_plan(tmp_path, monkeypatch):
+def test_regression_has_the_same_bits_under_every_plan(tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)
     job, rng = create_regression_job(tmp_path, 384, 132, has_bias=False), np.random.default_rng(0)
     with ThreadCluster(job, [2, 1, 1]) as cluster:
         expected = train_reference(job)
-        assert expected[1].exponent_limits
         for host_count in (1, 3):
             plan = draw_plan(rng, cluster.layouts, host_count)
             assert cluster.train(plan) == expected, plan
-
-
-def test_a_new_trainer_continues_with_the_stored_exponent_limits(tmp_path, monkeypatch):
-    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)
-    job = create_regression_job(tmp_path, 384, 12, has_bias=False)
-    with ThreadCluster(job, [1]) as cluster:
-        plan = build_plan(cluster.layouts, 1)
-        progress = cluster.train(plan, lambda step, _: CommitFlags(requires_stop=step == 5))[1]
-        assert progress.step == 6
-        # No measurement gives these limits, so only the stored ones can reach the result.
-        limits = tuple(limit + 20 for limit in progress.exponent_limits)
-        with (
-            connect_meshes(1, list_routes(plan)) as meshes,
-            closing(cluster.create_trainer(plan, 0, meshes[0])) as trainer,
-        ):
-            progress = replace(progress, exponent_limits=limits)
-            progress = trainer.train(list_dataset(job, "train"), progress)
-    assert (progress.step, progress.exponent_limits) == (12, limits)

@@ -72,7 +72,6 @@ def test_calendar_years_keep_the_dense_gradients(tmp_path):
     check_first_step(tmp_path, years, {"name": "deepfm"})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="inputs below 64 are not measured")
 def test_high_powers_of_small_inputs_keep_the_dense_gradients(tmp_path):
     check_first_step(tmp_path, draw_counts(63), {"name": "dcn_v2", "cross_layer_count": 24})
 
@@ -84,21 +83,11 @@ def test_outliers_keep_the_gradients_of_other_rows(tmp_path, sparse, dense):
     check_first_step(tmp_path, draw_counts(100_000), {"name": "dcn_v2"}, sparse, dense)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bag has one quantization step")
 def test_outliers_keep_the_gradients_of_bags_that_share_a_row(tmp_path):
     check_first_step(tmp_path, draw_counts(100_000), {"name": "dcn_v2"}, bag_length=4)
 
 
-@pytest.mark.parametrize(
-    "bag_length",
-    [
-        3,
-        pytest.param(
-            300,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="buckets collide"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("bag_length", [3, 300])
 def test_outliers_keep_the_gradients_of_disjoint_bags(tmp_path, bag_length):
     rng, row_count = np.random.default_rng(1), BATCH_SIZE * bag_length
     counts = np.float32(rng.poisson(2, BATCH_SIZE))
@@ -116,7 +105,7 @@ def test_outliers_keep_the_gradients_of_disjoint_bags(tmp_path, bag_length):
 @pytest.mark.parametrize(
     ("name", "exchange_bits"), [("dcn_v2", None), ("dcn_v2", 16), ("deepfm", None), ("dlrm", None)]
 )
-def test_row_scales_have_the_same_bits_under_every_plan(tmp_path, name, exchange_bits):
+def test_outliers_have_the_same_bits_under_every_plan(tmp_path, name, exchange_bits):
     weighted = {"history": {"weight_column": "history_weight"}} if name == "dcn_v2" else None
     tables = [
         create_table("user", 3000, 64),

@@ -85,7 +85,6 @@ def test_rare_feature_is_trained_beside_a_large_input(tmp_path, max_input, rare_
     check_dense_error(tmp_path, max_input, rare_value)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the measurement is postponed")
 def test_rare_feature_is_trained_beside_an_input_below_8192(tmp_path):
     check_dense_error(tmp_path, 8191, 1e-6)
 

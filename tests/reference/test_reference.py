@@ -9,6 +9,7 @@ import pytest
 import torch
 
 from shardembed.config.loader import load_job
+from shardembed.config.progress import TrainingProgress
 from shardembed.data.decode import decode_table
 from shardembed.errors import InvalidJobError, NumericError
 from shardembed.export.model import load_model
@@ -57,18 +58,17 @@ def test_unnormalized_dense_features_train(tmp_path, name):
     assert summary["committed_step"] == 40 and np.isfinite(summary["train_loss"])
 
 
-def test_redo_gives_the_result_of_the_right_exponents(tmp_path):
+def test_stored_exponents_of_earlier_releases_have_no_effect(tmp_path):
     job = create_job(tmp_path, model=NORMALIZED_MODEL)
     batch = decode_table(job, draw_samples(job, 32, np.random.default_rng(0)))
-    digests = set()
-    for exponent in (-90, 20):
+    results = set()
+    for exponent in ((), (-90,), (20,)):
         trainer = ReferenceTrainer(job)
-        exponents = (exponent,) * (1 + len(trainer.runner.layout.tensors))
-        trainer.progress = type(trainer.progress)(gradient_exponents=exponents)
+        exponents = exponent * (1 + len(trainer.runner.layout.tensors))
+        trainer.progress = TrainingProgress(gradient_exponents=exponents, exponent_limits=exponents)
         trainer.run_step(batch)
-        assert trainer.redo_count == 1
-        digests.add(trainer.get_digest())
-    assert len(digests) == 1
+        results.add((trainer.get_digest(), trainer.progress))
+    assert len(results) == 1
 
 
 def test_divergence_names_the_step(tmp_path):
@@ -160,9 +160,7 @@ def test_warm_start_continues_with_the_optimizer_state(tmp_path, optimizer):
     assert (loaded["model_digest"], loaded["stop_reason"]) == (first["model_digest"], "max_steps")
     continued = run_reference(load_job(path, [warm_start]))
     uninterrupted = run_reference(load_job(path, ["training.epochs=2"]))
-    # A warm start begins with new gradient quantization steps, so only the last bits differ.
-    expected = uninterrupted["eval_metrics"]["label"]["log_loss"]
-    assert continued["eval_metrics"]["label"]["log_loss"] == pytest.approx(expected, rel=1e-5)
+    assert continued["model_digest"] == uninterrupted["model_digest"]
 
 
 def test_portable_arithmetic_is_applied_or_refused(tmp_path):

@@ -7,6 +7,7 @@ import torch
 from torch import nn
 
 from shardembed.data.batch import SampleBatch
+from shardembed.models.compiled import compute_gradient_values
 from shardembed.models.runner import DenseRunner
 from shardembed.models.vectors import index_engine_vectors
 from tests.support.jobs import create_job
@@ -40,11 +41,10 @@ def draw_micro_batch(runner, sample_count=8, seed=0, lengths=None):
 def compute_gradients(runner, batch, vectors, step=0, micro_batch_index=0, gradient_output=None):
     """Return the loss, the vector gradients, and the accumulated dense table."""
     result = runner.train_micro_batch(batch, vectors, step, micro_batch_index, gradient_output)
-    sums, magnitudes = (
-        np.zeros((runner.layout.row_count, 128)),
-        np.zeros(len(runner.layout.tensors)),
-    )
-    runner.accumulate_dense_gradients(result, [-44] * len(magnitudes), sums, magnitudes)
+    sums = np.zeros((runner.layout.row_count, 128))
+    for tensor, gradient in zip(runner.layout.tensors, result.dense_gradients, strict=False):
+        values = compute_gradient_values(gradient)
+        tensor.get_stored_values(sums)[: len(values)] += values
     return result.loss_sum, result.vector_gradients.copy(), sums
 
 

@@ -205,17 +205,19 @@ class ParserFixture:
         return self.arena.memory[slice(*index.message_ranges[4])], parse_relayed_requests
 
     def create_vectors_case(self):
-        headers = np.array([0, 1, 24 | 500 << 6, 52 | 480 << 6], np.uint16)
+        headers = np.array([0, 1, 24 | 500 << 6, 52 | 480 << 6, 63 | 2 << 6], np.uint16)
 
         def get_read_bytes(header):
             """Return the bytes that decoding 16 values reads."""
-            return {0: 64, 1: 128}.get(header & 63, 2 * max(header & 63, 24))
+            return {0: 64, 1: 128, 63: 128 * (header >> 6)}.get(
+                header & 63, 2 * max(header & 63, 24)
+            )
 
         def parse_vectors(message, scope):
             offsets, lengths = self.store_messages(b"", message)
-            widths, references = np.full(4, 16, np.int16), np.full(4, -1)
+            widths, references = np.full(5, 16, np.int16), np.full(5, -1)
             is_valid = locate_vectors(
-                self.arena.address, offsets[1], lengths[1], widths, references
+                self.arena.address, offsets[1], lengths[1], widths, references, True
             )
             check_message(-1 if is_valid else 1, 2, "vectors")
             for reference in references.tolist():

@@ -58,6 +58,11 @@ def compute_squared_error(outputs, labels):
     return (outputs["label"] - labels["label"]) ** 2
 
 
+def compute_linear_loss(outputs, labels):
+    """The value is zero, so that the reported loss is exact too. The gradient is the label."""
+    return (outputs["label"] - outputs["label"].detach()) * labels["label"]
+
+
 class WideAndDeepModel(nn.Module):
     """Only `wide` reads the dense features, so a raw input leaves the other tensors precise."""
 

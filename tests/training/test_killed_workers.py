@@ -18,7 +18,8 @@ from shardembed.errors import WorkerError
 from shardembed.exchange.routing import list_routes
 from shardembed.training import split_rows
 from tests.support import hosts
-from tests.support.jobs import create_job
+from tests.support.inexact_sums import draw_spread_weights
+from tests.support.jobs import create_job, draw_samples
 from tests.support.mesh import connect_meshes
 from tests.training.test_undo import HOST_COUNT, CrashingRun, draw_plan
 
@@ -107,16 +108,21 @@ class DrainedRun(CrashingRun):
 
 
 @pytest.mark.parametrize(
-    ("optimizer", "is_relocating"),
-    [("rowwise_adagrad", True), ("rowwise_adagrad", False), ("adam", False)],
+    ("optimizer", "is_relocating", "has_expansions"),
+    [
+        ("rowwise_adagrad", True, False),
+        ("rowwise_adagrad", False, False),
+        ("adam", False, False),
+        ("rowwise_adagrad", False, True),
+    ],
 )
 def test_step_is_finished_after_a_kill_in_each_state(
-    tmp_path, monkeypatch, optimizer, is_relocating
+    tmp_path, monkeypatch, optimizer, is_relocating, has_expansions
 ):
     gc.collect()  # The address space holds only 15 arenas, those of earlier tests included.
     monkeypatch.setattr(split_rows, "MIN_LATE_UPDATE_HOST_COUNT", HOST_COUNT)
-    job = create_job(
-        tmp_path,
+    create_kill_job = functools.partial(
+        create_job,
         tables=TABLES,
         sample_counts=(96 * STEP_COUNT,),
         max_bag_length=12,
@@ -125,6 +131,14 @@ def test_step_is_finished_after_a_kill_in_each_state(
         optimizer={"sparse": {"name": optimizer}},
         commit={"pre_images": False},
     )
+    job = create_kill_job(tmp_path)
+    if has_expansions:
+        rng = np.random.default_rng(0)
+        columns = draw_samples(job, 96 * STEP_COUNT, rng, max_bag_length=12).to_pydict()
+        columns["weight"] = draw_spread_weights(96 * STEP_COUNT, rng)
+        job = create_kill_job(
+            tmp_path / "spread", train_data=[columns], data={"sample_weight": "weight"}
+        )
     expected_digests, rng = hosts.list_reference_digests(job), np.random.default_rng(0)
     finished_counts, stalled_counts = Counter(), Counter()
     states = [*RESUMABLE_STATES, SECOND_FRAME_STATE] if is_relocating else RESUMABLE_STATES

@@ -53,8 +53,8 @@ class DelayedHooks(hosts.RecordingHooks):
         super().prepare_update(row_keys)
 
 
-def create_job_with_redone_steps(directory, seed):
-    """Some steps have much larger sample weights, so their first attempt is inexact."""
+def create_job_with_inexact_additions(directory, seed):
+    """Some steps have much larger sample weights, and every 13th micro-batch has tiny ones."""
     options = {
         "tables": TABLES,
         "data": {"sample_weight": "weight"},
@@ -72,6 +72,7 @@ def create_job_with_redone_steps(directory, seed):
     job, rng = create_job(directory / "schema", **options), np.random.default_rng(seed)
     columns = draw_samples(job, STEP_COUNT * BATCH_SIZE, rng).to_pydict()
     columns["weight"] = np.repeat(rng.choice([1, 1, 1, 1e5], STEP_COUNT), BATCH_SIZE)
+    columns["weight"].reshape(-1, 4)[::13] *= 1e-20
     return create_job(directory, train_data=[columns], **options)
 
 
@@ -137,7 +138,7 @@ def choose_commit_flags(step, _):
 
 @pytest.mark.parametrize(("seed", "worker_counts", "draw_plans"), CASES)
 def test_delayed_tasks_equal_the_reference(tmp_path, monkeypatch, seed, worker_counts, draw_plans):
-    job, rng = create_job_with_redone_steps(tmp_path, seed), np.random.default_rng(seed)
+    job, rng = create_job_with_inexact_additions(tmp_path, seed), np.random.default_rng(seed)
     expected_digests, expected_evaluations = compute_reference(job)
     evaluations, train = {}, HostTrainer.train
 

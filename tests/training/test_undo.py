@@ -27,7 +27,7 @@ from tests.support.mesh import connect_meshes
 from tests.training.test_task_order import (
     STEP_COUNT,
     compute_reference,
-    create_job_with_redone_steps,
+    create_job_with_inexact_additions,
 )
 
 HOST_COUNT = 3
@@ -151,7 +151,7 @@ def draw_plan(rng, layouts, is_relocating):
 
 @pytest.mark.parametrize(("seed", "pre_images"), [(0, True), (1, True), (2, True), (4, False)])
 def test_crash_in_each_task_is_undone(tmp_path, monkeypatch, trigger_directory, seed, pre_images):
-    job, rng = create_job_with_redone_steps(tmp_path, seed), np.random.default_rng(seed)
+    job, rng = create_job_with_inexact_additions(tmp_path, seed), np.random.default_rng(seed)
     job = replace(job, commit=replace(job.commit, pre_images=pre_images))
     expected_digests, expected_evaluations = compute_reference(job)
     monkeypatch.setattr(split_rows, "MIN_LATE_UPDATE_HOST_COUNT", HOST_COUNT)
@@ -180,7 +180,7 @@ def test_crash_in_each_task_is_undone(tmp_path, monkeypatch, trigger_directory, 
 
 
 def test_failed_generations_return_their_arena_memory(tmp_path, trigger_directory):
-    job, rng = create_job_with_redone_steps(tmp_path, 0), np.random.default_rng(0)
+    job, rng = create_job_with_inexact_additions(tmp_path, 0), np.random.default_rng(0)
     allocated_counts, resident_bytes = [], []
     with hosts.ThreadCluster(job, worker_counts=[2] * HOST_COUNT) as cluster:
         plan, arena = draw_plan(rng, cluster.layouts, True), cluster.pools[0].arena

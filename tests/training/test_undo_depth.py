@@ -14,7 +14,7 @@ from shardembed.training.hooks import CommitFlags
 from shardembed.training.loop import TrainingLoop
 from tests.support import hosts
 from tests.support.clusters import wait_until
-from tests.training.test_task_order import compute_reference, create_job_with_redone_steps
+from tests.training.test_task_order import compute_reference, create_job_with_inexact_additions
 from tests.training.test_undo import HOST_COUNT, CrashingRun
 
 
@@ -30,7 +30,7 @@ def test_two_steps_of_moves_are_undone_unless_slots_are_reused_earlier(
 ):
     """One agent misses the end of a step, so the other hosts get as far ahead as they can."""
     (trigger_directory := tmp_path / "triggers").mkdir()
-    job = create_job_with_redone_steps(tmp_path, 0)
+    job = create_job_with_inexact_additions(tmp_path, 0)
     job = replace(job, evaluation=replace(job.evaluation, interval_steps=100))
     expected_digests, finish_step = compute_reference(job)[0], TrainingLoop._finish_step
     mark_rows, marked_iterations = TrainingLoop._mark_rows, {}

@@ -14,14 +14,14 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shardembed.config.job import Job
-from shardembed.config.tables import DENSE_ROW_WIDTH, TableLayout, build_embedding_layout
+from shardembed.config.tables import TableLayout, build_embedding_layout
 from shardembed.engine.kernels.state import TASK_PROGRESS_BYTES
 from shardembed.errors import InvalidJobError
 from shardembed.exchange import sums
 from shardembed.jit.atomics import LOCK_BYTES
-from shardembed.numerics import gradient_exponents, optimizers
-from shardembed.numerics.buffer_exponents import ScaleReports
+from shardembed.numerics import optimizers
 from shardembed.numerics.codec import FLOAT32_HEADER
+from shardembed.numerics.dense_sums import DenseSums
 from shardembed.planner.cluster import NARROW_WIDTH, REFERENCE_WIDTH, KernelTimes, RowTimes
 from shardembed.storage.pre_image_kernels import PRE_IMAGE_LOG
 from shardembed.system.addresses import ArenaOffset
@@ -90,11 +90,12 @@ def build_row_benchmark(
 
     def encode_rows(message: int, is_packed: bool) -> float:
         work = (arena.address, context.scratch, draw_rows(1), references, 0, VECTOR_COUNT)
+        output = (arena.address + message, VECTOR_COUNT * (2 + 4 * width))
         start_time = time.perf_counter()
-        byte_count = sums.encode_sums(*work, arena.address + message, sums.Encoding(is_packed))
+        byte_count = sums.encode_sums(*work, *output, sums.Encoding(is_packed))
         seconds = (time.perf_counter() - start_time) / VECTOR_COUNT
         sums.locate_vectors(
-            arena.address, ArenaOffset(message), byte_count, received.widths, references
+            arena.address, ArenaOffset(message), byte_count, received.widths, references, False
         )
         return seconds
 
@@ -140,28 +141,24 @@ def build_model_benchmark(context: WorkerContext, vector_rates: Sequence[float])
     batch = type(batch)(labels, weights, dense, offsets, ids, np.ones(len(ids), np.float32))
     value_count = index_engine_vectors(runner.spec, batch).value_starts[-1]
     inputs = np.resize(rng.normal(0, SYNTHETIC_VECTOR_SCALE, 4099).astype(np.float32), value_count)
-    vectors, exponents = (
-        inputs.copy(),
-        gradient_exponents.get_initial_exponents(len(runner.layout.tensors)),
-    )
-    dense_shape = (runner.layout.constant_row_start, DENSE_ROW_WIDTH)
-    row_count = context.worker_index + 1
+    vectors = inputs.copy()
     output = GradientSums(
-        np.zeros(dense_shape),
+        DenseSums.create_zeros(runner.layout.constant_row_start, addend_count=1),
         initialize_locks(np.zeros((1, LOCK_BYTES), np.uint8)),
-        np.zeros((row_count, len(exponents))),
-        np.zeros(row_count),
-        ScaleReports.create_zeros(runner.layout.buffer_value_count, row_count),
+        np.zeros(1 + len(runner.layout.tensors), np.bool_),
+        np.zeros(context.worker_index + 1),
     )
 
     def time_model() -> list[float]:
         vectors[:] = inputs
-        arguments = (context, batch, vectors, 0, 0, list(exponents), output)
+        arguments = (context, batch, vectors, 0, 0, output)
         try:
             return [time_call(compute_gradients, *arguments)]
         except InvalidJobError:  # The input may never have these lengths or values.
             runner.module.zero_grad()
             return [math.nan]
+        finally:
+            output.dense_sums.terms.fill(0)
 
     return time_model
 

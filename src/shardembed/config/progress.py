@@ -13,7 +13,7 @@ class TrainingProgress(Struct, frozen=True):
     # The number of applied steps. The next step to run has this index.
     step: int = 0
     sample_count: int = 0
-    # Index 0 is for all embedding tables, index 1 + i for dense tensor i. Empty before step 0.
+    # Stored by releases before 0.5.0, like `exponent_limits`. Neither is read.
     gradient_exponents: tuple[int, ...] = ()
     # An exponential moving average of the loss per sample.
     train_loss: float | None = None
@@ -23,7 +23,6 @@ class TrainingProgress(Struct, frozen=True):
     file_order: FileOrder = "natural"
     # A fault interrupted the evaluation that follows `step`, so it precedes the next step.
     is_evaluation_due: bool = False
-    # The largest `gradient_exponents` that `models.element_scales` has found precise, or empty.
     exponent_limits: tuple[int, ...] = ()
 
 

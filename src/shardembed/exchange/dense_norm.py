@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.tables import DENSE_ROW_WIDTH, ROW_KEY_BITS
-from shardembed.exchange.sums import ROW_MASK, SumList, add_sources, open_sources
+from shardembed.exchange.sums import ROW_MASK, SumList, finish_gradient_sum, open_sources
 from shardembed.jit import simd
 from shardembed.jit.compilation import kernel
 from shardembed.numerics.clipping import add_row_squares
@@ -32,5 +32,5 @@ def sum_owned_squares(
         if keys[index] & ROW_MASK < rules[keys[index] >> ROW_KEY_BITS].buffer_row_start:
             first, last = np.int64(starts[index]), np.int64(starts[index + 1])
             width = np.int64(DENSE_ROW_WIDTH)
-            add_sources(simd.get_narrow_lanes(), sources, first, last, width, scratch)
+            finish_gradient_sum(simd.get_narrow_lanes(), sources, first, last, width, scratch)
             add_row_squares(scratch, limbs)

@@ -133,6 +133,7 @@ class ExchangeGraph(Graph):
         indexed: Node,
         sendable: Dependencies,
         is_reply: bool = False,
+        is_gradient: bool = False,
         is_dense: bool = False,
     ) -> Transfer:
         """Exchange the vectors of one round and route. `indexed` sets their lists.
@@ -147,6 +148,7 @@ class ExchangeGraph(Graph):
             routing.plan.is_packed,
             MIN_DENSE_BIT_COUNT if is_dense else min_bit_count,
             routing.features.row_bit_count * is_reply,
+            is_gradient,
         )
         add_hop = functools.partial(self._add_hop, route, encoding, priorities)
         first_group = round_index * routing.channel_count + route_index * routing.host_count
@@ -187,10 +189,9 @@ class ExchangeGraph(Graph):
         priorities = priorities._replace(
             task=priorities.task + round_index, frame=priorities.frame + round_index
         )
+        rest = (priorities, indexed, sendable, is_reply)
         transfers = [
-            self.add_all_to_all(
-                name, argument, round_index, index, priorities, indexed, sendable, is_reply
-            )
+            self.add_all_to_all(name, argument, round_index, index, *rest, is_gradient=not is_reply)
             for index, route in enumerate(self.routing.route_names)
             if any(table.route == route for table in self.routing.plan.embedding_tables)
         ]

@@ -12,25 +12,35 @@ from numpy.typing import NDArray
 from shardembed.config.tables import COLUMN_BLOCK_WIDTH, ROW_KEY_BITS
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel, short_kernel
-from shardembed.jit.simd import WIDE_LANE_COUNT
+from shardembed.jit.simd import LANE_COUNT, WIDE_LANE_COUNT
 from shardembed.jit.system_calls import call_mempcpy
 from shardembed.jit.unsigned_views import view_unsigned
 from shardembed.numerics.codec import (
     ABSENT_HEADER,
     BIT_COUNT_MASK,
+    EXPANSION_BIT_COUNT,
+    EXPONENT_SHIFT,
     FLOAT32_HEADER,
     FLOAT64_HEADER,
     MAX_MAGNITUDE_BITS,
+    MAX_TERM_COUNT,
     MIN_BIT_COUNT,
     decode_float32,
     encode_float32,
     encode_vector,
     get_encoded_size,
     has_block_exponents,
+    is_expansion,
     load_scratch,
     prefetch_range,
     read_block,
     write_float32,
+)
+from shardembed.numerics.expansions import (
+    add_to_expansion,
+    allocate_terms,
+    is_exact_sum,
+    round_expansion,
 )
 from shardembed.numerics.optimizers import (
     ROW_PREFETCH_DISTANCE,
@@ -53,6 +63,8 @@ SOURCE_PREFETCH_DISTANCE = 12
 TARGET_PREFETCH_BYTES = 2048
 # Writing a sum costs about as much as reading this many sources.
 OUTPUT_COST = 2
+# Returned instead of a header or a byte count.
+INEXACT_SUM, CAPACITY_EXCEEDED = -1, -2
 
 
 class SumList(NamedTuple):
@@ -67,7 +79,8 @@ class SumList(NamedTuple):
     # Negative if the sum is finished: no other host adds to it, so it is rounded to float32.
     widths: NDArray[np.int16]
     # For model inputs, the index of the first output float. For messages, the most 4-byte words
-    # that the earlier sums can take, with one more element. For updates, the row key.
+    # that the earlier sums can take without expansions, with one more element. For updates, the
+    # row key.
     targets: NDArray[np.int64]
 
 
@@ -83,6 +96,7 @@ class Encoding(NamedTuple):
     is_packed: bool
     min_bit_count: int = MIN_BIT_COUNT
     row_bit_count: int = 0  # As in `Sources`.
+    is_gradient: bool = False  # As in `add_sources`.
 
 
 @inline_kernel
@@ -159,25 +173,90 @@ def read_addend(
 
 @inline_kernel
 def add_sources(
-    lanes: simd.Vector, sources: Sources, start: int, stop: int, width: int, scratch: int
-) -> None:
-    """Write the sum of the sources in `[start, stop)` to `scratch`."""
+    lanes: simd.Vector,
+    sources: Sources,
+    start: int,
+    stop: int,
+    width: int,
+    scratch: int,
+    is_gradient: bool,
+) -> bool:
+    """Write the sum of the sources in `[start, stop)` to `scratch`, or return False if inexact.
+
+    Only gradients are checked: the quantization of weights makes their sums exact.
+    """
     total = simd.convert(lanes, np.float64)
-    is_in_registers = width <= simd.count_lanes(lanes)
+    is_in_registers = width <= (LANE_COUNT if is_gradient else simd.count_lanes(lanes))
     for index in range(start, stop):
         address, header = read_source(sources, index, width)
+        if is_gradient and is_expansion(header):
+            return False
         is_local = simd.load_scalar(sources.sources + 8 * index, np.int64) >= 0
         row_bit_count = sources.row_bit_count * is_local
         if is_in_registers:
-            total += read_addend(lanes, address, header, np.int64(0), width, row_bit_count)
+            values = read_addend(lanes, address, header, np.int64(0), width, row_bit_count)
+            previous, total = total, total + values
+            if is_gradient and not is_exact_sum(previous, values, total):
+                return False
             continue
         for column in range(0, width, simd.count_lanes(lanes)):
             values = read_addend(lanes, address, header, column, width, row_bit_count)
-            if index > start:
-                values += load_scratch(lanes, scratch, column)
-            simd.store(scratch + 8 * column, values)
+            if index == start:
+                simd.store(scratch + 8 * column, values)
+                continue
+            previous = load_scratch(lanes, scratch, column)
+            block_total = previous + values
+            simd.store(scratch + 8 * column, block_total)
+            if is_gradient and not is_exact_sum(previous, values, block_total):
+                return False
     if is_in_registers:
         simd.store(scratch, total)
+    return True
+
+
+@kernel
+def build_expansion(
+    sources: Sources, start: int, stop: int, width: int
+) -> tuple[NDArray[np.float64], int]:
+    """Return the terms and the term count of the exact sum of the sources in `[start, stop)`."""
+    terms, term_count = allocate_terms(width), int(np.int64(0))
+    for index in range(start, stop):
+        (address, header), vector_count = read_source(sources, index, width), 1
+        if is_expansion(header):
+            vector_count, header = header >> EXPONENT_SHIFT, FLOAT64_HEADER
+        for vector in range(vector_count):
+            vector_address = address + 8 * width * vector
+            term_count = add_to_expansion(terms, term_count, vector_address, header, width)
+    return terms, term_count
+
+
+@kernel
+def round_inexact_sum(sources: Sources, start: int, stop: int, width: int, scratch: int) -> None:
+    terms, term_count = build_expansion(sources, start, stop, width)
+    round_expansion(terms, term_count, scratch, terms.shape[1])
+
+
+@inline_kernel
+def finish_gradient_sum(
+    lanes: simd.Vector, sources: Sources, start: int, stop: int, width: int, scratch: int
+) -> None:
+    """Write the exact sum of all gradients of a row, rounded once to float64, to `scratch`."""
+    if not add_sources(lanes, sources, start, stop, width, scratch, np.bool_(True)):
+        round_inexact_sum(sources, start, stop, int(np.int64(width)), scratch)
+
+
+@kernel
+def encode_inexact_sum(
+    sources: Sources, start: int, stop: int, width: int, target: int, capacity: int
+) -> int:
+    """Write an expansion of at most `capacity` bytes. Return its header or CAPACITY_EXCEEDED."""
+    terms, term_count = build_expansion(sources, start, stop, width)
+    if 8 * width * term_count > capacity:
+        return CAPACITY_EXCEEDED
+    for term in range(term_count):
+        for column in range(width):
+            simd.store(target + 8 * (width * term + column), terms[term, column])
+    return EXPANSION_BIT_COUNT | term_count << EXPONENT_SHIFT if term_count > 1 else FLOAT64_HEADER
 
 
 @inline_kernel
@@ -199,7 +278,7 @@ def write_sum(
         if has_block_exponents(header):  # Its sender has rounded it.
             return
     if not is_written:
-        add_sources(lanes, sources, start, stop, width, scratch)
+        add_sources(lanes, sources, start, stop, width, scratch, np.bool_(False))
         write_float32(lanes, scratch, target, width)
     if sources.row_bit_count:
         round_floats(lanes, target, target, width, sources.row_bit_count)
@@ -217,7 +296,8 @@ def encode_sum(
     is_finished: bool,
     encoding: Encoding,
 ) -> int:
-    is_packed, min_bit_count, row_bit_count = encoding
+    """Return the header of the vector that was written to `target`, or INEXACT_SUM."""
+    is_packed, min_bit_count, row_bit_count, is_gradient = encoding
     prefetch_range(target + TARGET_PREFETCH_BYTES, 4 * width)
     source, header = scratch, get_source(sources, start)[1]
     if stop - start == 1 and simd.load_scalar(sources.sources + 8 * start, np.int64) < 0:
@@ -229,7 +309,11 @@ def encode_sum(
     if stop - start == 1 and header == FLOAT32_HEADER:
         source = read_source(sources, start, width)[0]
     else:
-        add_sources(lanes, sources, start, stop, width, scratch)
+        # A constant argument gives each case a loop of its own.
+        if not is_gradient:
+            add_sources(lanes, sources, start, stop, width, scratch, np.bool_(False))
+        elif not add_sources(lanes, sources, start, stop, width, scratch, np.bool_(True)):
+            return INEXACT_SUM
         if not is_finished:
             return encode_vector(lanes, scratch, target, width, is_packed, min_bit_count)
         write_float32(lanes, scratch, scratch, width)
@@ -254,7 +338,7 @@ def update_sum(
     next_row: int,
 ) -> bool:
     prefetch_row(sources.base, next_rule, next_row, width)
-    add_sources(lanes, sources, start, stop, width, scratch)
+    finish_gradient_sum(lanes, sources, start, stop, width, scratch)
     return update_row(lanes, sources.base, rule, row, width, scratch, scale, square_sum)
 
 
@@ -309,10 +393,14 @@ def encode_sums(
     start: int,
     stop: int,
     message: int,
+    capacity: int,
     encoding: Encoding,
 ) -> int:
-    """Write the header of each sum, and then the vectors, to an address. Return the byte count."""
-    starts, _, widths, _ = sums
+    """Write the header of each sum, and then the vectors, to an address. Return the byte count.
+
+    `capacity` must suffice for sums of one term. Expansions can make the result CAPACITY_EXCEEDED.
+    """
+    starts, _, widths, targets = sums
     sources = open_sources(base, sums, references, stop, encoding.row_bit_count)
     target = message + 2 * (stop - start)
     for index in range(start, stop):
@@ -324,6 +412,13 @@ def encode_sums(
             header = encode_sum(simd.get_wide_lanes(), sources, first, last, WIDE_LANE_COUNT, *rest)
         else:
             header = encode_sum(simd.get_narrow_lanes(), sources, first, last, width, *rest)
+        if header == INEXACT_SUM:
+            free_bytes = message + capacity - target - 4 * (targets[stop] - targets[index + 1])
+            header = encode_inexact_sum(
+                sources, int(first), int(last), int(width), target, free_bytes
+            )
+            if header == CAPACITY_EXCEEDED:
+                return CAPACITY_EXCEEDED
         simd.store(message + 2 * (index - start), np.uint16(header))
         target += get_encoded_size(header, width)
     return target - message
@@ -336,6 +431,7 @@ def locate_vectors(
     length: int,
     widths: NDArray[np.int16],
     references: NDArray[np.int64],
+    is_gradient: bool,
 ) -> bool:
     """Fill in the references to a result of `encode_sums`, and return whether it is valid.
 
@@ -347,7 +443,12 @@ def locate_vectors(
     for index in range(len(widths)):
         header = np.int64(simd.load_scalar(base + offset + 2 * index, np.uint16))
         width, bit_count = np.int64(widths[index]), header & BIT_COUNT_MASK
-        if (header <= FLOAT64_HEADER) | (ABSENT_HEADER < bit_count <= MAX_MAGNITUDE_BITS + 1):
+        is_vector = (header <= FLOAT64_HEADER) | (
+            ABSENT_HEADER < bit_count <= MAX_MAGNITUDE_BITS + 1
+        )
+        if is_vector or (
+            is_gradient and is_expansion(header) and 2 <= header >> EXPONENT_SHIFT <= MAX_TERM_COUNT
+        ):
             references[index] = position << HEADER_BITS | header
             position += get_encoded_size(header, abs(width))
         elif header == ABSENT_HEADER and width < 0:
@@ -427,7 +528,7 @@ def write_block_squares(
     sources = open_sources(base, sums, references, stop)
     for index in range(start, stop):
         width, position = np.int64(sums.widths[index]), output_starts[index - start]
-        add_sources(
+        finish_gradient_sum(
             simd.get_narrow_lanes(),
             sources,
             np.int64(starts[index]),

@@ -8,6 +8,7 @@ import numpy as np
 
 from shardembed.engine.kernels.connections import send_frame
 from shardembed.engine.kernels.frames import locate_payload
+from shardembed.engine.kernels.heap import free_block
 from shardembed.engine.kernels.state import (
     FRAME,
     INSTANCE,
@@ -21,7 +22,14 @@ from shardembed.engine.kernels.tasks import (
     get_node_index,
     locate_settings,
 )
-from shardembed.exchange.sums import Encoding, SumList, encode_sums, get_task_range, locate_vectors
+from shardembed.exchange.sums import (
+    CAPACITY_EXCEEDED,
+    Encoding,
+    SumList,
+    encode_sums,
+    get_task_range,
+    locate_vectors,
+)
 from shardembed.exchange.task_arguments import (
     TASK_COST,
     get_cost,
@@ -33,7 +41,7 @@ from shardembed.exchange.task_arguments import (
 from shardembed.jit import simd
 from shardembed.jit.addresses import load_word
 from shardembed.jit.compilation import inline_kernel, kernel
-from shardembed.jit.records import Record, define_record, view_record
+from shardembed.jit.records import Record, define_record, locate_record, view_record
 from shardembed.numerics.rows import mix_bits
 from shardembed.system.addresses import Address
 
@@ -87,7 +95,12 @@ def send_vectors(worker_address: Address) -> int:
     lists = get_vector_lists(instance, settings.argument)
     sums, references = view_sums(instance, lists), view_array(instance, lists.references, np.int64)
     set_count, peer_count = count_peer_sets(instance, settings, lists), settings.peer_count
-    encoding = Encoding(settings.is_packed != 0, settings.min_bit_count, settings.row_bit_count)
+    encoding = Encoding(
+        settings.is_packed != 0,
+        settings.min_bit_count,
+        settings.row_bit_count,
+        settings.is_gradient != 0,
+    )
     frame_index, set_index = divmod(worker.task, set_count)
     first_peer = max(set_index * peer_count // set_count, load_word(worker.task_progress))
     for index in range(first_peer, (set_index + 1) * peer_count // set_count):
@@ -100,18 +113,16 @@ def send_vectors(worker_address: Address) -> int:
             continue
         start, stop = get_task_range(sums.starts, first, last, frame_index, frame_count)
         capacity = 2 * (stop - start) + 4 * (sums.targets[stop] - sums.targets[start])
-        frame = create_frame(worker, capacity, frame_index, frame_count)
+        work = (engine.base, worker.scratch, sums, references, start, stop)
+        while True:
+            frame = create_frame(worker, capacity, frame_index, frame_count)
+            byte_count = encode_sums(*work, locate_payload(frame), capacity, encoding)
+            if byte_count != CAPACITY_EXCEEDED:
+                break
+            free_block(engine, locate_record(frame))
+            capacity *= 2
         frame.first_item, frame.item_count = start - first, stop - start
-        frame.byte_count = encode_sums(
-            engine.base,
-            worker.scratch,
-            sums,
-            references,
-            start,
-            stop,
-            locate_payload(frame),
-            encoding,
-        )
+        frame.byte_count = byte_count
         set_task_resumable(worker, False)
         send_frame(worker, frame, get_node_index(instance) + 1, peer)
     return TASK_FINISHED
@@ -145,6 +156,7 @@ def receive_vectors(worker_address: Address) -> int:
             frame.byte_count,
             widths[start:stop],
             references[start:stop],
+            settings.is_gradient != 0,
         ):
             return ~int(host)
         coverage[host] += mix_bits(np.uint64(stop)) - mix_bits(np.uint64(start))

@@ -13,17 +13,15 @@ from numpy.typing import NDArray
 
 from shardembed.config.job import Job
 from shardembed.models.kernels.deepfm import VISIT, add_group_vectors, start_group_sums
-from shardembed.models.kernels.gradients import add_rounded_values
 from shardembed.models.kernels.network import MASK_BITS, MicroBatch, set_inputs
 from shardembed.models.kernels.passes import backpropagate_logits, compute_logits
 from shardembed.models.kernels.weight_gradients import add_weight_gradients
+from shardembed.models.layout import count_rows
 from shardembed.models.network import Network
 from shardembed.models.vectors import PooledVectors, ReusableBuffer
+from shardembed.numerics.dense_sums import Accumulator, DenseSums, add_dense_values
 
 Floats = NDArray[np.float32]
-
-# Rounding to this quantization step changes no float32 value.
-LOSSLESS_EXPONENT = -1000
 
 
 class WeightGradient(NamedTuple):
@@ -33,31 +31,27 @@ class WeightGradient(NamedTuple):
     layer_index: int
     value_count: int
 
-    def add_rounded(self, exponent: int, sums: NDArray[np.float64]) -> float:
-        """Do as `add_rounded_values`."""
-        assert len(sums) >= self.value_count
+    def add_product(self, sums: Accumulator, index: int) -> bool:
+        """Do as `add_dense_values`."""
+        assert index + self.value_count <= sums.value_count
         tile_count = -(-self.batch.sample_count // MASK_BITS)
         rows = (self.layer_index, 0, sys.maxsize)
-        return add_weight_gradients(
-            self.batch, tile_count, *rows, exponent, sums.ctypes.data, False
-        )
+        return add_weight_gradients(self.batch, tile_count, *rows, sums, index, False)
 
     def compute_values(self) -> Floats:
-        sums = np.zeros(self.value_count)
-        self.add_rounded(LOSSLESS_EXPONENT, sums)
-        return sums.astype(np.float32)
+        sums = DenseSums.create_zeros(count_rows(self.value_count), addend_count=1)
+        self.add_product(sums.get_accumulator(), 0)
+        return sums.terms.ravel()[: self.value_count].astype(np.float32)
 
 
 DenseGradient = Floats | WeightGradient
 
 
-def add_rounded_gradient(
-    gradient: DenseGradient, exponent: int, sums: NDArray[np.float64]
-) -> float:
-    """Do as `add_rounded_values`."""
+def add_dense_gradient(gradient: DenseGradient, sums: Accumulator, index: int) -> bool:
+    """Do as `add_dense_values`."""
     if isinstance(gradient, WeightGradient):
-        return gradient.add_rounded(exponent, sums)
-    return add_rounded_values(gradient, exponent, sums)
+        return gradient.add_product(sums, index)
+    return add_dense_values(gradient, sums, index)
 
 
 def compute_gradient_values(gradient: DenseGradient) -> Floats:
@@ -100,13 +94,13 @@ class CompiledModel:
 
     def run_backward(self, vectors: PooledVectors, logit_gradients: Floats) -> list[DenseGradient]:
         """Write the gradients of `vectors`, and return those of each layer's weight and bias."""
-        vectors.magnitudes = backpropagate_logits(
+        vectors.is_rounded = backpropagate_logits(
             self._batch,
             len(logit_gradients),
             logit_gradients,
             *self._vector_addresses,
             self._visits,
-            vectors.rounding,
+            vectors.gradient_bit_count,
         )
         gradients: list[DenseGradient] = []
         fields = self._network.layers[["input_width", "output_width", "bias_gradient"]]

@@ -10,7 +10,6 @@ import torch
 import xxhash
 from numpy.typing import NDArray
 from torch import Tensor, nn
-from torch.nn.modules.batchnorm import _NormBase
 
 from shardembed.config.tables import DENSE_ROW_WIDTH
 from shardembed.errors import InvalidJobError
@@ -299,12 +298,6 @@ class ModuleState:
                     "values are finite and exact in float32 may change"
                 )
         return changes
-
-    def get_min_magnitude(self, name: str) -> float:
-        """Return the magnitude below which the relative error of buffer `name` has no effect."""
-        owner, attribute = self._find_owner(name)
-        is_statistic = isinstance(owner, _NormBase) and attribute in ("running_mean", "running_var")
-        return getattr(owner, "eps", 0.0) if is_statistic else 0.0
 
     def _find_owner(self, name: str) -> tuple[nn.Module, str]:
         path, _, attribute = name.rpartition(".")

@@ -2,7 +2,7 @@
 
 import contextlib
 import math
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -17,13 +17,11 @@ from shardembed.data.batch import SampleBatch
 from shardembed.errors import InvalidJobError
 from shardembed.models.attention import disable_attention_fast_path
 from shardembed.models.compiled import (
-    LOSSLESS_EXPONENT,
     CompiledModel,
     DenseGradient,
-    add_rounded_gradient,
+    add_dense_gradient,
     compute_gradient_values,
 )
-from shardembed.models.element_scales import raise_scales, round_elements, select_scales
 from shardembed.models.embedding_batch import EmbeddingBatch
 from shardembed.models.factory import build_module
 from shardembed.models.linear_operands import Operands
@@ -37,9 +35,9 @@ from shardembed.models.skipped_samples import (
 )
 from shardembed.models.specification import ModelSpec
 from shardembed.models.user_code import import_function, report_model_errors
-from shardembed.models.vectors import NO_ROUNDING, PooledVectors, ReusableBuffer
-from shardembed.numerics.buffer_exponents import ScaleReports, round_buffer_changes
-from shardembed.numerics.gradients import NO_MAGNITUDES
+from shardembed.models.vectors import PooledVectors, ReusableBuffer
+from shardembed.numerics.dense_sums import Accumulator, DenseSums
+from shardembed.numerics.gradients import build_feature_arrays, round_vector_gradients
 
 NO_VALUES = np.empty(0, np.float32)
 
@@ -51,8 +49,8 @@ class MicroBatchResult(NamedTuple):
     vector_gradients: NDArray[np.float32]
     # Flat, for each trained parameter and then each buffer. Empty for an unused parameter.
     dense_gradients: list[DenseGradient]
-    # The last argument of `round_vector_gradients`.
-    vector_magnitudes: NDArray[np.float32]
+    # Whether the model has rounded `vector_gradients`, and found them finite.
+    is_rounded: bool = False
 
 
 class DenseRunner:
@@ -63,6 +61,7 @@ class DenseRunner:
         torch.set_num_threads(1)
         self.job = job
         self.spec = ModelSpec(job)
+        self.features = build_feature_arrays(job)
         self.module = build_module(job, self.spec)
         self._compiled = CompiledModel(job) if job.model.is_compiled else None
         self.loss_function = None
@@ -125,20 +124,20 @@ class DenseRunner:
         step: int,
         micro_batch_index: int,
         gradient_output: NDArray[np.float32] | None = None,
-        rounding: tuple[int, int] = NO_ROUNDING,
+        gradient_bit_count: int = 0,
     ) -> MicroBatchResult:
         """Run the forward and backward passes.
 
         `vectors` has, for each feature and then each sample, the sum of each non-empty bag, or one
         row per ID if the feature `is_per_id`. `gradient_output` receives their gradients. It may be
         `vectors` itself, which is the fastest choice; otherwise `vectors` is not modified.
-        `rounding` has the exponent and the bit count to which the caller will round them.
+        Unless `gradient_bit_count` is 0, the model may round them as `accumulate_gradients` would.
         """
-        rest = (step, micro_batch_index, gradient_output, rounding)
+        rest = (step, micro_batch_index, gradient_output, gradient_bit_count)
         if not self.uses_user_code or not (is_placeholder := find_placeholders(batch)).any():
             return self._run_passes(batch, vectors, *rest)
         if is_placeholder.all():
-            return MicroBatchResult(0.0, vectors, [], NO_MAGNITUDES)
+            return MicroBatchResult(0.0, vectors, [])
         if not self.mixes_samples:
             # Placeholders without an effect stay, since their removal changes the others' bits.
             vectors = vectors.copy()
@@ -161,7 +160,7 @@ class DenseRunner:
         step: int,
         micro_batch_index: int,
         gradient_output: NDArray[np.float32] | None,
-        rounding: tuple[int, int],
+        gradient_bit_count: int,
     ) -> MicroBatchResult:
         if gradient_output is None:
             gradient_output = self._gradient_buffer.get_array(len(vectors))
@@ -175,7 +174,7 @@ class DenseRunner:
             vectors = self._input_buffer.get_array(len(vectors))
             vectors[:] = gradient_output
         pooled = PooledVectors(
-            self.spec, batch, vectors, gradient_output, self._pooling_buffer, rounding
+            self.spec, batch, vectors, gradient_output, self._pooling_buffer, gradient_bit_count
         )
         self._prepare_module(True, f"{step}/{micro_batch_index}")
         with report_model_errors(f"step {step}: the model"):
@@ -185,7 +184,7 @@ class DenseRunner:
                 loss_sum, gradients = self._train_compiled_model(self._compiled, pooled)
         pooled.finish_gradients()
         gradients += self.state.collect_buffer_changes()
-        return MicroBatchResult(loss_sum, gradient_output, gradients, pooled.magnitudes)
+        return MicroBatchResult(loss_sum, gradient_output, gradients, pooled.is_rounded)
 
     def train_merged_micro_batches(
         self, inputs: list[tuple[SampleBatch, NDArray[np.float32]]], deferred_names: list[str]
@@ -210,65 +209,31 @@ class DenseRunner:
             ]
             operands = (result.operands[name.removesuffix(".weight")] for name in deferred_names)
             yield (
-                MicroBatchResult(result.loss_sum, vectors, gradients, part.magnitudes),
+                MicroBatchResult(result.loss_sum, vectors, gradients),
                 dict(enumerate(operands)),
             )
 
-    def accumulate_dense_gradients(
+    def accumulate_gradients(
         self,
+        batch: SampleBatch,
         result: MicroBatchResult,
-        exponents: Sequence[int] | NDArray[np.integer],
-        sums: NDArray[np.float64],
-        magnitudes: NDArray[np.float64],
-        reports: ScaleReports | None = None,
-        worker_index: int = 0,
-        add_gradient: Callable[[DenseGradient, int, NDArray], float] = add_rounded_gradient,
-        element_scales: NDArray[np.uint8] | None = None,
+        sums: DenseSums,
+        is_non_finite: NDArray[np.bool_],
+        add_gradient: Callable[[DenseGradient, Accumulator, int], bool] = add_dense_gradient,
     ) -> None:
-        """Add tensor i's gradient or buffer change to `sums`, rounded to `2**exponents[i]`.
+        """Round the vectors' gradients in place, and add the others and buffer changes to `sums`.
 
-        `magnitudes[i]` is raised to its largest magnitude before rounding, or infinity for NaN.
-        Small elements of a buffer get finer quantization steps, which `reports` coordinates among
-        the micro-batches of a step. It may be None if there is only one. `element_scales` does
-        the same for parameters.
+        NaN or infinity sets a flag in `is_non_finite`, the argument of `check_finite_gradients`.
         """
-        layout, training = self.layout, self.job.training
-        reports = reports or ScaleReports.create_zeros(layout.buffer_value_count)
-        micro_batch_count = -(-training.batch_size // training.micro_batch_size)
+        if not result.is_rounded and not round_vector_gradients(
+            result.vector_gradients, batch.offsets, batch.sample_count, self.features
+        ):
+            is_non_finite[0] = True
+        accumulator = sums.get_accumulator()
         for index, gradient in enumerate(result.dense_gradients):
-            tensor, exponent = layout.tensors[index], int(exponents[index])
-            rows = sums[tensor.row_start : tensor.row_stop].reshape(-1)
-            buffer_start = (tensor.row_start - layout.buffer_row_start) * DENSE_ROW_WIDTH
-            if buffer_start < 0 and element_scales is None:
-                magnitudes[index] = max(magnitudes[index], add_gradient(gradient, exponent, rows))
-                continue
-            values = compute_gradient_values(gradient)
-            magnitude = float(np.abs(values).max(initial=0))
-            magnitudes[index] = max(
-                magnitudes[index], math.inf if math.isnan(magnitude) else magnitude
-            )
-            if not 0 < magnitude < math.inf:
-                continue
-            if buffer_start < 0 and element_scales is not None:
-                scales = select_scales(element_scales, tensor, len(values))
-                rounded = round_elements(values, scales, exponent, micro_batch_count)
-            else:
-                rounded = round_buffer_changes(
-                    values,
-                    tensor.get_stored_values(self.bound_values),
-                    self.state.get_min_magnitude(tensor.name),
-                    exponent,
-                    micro_batch_count,
-                    reports.select_values(worker_index, buffer_start),
-                )
-            add_gradient(rounded, LOSSLESS_EXPONENT, rows)
-
-    def measure_element_scales(self, result: MicroBatchResult, scales: NDArray[np.uint8]) -> None:
-        """Raise `scales` to those of the parameters' gradients."""
-        for tensor, gradient in zip(self.layout.tensors, result.dense_gradients, strict=False):
-            if tensor.row_start < self.layout.buffer_row_start:
-                values = compute_gradient_values(gradient)
-                raise_scales(select_scales(scales, tensor, len(values)), values)
+            first_index = self.layout.tensors[index].row_start * DENSE_ROW_WIDTH
+            if not add_gradient(gradient, accumulator, first_index):
+                is_non_finite[1 + index] = True
 
     def predict_logits(
         self, batch: SampleBatch, vectors: NDArray[np.float32]

@@ -9,11 +9,9 @@ from shardembed.data.batch import SampleBatch
 from shardembed.jit.addresses import allocate_aligned
 from shardembed.models.kernels.interaction import VectorIndex, apply_pooling_weights, index_vectors
 from shardembed.models.specification import ModelSpec
-from shardembed.numerics.gradients import NO_MAGNITUDES
 
 # The alignment of PyTorch's own allocations. BLAS libraries choose their summation order by it.
 ALIGNMENT_BYTES = 64
-NO_ROUNDING = (0, 0)
 
 
 def allocate_floats(value_count: int) -> NDArray[np.float32]:
@@ -55,15 +53,15 @@ class PooledVectors:
         vectors: NDArray[np.float32],
         gradient_output: NDArray[np.float32],
         buffer: ReusableBuffer,
-        rounding: tuple[int, int] = NO_ROUNDING,
+        gradient_bit_count: int = 0,
     ) -> None:
         """`gradient_output` is as long as `vectors`, or empty for inference.
 
-        A model may round the gradients as it writes them, to the exponent and the bit count in
-        `self.rounding`. It then sets `magnitudes`.
+        Unless `self.gradient_bit_count` is 0, a model may round the gradients as it writes them. It
+        then sets `is_rounded` if they are finite.
         """
-        self.rounding = NO_ROUNDING if spec.has_pooling_weights else rounding
-        self.magnitudes = NO_MAGNITUDES
+        self.gradient_bit_count = 0 if spec.has_pooling_weights else gradient_bit_count
+        self.is_rounded = False
         self.spec = spec
         self.batch = batch
         self.index = index_engine_vectors(spec, batch)

@@ -10,6 +10,9 @@ Only dense values and messages with `training.exchange_bits` have fewer than 24 
 then have 16, 8 or no bits. A header that is just such a bit count means that each column block has
 its own exponent: one byte after the last group, biased as in a float32.
 
+Only in messages, the bit count EXPANSION_BIT_COUNT denotes a sum of `numerics.expansions`. The
+exponent field has its term count, and the terms are consecutive float64 vectors.
+
 Vectors are encoded from and decoded into a float64 scratch buffer, zero-padded to whole groups.
 The packed encoding turns -0.0 into 0.0; quantization never produces -0.0. The encoding does not
 depend on `lanes`, which may be wide only for a multiple of its width. Commit files contain it.
@@ -32,6 +35,8 @@ FLOAT32_HEADER = 0
 FLOAT64_HEADER = 1
 ABSENT_HEADER = 2  # The vector is in another message.
 BIT_COUNT_MASK = 63
+EXPANSION_BIT_COUNT = 63
+MAX_TERM_COUNT = 16  # `compute_max_term_count` gives 14 for 2**31 addends.
 EXPONENT_SHIFT = 6
 EXPONENT_BIAS = 512
 MIN_BIT_COUNT = 24  # In commit files, and for embeddings without `training.exchange_bits`.
@@ -59,10 +64,17 @@ def has_block_exponents(header: int) -> bool:
 
 
 @inline_kernel
+def is_expansion(header: int) -> bool:
+    return header & BIT_COUNT_MASK == EXPANSION_BIT_COUNT
+
+
+@inline_kernel
 def get_encoded_size(header: int, width: int) -> int:
     bit_count = header & BIT_COUNT_MASK
     if bit_count <= FLOAT64_HEADER:
         return width * 4 << bit_count
+    if bit_count == EXPANSION_BIT_COUNT:
+        return 8 * width * (header >> EXPONENT_SHIFT)
     size = ((width + LANE_COUNT - 1) >> 4) * 2 * bit_count * (bit_count != ABSENT_HEADER)
     return size + ((width + BLOCK_LANE_COUNT - 1) >> 5) * has_block_exponents(header)
 

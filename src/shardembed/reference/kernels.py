@@ -6,7 +6,13 @@ from numpy.typing import NDArray
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.simd import LANE_COUNT
-from shardembed.numerics.codec import prefetch_range
+from shardembed.numerics.codec import FLOAT32_HEADER, prefetch_range
+from shardembed.numerics.expansions import (
+    add_to_expansion,
+    allocate_terms,
+    is_exact_sum,
+    round_expansion,
+)
 from shardembed.numerics.pooling import PREFETCH_DISTANCE, load_widened
 from shardembed.numerics.rows import mix_bits
 
@@ -46,6 +52,32 @@ def assign_slots(
     return slot_count
 
 
+@inline_kernel
+def replace_inexact_sums(
+    slots: NDArray[np.int64],
+    gradient_addresses: NDArray[np.int64],
+    sum_indices: NDArray[np.int32],
+    sums: NDArray[np.float64],
+    is_exact: NDArray[np.bool_],
+) -> None:
+    """Compute each row of `sums` that is not `is_exact` again, as an expansion."""
+    # The lookups of each such sum form a linked list.
+    last_lookups, previous_lookups = np.full(len(is_exact), EMPTY), np.empty_like(slots)
+    for lookup in range(len(slots)):
+        index = sum_indices[slots[lookup]]
+        if not is_exact[index]:
+            previous_lookups[lookup], last_lookups[index] = last_lookups[index], lookup
+    width, header = sums.shape[1], int(np.int64(FLOAT32_HEADER))
+    terms = allocate_terms(width)
+    for index in range(len(is_exact)):
+        lookup, term_count = last_lookups[index], int(np.int64(0))
+        while lookup != EMPTY:
+            address, lookup = gradient_addresses[lookup], previous_lookups[lookup]
+            term_count = add_to_expansion(terms, term_count, address, header, width)
+        if term_count:
+            round_expansion(terms, term_count, simd.get_address(sums[index]), width)
+
+
 @kernel
 def sum_gradients_by_slot(
     slots: NDArray[np.int64],
@@ -58,7 +90,7 @@ def sum_gradients_by_slot(
     `sum_indices` has one entry per slot, which is EMPTY before and after the call.
     """
     distinct_slots = np.empty(len(slots), np.int64)
-    count, width = 0, sums.shape[1]
+    count, width, is_exact = 0, sums.shape[1], np.ones(len(sums), np.bool_)
     for lookup in range(len(slots)):
         upcoming = min(lookup + PREFETCH_DISTANCE, len(slots) - 1)
         prefetch_range(gradient_addresses[upcoming], 4 * width)
@@ -72,8 +104,13 @@ def sum_gradients_by_slot(
         for column in range(0, width, LANE_COUNT):
             total = load_widened(gradient_addresses[lookup], column, width)
             if not is_first:
-                total += simd.load_prefix(output + 8 * column, np.float64, width - column)
+                previous = simd.load_prefix(output + 8 * column, np.float64, width - column)
+                values, total = total, previous + total
+                if not is_exact_sum(previous, values, total):
+                    is_exact[sum_indices[slot]] = False
             simd.store_prefix(output + 8 * column, total, width - column)
+    if not is_exact.all():
+        replace_inexact_sums(slots, gradient_addresses, sum_indices, sums, is_exact[:count])
     for index in range(count):
         sum_indices[distinct_slots[index]] = EMPTY
     return distinct_slots[:count]

@@ -5,7 +5,6 @@ Micro-batches run in order. Threads only pool their inputs, and work on separate
 """
 
 import functools
-import itertools
 import logging
 import math
 import os
@@ -13,7 +12,7 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -51,49 +50,25 @@ from shardembed.export.rows import RowChunk, build_sparse_source, get_table_regi
 from shardembed.export.verdict import Candidate, publish_candidate
 from shardembed.export.warm_start import WarmStart, read_warm_start_index
 from shardembed.export.writer import check_output, write_export
-from shardembed.models.element_scales import (
-    can_need_scales,
-    count_scales,
-    drop_needless_scales,
-    has_scales,
-    load_exponent_limits,
-    store_exponent_limits,
-)
 from shardembed.models.environment import apply_arithmetic_environment
 from shardembed.models.grouped_auc import GroupedScores
 from shardembed.models.metrics import EvaluationResult, MetricAccumulator
-from shardembed.models.row_scales import RowScales
 from shardembed.models.skipped_samples import count_empty_micro_batches
-from shardembed.models.step_decision import (
-    AttemptBounds,
-    decide_attempt,
-    find_max_input,
-    find_max_length,
-    list_mean_features,
-)
 from shardembed.models.vectors import ReusableBuffer, index_engine_vectors
-from shardembed.numerics.buffer_exponents import ScaleReports
 from shardembed.numerics.clipping import compute_clipped_divisor, sum_dense_squares
+from shardembed.numerics.dense_sums import DenseSums, round_dense_sums
 from shardembed.numerics.digest import format_digest, hash_rows
-from shardembed.numerics.gradient_exponents import (
-    MIN_EXPONENT,
-    advance_progress,
-    get_initial_exponents,
-    round_loss,
-)
-from shardembed.numerics.gradients import build_feature_arrays, round_vector_gradients
+from shardembed.numerics.gradients import check_finite_gradients
 from shardembed.numerics.learning_rate import compute_rate_factor
 from shardembed.numerics.optimizers import apply_row_gradients
 from shardembed.numerics.pooling import pool_rows
+from shardembed.numerics.progress import advance_progress, round_loss
 from shardembed.reference.kernels import sum_gradients_by_slot
 from shardembed.reference.table import SparseTable
 from shardembed.system.linux import get_core_count
 from shardembed.telemetry.summary import Summary
 
 MAX_THREAD_COUNT = 4
-
-if TYPE_CHECKING:
-    from shardembed.models.runner import MicroBatchResult
 
 logger = logging.getLogger(__name__)
 
@@ -137,11 +112,8 @@ class ReferenceTrainer:
         state_width = self.layouts[-1].get_state_width(self.layouts[-1].width)
         self.dense_state = np.zeros((dense_layout.row_count, state_width), np.float32)
         self.progress = TrainingProgress()
-        self.redo_count = 0
-        self._features = build_feature_arrays(job)
-        self._dense_sums = np.zeros(self.dense_values.shape)
-        self._scale_reports = ScaleReports.create_zeros(dense_layout.buffer_value_count)
-        self._mean_features = list_mean_features(job)
+        micro_batch_count = math.ceil(job.training.batch_size / job.training.micro_batch_size)
+        self._dense_sums = DenseSums.create_zeros(dense_layout.row_count, micro_batch_count)
         self._vector_buffer, self._sum_buffer = ReusableBuffer(), SumBuffer()
         self._executor = ThreadPoolExecutor(min(MAX_THREAD_COUNT, get_core_count()))
         self.warm_start_index: ExportIndex | None = None
@@ -158,41 +130,17 @@ class ReferenceTrainer:
 
     def run_step(self, batch: SampleBatch) -> None:
         """Train on one global batch."""
-        step, layout = self.progress.step, self.runner.layout
         micro_batch_count = math.ceil(batch.sample_count / self.job.training.micro_batch_size)
         if self._is_interleaved:
-            order = compute_interleaved_order(self.job, step, batch.sample_count)
+            order = compute_interleaved_order(self.job, self.progress.step, batch.sample_count)
             batch = permute_batch(batch, order)
         lookups = self._find_rows(batch)
-        exponents = self.progress.gradient_exponents or get_initial_exponents(len(layout.tensors))
-        max_mean_length = find_max_length(batch, self._mean_features)
-        max_input, scales = find_max_input(batch) * can_need_scales(self.job), None
-        limits = load_exponent_limits(layout, self.progress.exponent_limits)
-        for is_redo in itertools.chain([False], itertools.repeat(True)):
-            loss_sum, magnitudes = self._compute_gradients(batch, lookups, exponents, scales)
-            entries = self._scale_reports.take_pending()
-            must_redo, exponents, needs_scales = decide_attempt(
-                layout,
-                exponents,
-                AttemptBounds(magnitudes, max_mean_length, max_input, entries),
-                self._scale_reports,
-                step,
-                batch.sample_count,
-                self.job.training.micro_batch_size,
-                is_redo,
-                limits,
-                has_scales(scales),
-            )
-            if not must_redo:
-                break
-            self.redo_count += 1
-            if needs_scales:
-                scales = self._measure_element_scales(batch, lookups, exponents, limits)
-        progress = advance_progress(self.progress, batch.sample_count, loss_sum, exponents)
+        loss_sum = self._compute_gradients(batch, lookups)
+        progress = advance_progress(self.progress, batch.sample_count, loss_sum)
         self._update_tables(lookups, batch.sample_count)
         micro_batch_count -= count_empty_micro_batches(batch, self.job.training.micro_batch_size)
         self._update_dense_rows(batch.sample_count, max(micro_batch_count, 1))
-        self.progress = replace(progress, exponent_limits=store_exponent_limits(limits))
+        self.progress = progress
 
     def evaluate(
         self, batches: Iterable[SampleBatch], groups: GroupedScores | None = None
@@ -265,7 +213,8 @@ class ReferenceTrainer:
         self.progress = TrainingProgress(adam_step_offsets=warm_start.adam_step_offsets)
 
     def _find_rows(self, batch: SampleBatch) -> Lookups:
-        first_features = np.searchsorted(self._features.table_indices, range(len(self.layouts)))
+        features = self.runner.features
+        first_features = np.searchsorted(features.table_indices, range(len(self.layouts)))
         bounds = batch.offsets[first_features * batch.sample_count].tolist()
         slots, row_addresses, vector_addresses = np.empty((3, len(batch.ids)), np.int64)
         table_ranges = list(map(slice, bounds, bounds[1:]))
@@ -283,7 +232,7 @@ class ReferenceTrainer:
         memory = self._vector_buffer.get_array(index_engine_vectors(spec, batch).value_starts[-1])
         # The dense model never reads IDs, so they can carry each lookup's index in the batch.
         numbered = batch._replace(ids=np.arange(len(batch.ids)))
-        parts, part_vectors = [], []
+        features, parts, part_vectors = self.runner.features, [], []
         for start in range(0, batch.sample_count, size):
             parts.append(slice_batch(numbered, start, min(start + size, batch.sample_count)))
             value_count = index_engine_vectors(spec, parts[-1]).value_starts[-1]
@@ -292,78 +241,23 @@ class ReferenceTrainer:
 
         def pool_part(part: SampleBatch, vectors: NDArray[np.float32]) -> MicroBatch:
             rows, addresses = lookups.row_addresses[part.ids], np.empty_like(part.ids)
-            pool_rows(rows, part.offsets, part.sample_count, self._features, vectors, addresses)
+            pool_rows(rows, part.offsets, part.sample_count, features, vectors, addresses)
             lookups.vector_addresses[part.ids] = addresses
             return part, vectors
 
         return self._executor.map(pool_part, parts, part_vectors)
 
-    def _measure_element_scales(
-        self,
-        batch: SampleBatch,
-        lookups: Lookups,
-        exponents: tuple[int, ...],
-        limits: NDArray[np.int64],
-    ) -> NDArray[np.uint8]:
-        scales = np.zeros(count_scales(self.dense_layout), np.uint8)
+    def _compute_gradients(self, batch: SampleBatch, lookups: Lookups) -> float:
+        """Replace the vectors by their rounded gradients, sum the others, and return the loss."""
+        runner, step, loss_sum = self.runner, self.progress.step, 0.0
+        is_non_finite = np.zeros(1 + len(runner.layout.tensors), np.bool_)
+        self._dense_sums.terms[0].fill(0)
         for index, (part, vectors) in enumerate(self._iterate_micro_batches(batch, lookups)):
-            result = self.runner.train_micro_batch(part, vectors, self.progress.step, index)
-            self.runner.measure_element_scales(result, scales)
-            rows = RowScales(self.job, part._replace(ids=batch.ids[part.ids]), scales)
-            self._round_vectors(part, result, MIN_EXPONENT)
-            rows.measure_gradients(result.vector_gradients)
-        drop_needless_scales(
-            self.dense_layout,
-            scales,
-            exponents,
-            limits,
-            self.job.optimizer,
-            self.progress.step,
-            batch.sample_count,
-        )
-        return scales
-
-    def _compute_gradients(
-        self,
-        batch: SampleBatch,
-        lookups: Lookups,
-        exponents: tuple[int, ...],
-        element_scales: NDArray[np.uint8] | None,
-    ) -> tuple[float, NDArray[np.float64]]:
-        """Replace the vectors by their rounded gradients, and return the loss and magnitudes."""
-        self._dense_sums.fill(0)
-        magnitudes, loss_sum = np.zeros(len(exponents)), 0.0
-        for index, (part, vectors) in enumerate(self._iterate_micro_batches(batch, lookups)):
-            result = self.runner.train_micro_batch(
-                part, vectors, self.progress.step, index, gradient_output=vectors
-            )
-            self.runner.accumulate_dense_gradients(
-                result,
-                exponents[1:],
-                self._dense_sums,
-                magnitudes[1:],
-                self._scale_reports,
-                element_scales=element_scales,
-            )
-            if has_scales(element_scales):
-                magnitude = self._round_vectors(part, result, MIN_EXPONENT)
-                rows = RowScales(self.job, part._replace(ids=batch.ids[part.ids]), element_scales)
-                rows.round_gradients(vectors)
-            else:
-                magnitude = self._round_vectors(part, result, exponents[0])
-            magnitudes[0] = max(magnitudes[0], magnitude)
+            result = runner.train_micro_batch(part, vectors, step, index, gradient_output=vectors)
+            runner.accumulate_gradients(part, result, self._dense_sums, is_non_finite)
             loss_sum += round_loss(result.loss_sum)
-        return loss_sum, magnitudes
-
-    def _round_vectors(self, part: SampleBatch, result: "MicroBatchResult", exponent: int) -> float:
-        return round_vector_gradients(
-            result.vector_gradients,
-            part.offsets,
-            part.sample_count,
-            self._features,
-            exponent,
-            result.vector_magnitudes,
-        )
+        check_finite_gradients(is_non_finite, step, runner.layout.tensor_names)
+        return loss_sum
 
     def _update_tables(self, lookups: Lookups, sample_count: int) -> None:
         def update_table(table: SparseTable, table_range: slice) -> None:
@@ -381,16 +275,16 @@ class ReferenceTrainer:
         list(self._executor.map(update_table, self.tables, lookups.table_ranges))
 
     def _update_dense_rows(self, sample_count: int, micro_batch_count: int) -> None:
-        layout = self.runner.layout
+        layout, dense_sums = self.runner.layout, round_dense_sums(self._dense_sums)
         parameter_divisor: float = sample_count
         if (max_norm := self.job.training.max_gradient_norm) is not None:
-            limbs = sum_dense_squares(self._dense_sums[: layout.buffer_row_start])
+            limbs = sum_dense_squares(dense_sums[: layout.buffer_row_start])
             parameter_divisor = compute_clipped_divisor(limbs, sample_count, float(max_norm))
         for start, stop, divisor, is_buffer in (
             (0, layout.buffer_row_start, parameter_divisor, False),
             (layout.buffer_row_start, layout.constant_row_start, micro_batch_count, True),
         ):
-            rows, sums = np.arange(start, stop), self._dense_sums[start:stop]
+            rows, sums = np.arange(start, stop), dense_sums[start:stop]
             self._apply_gradients(
                 len(self.tables),
                 divisor,

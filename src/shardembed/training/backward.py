@@ -1,8 +1,8 @@
-"""The nodes of one attempt at a step's gradients.
+"""The nodes that compute and send a step's gradients.
 
 Model tasks and gradients of different rounds overlap. After the last micro-batch, a summary and the
 dense gradients overtake the queued embedding gradients. From the summaries all hosts learn whether
-the step's sums are exact, before any row is written.
+the gradients are finite, before any row is written.
 """
 
 import contextlib
@@ -11,27 +11,14 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.config.job import OptimizersConfig
 from shardembed.data.batch import SampleBatch
 from shardembed.engine.graph import Node
 from shardembed.engine.task import Task
-from shardembed.errors import NumericError
+from shardembed.exchange.dense_expansions import redirect_spilled_rows, select_group_sources
 from shardembed.exchange.graph import Dependencies, ExchangeGraph, Transfer
-from shardembed.models.element_scales import (
-    drop_needless_scales,
-    has_scales,
-    merge_scales,
-    store_exponent_limits,
-)
 from shardembed.models.layout import DenseLayout
 from shardembed.models.skipped_samples import count_empty_micro_batches
-from shardembed.models.step_decision import (
-    AttemptBounds,
-    decide_attempt,
-    find_max_input,
-    find_max_length,
-)
-from shardembed.numerics.buffer_exponents import merge_entries
+from shardembed.numerics.gradients import check_finite_gradients
 from shardembed.system.addresses import ArenaOffset
 from shardembed.training import priorities
 from shardembed.training.compiled_nodes import CompiledModelNodes
@@ -47,76 +34,62 @@ from shardembed.training.summary_nodes import SummaryNodes
 
 
 class GradientState(NamedTuple):
-    """What the attempts of all steps share."""
+    """What all steps share."""
 
     indexing: IndexNodes
     marked: Node[CommitFlags]
     dense_layout: DenseLayout
     micro_batch_size: int
-    mean_features: NDArray[np.int64]
     vector_buffer: ArenaOffset  # The model's inputs, and then their gradients.
-    exponents: NDArray[np.int64]  # For the next attempt.
     sums: GradientSums
     compiled_model: CompiledModelNodes | None
     deferred_products: DeferredProducts | None
     balancer: LoadBalancer | None
-    # Empty unless `can_need_scales`. The merged result of an attempt that measures them.
-    element_scales: NDArray[np.uint8]
-    exponent_limits: NDArray[np.int64]
-    optimizers: OptimizersConfig
-    redo_flag: int
-    scale_flag: int  # Set instead of `redo_flag` if the step needs element scales.
     pause_flag: int
 
 
 class StepOutcome(NamedTuple):
     loss_sum: float
-    exponents: tuple[int, ...]
-    must_redo: bool
-    needs_scales: bool
     is_snapshot_due: bool
     is_local_snapshot_due: bool
     commit_flags: CommitFlags
-    empty_micro_batch_count: int = 0
-    exponent_limits: tuple[int, ...] = ()
+    empty_micro_batch_count: int
 
 
-class AttemptNodes:
+class GradientNodes:
     def __init__(
-        self, graph: ExchangeGraph, state: GradientState, started: Node, inputs: list[Dependencies]
+        self, graph: ExchangeGraph, state: GradientState, inputs: list[Dependencies]
     ) -> None:
         self._state, index = state, state.indexing
-        self._is_redo = started is not index.indexed
+        self._routing, started = graph.routing, index.indexed
         model_rounds, summed = self._add_model(graph, inputs)
         self.model_finished = model_rounds[-1]
         self.rounds: list[Transfer] = []
         for round_index, finished in enumerate(model_rounds):
             lists = ("gradients", index.gradients, round_index, priorities.GRADIENTS)
             self.rounds.append(graph.add_round(*lists, started, [finished], self.rounds))
-        is_measuring = state.sums.measured_scales is not None
         self.summaries = SummaryNodes(
             graph,
             [summed, state.marked],
-            SCALAR_COUNT + len(state.exponents),
+            SCALAR_COUNT + len(state.sums.is_non_finite),
             self._take_summary,
-            self._store_scales if is_measuring else self._decide_step,
+            self._decide_step,
             state.balancer,
-            merge_scales if is_measuring else merge_entries,
         )
         summarized, self.decided = self.summaries.sent, self.summaries.decided
         dense = ("dense_gradients", index.gradients, len(inputs), 0, priorities.DENSE_GRADIENTS)
-        self.dense = graph.add_all_to_all(*dense, started, [summarized], is_dense=True)
+        self.dense = graph.add_all_to_all(
+            *dense, started, [summarized], is_gradient=True, is_dense=True
+        )
 
-    def add_clearing(
-        self, graph: ExchangeGraph, dependencies: Dependencies, is_required: bool = False
-    ) -> Node:
-        """Compiled tasks overwrite the sums. `is_required` clears them for other tasks."""
+    def add_clearing(self, graph: ExchangeGraph, dependencies: Dependencies) -> Node:
+        """Compiled tasks overwrite the sums. Other tasks need them cleared."""
         return graph.add_node(
             "clear_dense_sums",
             dependencies,
             self._clear_dense_sums,
             priority=priorities.CLEAR_DENSE_SUMS,
-            task_count=0 if self._state.compiled_model and not is_required else graph.worker_count,
+            task_count=0 if self._state.compiled_model else graph.worker_count,
         )
 
     def _add_model(
@@ -154,98 +127,52 @@ class AttemptNodes:
         products = state.deferred_products
         deferral = products.defer_products(task, index) if products else contextlib.nullcontext()
         index += state.indexing.get_first_position(task) // state.micro_batch_size
-        exponents = state.exponents.tolist()
         with deferral:
-            compute_gradients(
-                task.context, batch, vectors, step_input.step, index, exponents, state.sums
-            )
+            compute_gradients(task.context, batch, vectors, step_input.step, index, state.sums)
 
     def _clear_dense_sums(self, task: Task) -> None:
-        sums = self._state.sums
-        start, stop = (
-            len(sums.dense_sums) * part // len(sums.loss_sums)
-            for part in (task.index, task.index + 1)
-        )
-        sums.dense_sums[start:stop].view(np.uint8).fill(0)
+        rows, task_count = self._state.sums.dense_sums.terms[0], len(self._state.sums.loss_sums)
+        start, stop = (len(rows) * part // task_count for part in (task.index, task.index + 1))
+        rows[start:stop].view(np.uint8).fill(0)
+
+    def _redirect_spilled_rows(self, task: Task) -> None:
+        """Each dense row is read once: for a message, or for an update on this host."""
+        index, sums = self._state.indexing, self._state.sums.dense_sums
+        dense_round = self._routing.round_count
+        for outgoing, groups_per_round in (
+            (task.get_result(index.requester).gradients, self._routing.channel_count),
+            (task.get_result(index.indexed).updates, 1),
+        ):
+            start = dense_round * groups_per_round
+            sources = select_group_sources(outgoing, start, start + groups_per_round)
+            redirect_spilled_rows(sums, sources, task.scope)
 
     def _take_summary(self, task: Task) -> StepSummary:
+        """Also complete the dense sums, all of whose readers depend on this task."""
         state, sums = self._state, self._state.sums
-        batch, entries = task.get_result(state.indexing.batch), sums.scale_reports.take_pending()
-        if sums.measured_scales is not None:
-            entries = sums.measured_scales.max(axis=0).view(np.int64)
-            sums.measured_scales.fill(0)
-        summary = StepSummary(
-            loss_sum=sums.loss_sums.sum(),
-            commit_flags=task.get_result(self._state.marked),
-            bounds=AttemptBounds(
-                sums.magnitudes.max(axis=0),
-                find_max_length(batch, state.mean_features),
-                find_max_input(batch) if len(state.element_scales) else 0.0,
-                entries,
-            ),
-            empty_micro_batch_count=count_empty_micro_batches(batch, state.micro_batch_size)
-            if state.dense_layout.buffer_value_count
-            else 0,
-        )
-        sums.magnitudes.fill(0)
+        if sums.dense_sums.is_spilled.any():
+            self._redirect_spilled_rows(task)
+        empty_count = 0
+        if state.dense_layout.buffer_value_count:
+            batch = task.get_result(state.indexing.batch)
+            empty_count = count_empty_micro_batches(batch, state.micro_batch_size)
+        loss_sum = sums.loss_sums.sum()
         sums.loss_sums.fill(0)
-        return summary
-
-    def _store_scales(self, task: Task) -> StepOutcome:
-        state, summary = self._state, self.summaries.get_summary(task)
-        state.element_scales[:] = summary.bounds.scale_entries.view(np.uint8)
-        exponents = tuple(state.exponents.tolist())
-        step_input: StepInput = task.get_result(state.indexing.input)
-        drop_needless_scales(
-            state.dense_layout,
-            state.element_scales,
-            exponents,
-            state.exponent_limits,
-            state.optimizers,
-            step_input.step,
-            step_input.sample_count,
-        )
-        return StepOutcome(0.0, exponents, True, True, False, False, summary.commit_flags)
+        return StepSummary(loss_sum, task.get_result(state.marked), sums.is_non_finite, empty_count)
 
     def _decide_step(self, task: Task) -> StepOutcome:
         state = self._state
         step_input: StepInput = task.get_result(state.indexing.input)
         summary = self.summaries.get_summary(task)
-        must_redo, exponents, needs_scales = decide_attempt(
-            state.dense_layout,
-            state.exponents.tolist(),
-            summary.bounds,
-            state.sums.scale_reports,
-            step_input.step,
-            step_input.sample_count,
-            state.micro_batch_size,
-            self._is_redo,
-            state.exponent_limits,
-            has_scales(state.sums.element_scales),
+        check_finite_gradients(
+            summary.is_non_finite, step_input.step, state.dense_layout.tensor_names
         )
-        state.exponents[:] = exponents
-        if must_redo and self._is_redo:
-            raise NumericError(
-                f"step {step_input.step}: the model returned other gradients for the same input"
-            )
-        is_snapshot_due = not must_redo and self._decide_snapshot(step_input, summary)
-        flags = summary.commit_flags
+        is_snapshot_due, flags = self._decide_snapshot(step_input, summary), summary.commit_flags
         is_local_due = flags.requests_local_snapshot and not flags.is_commit_running
-        must_pause = not must_redo and (
-            is_snapshot_due or is_local_due or step_input.is_evaluation_scheduled
-        )
-        redo_flag = state.scale_flag if needs_scales else state.redo_flag
-        task.set_flag(redo_flag * must_redo | state.pause_flag * must_pause)
+        must_pause = is_snapshot_due or is_local_due or step_input.is_evaluation_scheduled
+        task.set_flag(state.pause_flag * must_pause)
         return StepOutcome(
-            summary.loss_sum,
-            exponents,
-            must_redo,
-            needs_scales,
-            is_snapshot_due,
-            is_local_due,
-            flags,
-            summary.empty_micro_batch_count,
-            store_exponent_limits(state.exponent_limits),
+            summary.loss_sum, is_snapshot_due, is_local_due, flags, summary.empty_micro_batch_count
         )
 
     def _decide_snapshot(self, step_input: StepInput, summary: StepSummary) -> bool:

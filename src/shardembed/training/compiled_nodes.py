@@ -66,7 +66,7 @@ def build_task_error(iteration: int, detail: int) -> Exception:
 
 
 class CompiledModelNodes:
-    """The buffers and the sample description that all attempts at a step share."""
+    """The buffers and the sample description that all rounds of a step share."""
 
     def __init__(
         self,
@@ -74,7 +74,6 @@ class CompiledModelNodes:
         job: Job,
         index: IndexNodes,
         vector_buffer: ArenaOffset,
-        exponents: np.ndarray,
         sums: GradientSums,
     ) -> None:
         scope, spec = graph.scope, ModelSpec(job)
@@ -106,11 +105,12 @@ class CompiledModelNodes:
             activations=self._activations.offset,
             gradients=scope.create_zeros(np.uint8, graph.worker_count, gradient_bytes),
             gradient_bytes=gradient_bytes,
-            exponents=exponents,
             feature_count=len(job.features),
             has_pooling_weights=spec.has_pooling_weights,
-            dense_sums=sums.dense_sums,
-            magnitudes=sums.magnitudes,
+            **sums.dense_sums._asdict(),
+            max_term_count=len(sums.dense_sums.terms),
+            value_count=sums.dense_sums.spill_counts.size,
+            is_non_finite=sums.is_non_finite,
             loss_sums=sums.loss_sums,
             **{
                 name: scope.copy_array(value) if isinstance(value, np.ndarray) else value

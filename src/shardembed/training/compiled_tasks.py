@@ -15,7 +15,7 @@ from shardembed.jit.addresses import view_memory
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.records import Record, define_record, view_element, view_record
 from shardembed.models.kernels.deepfm import VISIT, add_group_vectors, start_group_sums
-from shardembed.models.kernels.gradients import add_rounded_values, compute_cross_entropy
+from shardembed.models.kernels.gradients import compute_cross_entropy
 from shardembed.models.kernels.interaction import apply_pooling_weights, index_vectors
 from shardembed.models.kernels.network import (
     NETWORK,
@@ -28,8 +28,9 @@ from shardembed.models.kernels.network import (
 )
 from shardembed.models.kernels.passes import backpropagate_logits, compute_logits
 from shardembed.models.kernels.weight_gradients import add_weight_gradients, count_panel_rows
-from shardembed.numerics.gradient_exponents import round_loss
+from shardembed.numerics.dense_sums import Accumulator, add_dense_values
 from shardembed.numerics.gradients import FeatureArrays, round_vector_gradients
+from shardembed.numerics.progress import round_loss
 from shardembed.system.addresses import Address
 from shardembed.training.group_pooling import CHUNK_BYTES, pool_vectors
 
@@ -47,9 +48,8 @@ MODEL_SETTINGS = define_record(
     "activations",
     "gradients",  # `gradient_bytes` for each worker.
     "gradient_bytes",
-    "exponents",
-    "dense_sums",
-    "magnitudes",
+    *Accumulator._fields,
+    "is_non_finite",
     "loss_sums",
     "feature_count",
     *FeatureArrays._fields,
@@ -95,9 +95,15 @@ def locate_micro_batch(worker: Record, index: int) -> MicroBatch:
 
 
 @inline_kernel
-def view_magnitudes(worker: Record, settings: Record, batch: MicroBatch) -> NDArray[np.float64]:
-    start = worker.index * (1 + 2 * get_network(batch).layer_count)
-    return view_array(worker.instance, settings.magnitudes + 8 * start, np.float64)
+def report_non_finite(instance: int, index: int) -> None:
+    """Set the flag `index` of `check_finite_gradients`."""
+    view_array(instance, get_settings(instance).is_non_finite, np.bool_)[index] = True
+
+
+@inline_kernel
+def get_accumulator(base: Address, settings: Record) -> Accumulator:
+    arrays = (base + settings.terms, base + settings.spill_counts, base + settings.is_spilled)
+    return Accumulator(*arrays, settings.max_term_count, settings.value_count)
 
 
 @inline_kernel
@@ -205,24 +211,19 @@ def train_micro_batch(worker_address: Address) -> int:
         apply_pooling_weights(vectors, values, *weighting, not has_weights)
     add_group_vectors(batch, value_address, visits[summed_count:], NO_CHUNK)
     logit_gradients = compute_loss(worker, batch, first_sample)
-    exponent = view_array(instance, settings.exponents, np.int64)[0]
-    rounding = (exponent, 0 if has_weights else features.gradient_bit_count)
-    vector_magnitudes = backpropagate_logits(
+    is_rounded = backpropagate_logits(
         batch,
         batch.sample_count,
         logit_gradients,
         value_address,
         gradient_address,
         visits,
-        rounding,
+        0 if has_weights else features.gradient_bit_count,
     )
     if has_weights:
         apply_pooling_weights(vectors, gradients, *weighting, has_weights)
-    bound = round_vector_gradients(
-        vectors, offsets, batch.sample_count, features, exponent, vector_magnitudes
-    )
-    magnitudes = view_magnitudes(worker, settings, batch)
-    magnitudes[0] = max(magnitudes[0], bound)
+    if not (is_rounded or round_vector_gradients(vectors, offsets, batch.sample_count, features)):
+        report_non_finite(instance, 0)
     return TASK_FINISHED
 
 
@@ -241,25 +242,22 @@ def sum_dense_gradients(worker_address: Address) -> int:
     batch = locate_micro_batch(worker, 0)
     full_count, remainder = divmod(samples.sample_count, batch.sample_count)
     tile_count = full_count * count_tiles(batch.sample_count) + count_tiles(remainder)
-    exponents = view_array(instance, settings.exponents, np.int64)
-    magnitudes, row_count = view_magnitudes(worker, settings, batch), 0
-    sums = get_engine(instance).base + settings.dense_sums
+    sums, row_count = get_accumulator(get_engine(instance).base, settings), 0
     for index in range(get_network(batch).layer_count):
         row_count += count_panel_rows(get_layer(batch, index))
     start, stop = row_count * worker.task // task_count, row_count * (worker.task + 1) // task_count
     for index in range(get_network(batch).layer_count):
         layer, weight, bias = get_layer(batch, index), 2 * index + 1, 2 * index + 2
-        target = (exponents[weight], sums + 8 * layer.weight, tile_count > 0)
-        magnitude = add_weight_gradients(batch, tile_count, index, start, stop, *target)
-        magnitudes[weight] = max(magnitudes[weight], magnitude)
+        target = (sums, layer.weight, tile_count > 0)
+        if not add_weight_gradients(batch, tile_count, index, start, stop, *target):
+            report_non_finite(instance, weight)
         start, stop = start - count_panel_rows(layer), stop - count_panel_rows(layer)
         if worker.task < task_count - 1:
             continue
-        bias_sums = view_memory(sums + 8 * layer.bias, layer.output_width, np.float64)
-        bias_sums.fill(0)
+        view_memory(sums.terms + 8 * layer.bias, layer.output_width, np.float64).fill(0)
         for micro_batch in range(full_count + (remainder > 0)):
             address = locate_micro_batch(worker, micro_batch).activations + layer.bias_gradient
             gradient = view_memory(address, layer.output_width, np.float32)
-            magnitude = add_rounded_values(gradient, exponents[bias], bias_sums)
-            magnitudes[bias] = max(magnitudes[bias], magnitude)
+            if not add_dense_values(gradient, sums, layer.bias):
+                report_non_finite(instance, bias)
     return TASK_FINISHED

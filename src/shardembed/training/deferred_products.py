@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.job import Job
+from shardembed.config.tables import DENSE_ROW_WIDTH
 from shardembed.data.batch import SampleBatch
 from shardembed.engine.graph import Node
 from shardembed.engine.task import Task
@@ -24,6 +25,7 @@ from shardembed.models.kernels.network import BLOCK_ROWS, MASK_BITS, MicroBatch
 from shardembed.models.kernels.weight_gradients import add_weight_gradients
 from shardembed.models.layout import DenseLayout
 from shardembed.models.network import SeparateLayers
+from shardembed.numerics.dense_sums import Accumulator
 from shardembed.system.arena import GrowingBuffer
 from shardembed.training import priorities
 from shardembed.training.compiled_nodes import count_weight_tasks
@@ -59,10 +61,9 @@ class DeferredProducts:
         job: Job,
         layout: DenseLayout,
         requester: Node[RequesterIndex],
-        exponents: NDArray[np.int64],
         sums: GradientSums,
     ) -> None:
-        self._requester, self._exponents, self._sums = requester, exponents, sums
+        self._requester, self._sums = requester, sums
         self._indices = select_deferred_tensors(job, layout)
         self._tensors = [layout.tensors[index] for index in self._indices]
         self._names = [tensor.name for tensor in self._tensors]
@@ -109,10 +110,10 @@ class DeferredProducts:
         inputs: list[tuple[SampleBatch, NDArray[np.float32]]],
     ) -> None:
         """Do as `compute_gradients` in `defer_products`, for each of `inputs`."""
-        context, exponents = task.context, self._exponents.tolist()
+        context = task.context
         results = context.runner.train_merged_micro_batches(inputs, self._names)
         for position, (result, operands) in enumerate(results):
-            add_gradients(context, inputs[position][0], result, step, exponents, self._sums)
+            add_gradients(context, inputs[position][0], result, step, self._sums)
             self._add_operands(task, first_index + position, operands)
 
     def _add_operands(
@@ -132,10 +133,9 @@ class DeferredProducts:
             if tiles is not None and is_full and is_single_chain(gradients, inputs):
                 self._store_operands(tiles, layer, gradients.numpy(), inputs.numpy())
                 continue
-            index, sums = 1 + self._indices[layer], self._get_tensor_sums(layer)
-            values, exponent = gradients.mm(inputs).numpy().ravel(), int(self._exponents[index])
-            magnitude = add_shared_values(values, exponent, sums, self._sums.locks)
-            self._record_magnitude(task, index, magnitude)
+            values = gradients.mm(inputs).numpy().ravel()
+            if not add_shared_values(values, *self._locate_sums(layer), self._sums.locks):
+                self._sums.is_non_finite[1 + self._indices[layer]] = True
 
     def _store_operands(
         self, tiles: NDArray[np.uint8], layer: int, gradients: NDArray[Any], inputs: NDArray[Any]
@@ -158,16 +158,11 @@ class DeferredProducts:
         total = sum(network.panel_row_counts)
         start, stop = (total * part // self._task_count for part in (task.index, task.index + 1))
         for layer, row_count in enumerate(network.panel_row_counts):
-            index, sums = 1 + self._indices[layer], self._get_tensor_sums(layer).ctypes.data
-            rows = (layer, start, stop, int(self._exponents[index]), sums)
-            self._record_magnitude(
-                task, index, add_weight_gradients(batch, tile_count, *rows, False)
-            )
+            rows = (layer, start, stop, *self._locate_sums(layer))
+            if not add_weight_gradients(batch, tile_count, *rows, False):
+                self._sums.is_non_finite[1 + self._indices[layer]] = True
             start, stop = start - row_count, stop - row_count
 
-    def _get_tensor_sums(self, layer: int) -> NDArray[np.float64]:
-        return self._sums.dense_sums[self._tensors[layer].row_start :].reshape(-1)
-
-    def _record_magnitude(self, task: Task, index: int, magnitude: float) -> None:
-        magnitudes = self._sums.magnitudes[task.context.worker_index]
-        magnitudes[index] = max(magnitudes[index], magnitude)
+    def _locate_sums(self, layer: int) -> tuple[Accumulator, int]:
+        first_index = self._tensors[layer].row_start * DENSE_ROW_WIDTH
+        return self._sums.dense_sums.get_accumulator(), first_index

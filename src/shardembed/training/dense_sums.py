@@ -7,18 +7,35 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.job import Job
+from shardembed.config.tables import DENSE_ROW_WIDTH
 from shardembed.jit import simd
 from shardembed.jit.atomics import LOCK_BYTES, acquire_lock, release_lock
 from shardembed.jit.compilation import inline_kernel, kernel, load_kernel
 from shardembed.models.compiled import DenseGradient, WeightGradient
-from shardembed.models.kernels.gradients import add_rounded_values
 from shardembed.models.kernels.network import MicroBatch, count_tiles, get_layer
 from shardembed.models.kernels.weight_gradients import add_weight_gradients, count_panel_rows
+from shardembed.numerics.dense_sums import Accumulator, DenseSums, add_dense_values
+from shardembed.numerics.expansions import compute_max_term_count
+from shardembed.system.arena import Scope
 
 LOCK_COUNT = 251  # A prime, since parts begin at regular distances.
 VALUES_PER_PART = 2**14
 PANEL_ROWS_PER_PART = 256
 NO_LOCKS = np.empty((0, LOCK_BYTES), np.uint8)
+
+
+def create_shared_sums(scope: Scope, row_count: int, addend_count: int) -> DenseSums:
+    """Do as `DenseSums.create_zeros` in the arena. Only term 0 is resident."""
+    arena, shape = scope.arena, (row_count, DENSE_ROW_WIDTH)
+    term_count, term_bytes = compute_max_term_count(addend_count), 8 * row_count * DENSE_ROW_WIDTH
+    offset = arena.reserve(term_count * term_bytes)
+    scope.add_blocks([offset])
+    arena.populate_pages(offset, term_bytes)
+    terms = arena.get_array(offset, np.float64, term_count, *shape)
+    terms[0].fill(0)
+    return DenseSums(
+        terms, scope.create_zeros(np.uint8, *shape), scope.create_zeros(np.bool_, row_count)
+    )
 
 
 @inline_kernel
@@ -29,52 +46,44 @@ def select_lock(locks: NDArray[np.uint8], part: int) -> int:
 
 @kernel
 def add_shared_values(
-    values: NDArray[np.float32], exponent: int, sums: NDArray[np.float64], locks: NDArray[np.uint8]
-) -> float:
-    magnitude = 0.0
+    values: NDArray[np.float32], sums: Accumulator, index: int, locks: NDArray[np.uint8]
+) -> bool:
+    is_finite = True
     for start in range(0, len(values), VALUES_PER_PART):
-        lock = select_lock(locks, simd.get_address(sums) + start)
+        lock = select_lock(locks, index + start)
         acquire_lock(lock)
-        part = values[start : start + VALUES_PER_PART]
-        magnitude = max(magnitude, add_rounded_values(part, exponent, sums[start:]))
+        is_finite &= add_dense_values(values[start : start + VALUES_PER_PART], sums, index + start)
         release_lock(lock)
-    return magnitude
+    return is_finite
 
 
 @kernel
 def add_shared_product(
-    batch: MicroBatch,
-    layer_index: int,
-    exponent: int,
-    sums: NDArray[np.float64],
-    locks: NDArray[np.uint8],
-) -> float:
-    magnitude, tile_count = 0.0, count_tiles(batch.sample_count)
+    batch: MicroBatch, layer_index: int, sums: Accumulator, index: int, locks: NDArray[np.uint8]
+) -> bool:
+    is_finite, tile_count = True, count_tiles(batch.sample_count)
     for start in range(0, count_panel_rows(get_layer(batch, layer_index)), PANEL_ROWS_PER_PART):
-        lock = select_lock(locks, simd.get_address(sums) + start)
+        lock = select_lock(locks, index + start)
         acquire_lock(lock)
-        part = (layer_index, start, start + PANEL_ROWS_PER_PART, exponent, simd.get_address(sums))
-        magnitude = max(magnitude, add_weight_gradients(batch, tile_count, *part, tile_count < 0))
+        part = (layer_index, start, start + PANEL_ROWS_PER_PART, sums, index)
+        is_finite &= add_weight_gradients(batch, tile_count, *part, tile_count < 0)
         release_lock(lock)
-    return magnitude
+    return is_finite
 
 
 def add_shared_gradient(
-    locks: NDArray[np.uint8], gradient: DenseGradient, exponent: int, sums: NDArray[np.float64]
-) -> float:
-    """Do as `add_rounded_gradient`."""
+    locks: NDArray[np.uint8], gradient: DenseGradient, sums: Accumulator, index: int
+) -> bool:
+    """Do as `add_dense_gradient`."""
     if isinstance(gradient, WeightGradient):
-        return add_shared_product(gradient.batch, gradient.layer_index, exponent, sums, locks)
-    return add_shared_values(gradient, exponent, sums, locks)
-
-
-def load_shared_value_kernel() -> None:
-    load_kernel(add_shared_values, np.empty(0, np.float32), 0, np.empty(0), NO_LOCKS)
+        return add_shared_product(gradient.batch, gradient.layer_index, sums, index, locks)
+    return add_shared_values(gradient, sums, index, locks)
 
 
 def load_shared_sum_kernels(job: Job) -> None:
-    load_shared_value_kernel()
+    batch, sums = MicroBatch(0, 0, 0, 0, 0), Accumulator(0, 0, 0, 0, 0)
+    load_kernel(add_shared_values, np.empty(0, np.float32), sums, 0, NO_LOCKS)
     if job.model.is_compiled:
-        load_kernel(add_shared_product, MicroBatch(0, 0, 0, 0, 0), 0, 0, np.empty(0), NO_LOCKS)
+        load_kernel(add_shared_product, batch, 0, sums, 0, NO_LOCKS)
     elif job.model.factory is None:  # For `deferred_products`.
-        load_kernel(add_weight_gradients, MicroBatch(0, 0, 0, 0, 0), *[0] * 6, False)
+        load_kernel(add_weight_gradients, batch, 0, 0, 0, 0, sums, 0, False)

@@ -94,7 +94,7 @@ class ModelNodes:
             part.input_slice_start,
             part.input_slice_stop,
             arena.address + self._vector_buffer,
-            context.features.row_bit_count,
+            runner.features.row_bit_count,
         )
         vectors = arena.get_array(self._vector_buffer, np.float32, part.float_stop)
         size = runner.job.training.micro_batch_size

@@ -23,6 +23,7 @@ from shardembed.exchange.requester import RequestBuilder
 from shardembed.exchange.routing import Routing
 from shardembed.jit.compilation import load_kernel
 from shardembed.numerics import clipping, optimizers
+from shardembed.numerics.dense_sums import DenseSums, take_expansions
 from shardembed.numerics.gradients import build_feature_arrays, round_vector_gradients
 from shardembed.storage.plan import Plan, TablePlan
 from shardembed.storage.pre_images import load_pre_image_kernels
@@ -113,6 +114,5 @@ def load_worker_kernels() -> None:
     optimizers.set_step_sizes(NO_RULES, 0, 1.0)
     clipping.compute_clipped_divisor(np.zeros(clipping.LIMB_COUNT, np.int64), 1, 1.0)
     batch = slice_batch(create_empty_batch(MINIMAL_JOB), 0, 0)
-    round_vector_gradients(
-        NO_FLOATS, batch.offsets, 0, build_feature_arrays(MINIMAL_JOB), 0, NO_FLOATS
-    )
+    round_vector_gradients(NO_FLOATS, batch.offsets, 0, build_feature_arrays(MINIMAL_JOB))
+    load_kernel(take_expansions, DenseSums.create_zeros(1, 1), NO_INTEGERS, np.empty((0, 0)))

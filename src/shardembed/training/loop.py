@@ -9,7 +9,7 @@ from shardembed.config.progress import TrainingProgress
 from shardembed.engine.engine import Engine, Request
 from shardembed.exchange.owner import OwnerIndex
 from shardembed.faults import reach_fault_point
-from shardembed.numerics.gradient_exponents import advance_progress
+from shardembed.numerics.progress import advance_progress
 from shardembed.training.backward import StepOutcome
 from shardembed.training.hooks import StepHooks, StepReport
 from shardembed.training.samples import SampleForwarder
@@ -75,15 +75,8 @@ class TrainingLoop:
     def _finish_step(self, request: Request) -> StepOutcome:
         engine, nodes = self._engine, self._nodes
         step_input = engine.get_result(nodes.index.input, request.iteration)
-        outcome = engine.get_result(nodes.decisions[0], request.iteration)
-        if outcome.must_redo:
-            outcome = engine.get_result(
-                nodes.decisions[1 + outcome.needs_scales], request.iteration
-            )
-        previous = replace(self._progress, exponent_limits=outcome.exponent_limits)
-        self._progress = advance_progress(
-            previous, step_input.sample_count, outcome.loss_sum, outcome.exponents
-        )
+        outcome = engine.get_result(nodes.decided, request.iteration)
+        self._progress = advance_progress(self._progress, step_input.sample_count, outcome.loss_sum)
         is_due = step_input.is_evaluation_scheduled
         self._history.record_progress(replace(self._progress, is_evaluation_due=is_due))
         reach_fault_point("step.applied", step=step_input.step, replicas=self._routing.replicas)

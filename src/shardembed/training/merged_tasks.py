@@ -1,6 +1,6 @@
 """The task kernel of a large `mlp`, whose micro-batches share each pass over the weights.
 
-Only the loss, the bound and the parameter gradients depend on the boundaries of micro-batches.
+Only the loss and the parameter gradients depend on the boundaries of micro-batches.
 """
 
 import numpy as np
@@ -30,9 +30,9 @@ from shardembed.training.compiled_tasks import (
     get_samples,
     get_settings,
     locate_micro_batch,
+    report_non_finite,
     slice_offsets,
     view_features,
-    view_magnitudes,
 )
 from shardembed.training.merged_groups import count_merged_groups
 
@@ -73,22 +73,13 @@ def train_merged_micro_batches(worker_address: Address) -> int:
         slices = (sums, references, part.input_slice_start, part.input_slice_stop)
         write_sums(base, worker.scratch, *slices, values, features.row_bit_count)
     logit_gradients = compute_loss(worker, merged, start * size)
-    exponent = view_array(instance, settings.exponents, np.int64)[0]
-    no_visits, rounding = (
-        view_array(instance, 0, VISIT)[:0],
-        (exponent, features.gradient_bit_count),
-    )
-    no_magnitudes = backpropagate_logits(
-        merged, size, logit_gradients, values, gradients, no_visits, rounding
-    )
-    magnitudes = view_magnitudes(worker, settings, merged)
+    no_visits, bit_count = view_array(instance, 0, VISIT)[:0], features.gradient_bit_count
+    backpropagate_logits(merged, size, logit_gradients, values, gradients, no_visits, bit_count)
     for index in range(start, stop):
         part = view_element(base + samples.micro_batches, index, MICRO_BATCH_INPUT)
         batch = locate_micro_batch(worker, index)
         vectors = view_array(instance, settings.vectors + 4 * part.float_start, np.float32)
         offsets = slice_offsets(instance, index * size, batch)[0]
-        bound = round_vector_gradients(
-            vectors, offsets, batch.sample_count, features, exponent, no_magnitudes
-        )
-        magnitudes[0] = max(magnitudes[0], bound)
+        if not round_vector_gradients(vectors, offsets, batch.sample_count, features):
+            report_non_finite(instance, 0)
     return TASK_FINISHED

@@ -4,24 +4,19 @@ import numpy as np
 
 from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
-from shardembed.config.tables import DENSE_ROW_WIDTH
 from shardembed.engine.graph import Dependency, Node
 from shardembed.exchange.graph import Dependencies, ExchangeGraph
 from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.requester import RequestBuilder
 from shardembed.jit.atomics import LOCK_BYTES
-from shardembed.models.element_scales import can_need_scales, count_scales, load_exponent_limits
 from shardembed.models.layout import DenseLayout
 from shardembed.models.network import has_compiled_tasks
-from shardembed.models.step_decision import list_mean_features
-from shardembed.numerics.buffer_exponents import ScaleReports
-from shardembed.numerics.gradient_exponents import get_initial_exponents
 from shardembed.system.arena import GrowingBuffer
 from shardembed.system.locks import initialize_locks
-from shardembed.training.backward import AttemptNodes, GradientState
+from shardembed.training.backward import GradientNodes, GradientState
 from shardembed.training.compiled_nodes import CompiledModelNodes
 from shardembed.training.deferred_products import DeferredProducts, select_deferred_tensors
-from shardembed.training.dense_sums import LOCK_COUNT
+from shardembed.training.dense_sums import LOCK_COUNT, create_shared_sums
 from shardembed.training.early_replies import EarlyReplyNodes, has_early_replies
 from shardembed.training.forward import add_replies
 from shardembed.training.hooks import CommitFlags
@@ -47,24 +42,19 @@ class StepGraph:
         locations: RowLocationTable | None,
     ) -> None:
         self.graph, scope, worker_count = graph, graph.scope, graph.worker_count
-        initial = progress.gradient_exponents or get_initial_exponents(len(dense_layout.tensors))
-        exponents, is_compiled = scope.copy_array(np.array(initial)), has_compiled_tasks(job)
+        micro_batch_count = -(-job.training.batch_size // job.training.micro_batch_size)
         sums = GradientSums(
-            scope.create_zeros(np.float64, dense_layout.constant_row_start, DENSE_ROW_WIDTH),
+            create_shared_sums(scope, dense_layout.constant_row_start, micro_batch_count),
             initialize_locks(scope.create_zeros(np.uint8, LOCK_COUNT, LOCK_BYTES)),
-            scope.create_zeros(np.float64, worker_count, len(exponents)),
+            scope.create_zeros(np.bool_, 1 + len(dense_layout.tensors)),
             scope.create_zeros(np.float64, worker_count),
-            ScaleReports(
-                scope.create_zeros(np.int16, dense_layout.buffer_value_count),
-                scope.create_zeros(np.int16, worker_count, dense_layout.buffer_value_count),
-            ),
         )
         builder = RequestBuilder(
             graph.routing,
             job.training.micro_batch_size,
             vectors,
             worker_count,
-            scope.arena.get_offset(sums.dense_sums),
+            scope.arena.get_offset(sums.dense_sums.terms),
             dense_layout.constant_row_start,
         )
         balancer = None
@@ -87,58 +77,37 @@ class StepGraph:
 
         index.limit_lookahead(self._ended)
         compiled_model = products = None
-        if is_compiled:
-            compiled_model = CompiledModelNodes(graph, job, index, vectors.offset, exponents, sums)
+        if has_compiled_tasks(job):
+            compiled_model = CompiledModelNodes(graph, job, index, vectors.offset, sums)
         elif select_deferred_tensors(job, dense_layout):
-            products = DeferredProducts(graph, job, dense_layout, index.requester, exponents, sums)
+            products = DeferredProducts(graph, job, dense_layout, index.requester, sums)
         state = GradientState(
             indexing=index,
             marked=self.marked,
             dense_layout=dense_layout,
             micro_batch_size=job.training.micro_batch_size,
-            mean_features=list_mean_features(job),
             vector_buffer=vectors.offset,
-            exponents=exponents,
             compiled_model=compiled_model,
             deferred_products=products,
             sums=sums,
             balancer=balancer,
-            element_scales=scope.create_zeros(
-                np.uint8, count_scales(dense_layout) * can_need_scales(job)
-            ),
-            exponent_limits=scope.copy_array(
-                load_exponent_limits(dense_layout, progress.exponent_limits)
-            ),
-            optimizers=job.optimizer,
-            scale_flag=graph.create_flag(),
-            redo_flag=graph.create_flag(),
             pause_flag=graph.create_flag(),
         )
         inputs, replies_received = self._add_model_inputs(job)
-        first = AttemptNodes(graph, state, index.indexed, inputs)
+        gradients = GradientNodes(graph, state, inputs)
+        self.decided = gradients.decided
         if balancer:
-            phases = [replies_received, first.rounds[-1].received]
+            phases = [replies_received, gradients.rounds[-1].received]
             balanced = balancer.add_node(
-                graph, index.input, first.decided, first.summaries.get_delays, phases
+                graph, index.input, gradients.decided, gradients.summaries.get_delays, phases
             )
             index.assembled.add_dependencies(balanced.get_earlier(balancer.lead_step_count))
-        self.model_finished.add_dependencies(first.model_finished)
-        second, redone = self._add_redo(
-            state, first, first.decided.get_branch(state.redo_flag, True)
-        )
-        # The decisions of the first attempt, of an ordinary redo, and of one with element scales.
-        self.decisions, ends = [first.decided, second.decided], [redone]
-        if len(state.element_scales):
-            last, refined = self._add_scaled_redo(state, first)
-            self.decisions.append(last.decided)
-            ends.append(refined)
-        unchanged = first.decided.get_branch(state.redo_flag | state.scale_flag, False)
-        accepted = graph.add_join("gradients_accepted", unchanged, *ends)
-        updates = UpdateNodes(graph, job, dense_layout, progress, index, first, accepted)
-        cleared = first.add_clearing(graph, [updates.dense_updated, first.dense.sent])
+        self.model_finished.add_dependencies(gradients.model_finished)
+        updates = UpdateNodes(graph, job, dense_layout, progress, index, gradients)
+        cleared = gradients.add_clearing(graph, [updates.dense_updated, gradients.dense.sent])
         self._model_reusable.add_dependencies(
             cleared,
-            first.rounds[-1].sent,
+            gradients.rounds[-1].sent,
             updates.replicas_installed,
             updates.gradients_read,
             self._ended,
@@ -174,29 +143,3 @@ class StepGraph:
         for dependencies, transfer in zip(inputs, replies, strict=True):
             dependencies.append(transfer.received)
         return [*inputs], replies[-1].received
-
-    def _add_scaled_redo(
-        self, state: GradientState, first: AttemptNodes
-    ) -> tuple[AttemptNodes, Node]:
-        """Add the two attempts of `models.element_scales`. Only Python tasks can round so."""
-        graph, sums = self.graph, state.sums
-        state = state._replace(compiled_model=None, deferred_products=None)
-        scales = graph.scope.create_zeros(np.uint8, graph.worker_count, len(state.element_scales))
-        measuring, measured = self._add_redo(
-            state._replace(sums=sums._replace(measured_scales=scales)),
-            first,
-            first.decided.get_branch(state.scale_flag, True),
-        )
-        state = state._replace(sums=sums._replace(element_scales=state.element_scales))
-        return self._add_redo(state, measuring, measured)
-
-    def _add_redo(
-        self, state: GradientState, first: AttemptNodes, rejected: Node | Dependency
-    ) -> tuple[AttemptNodes, Node]:
-        """Add an attempt that runs only if the sums of `first` were inexact or too coarse."""
-        graph = self.graph
-        dependencies = [rejected, *first.rounds[-1], *first.dense]
-        cleared = first.add_clearing(graph, dependencies, state.compiled_model is None)
-        second = AttemptNodes(graph, state, cleared, [[cleared]] * len(first.rounds))
-        ends = [second.decided, *second.rounds[-1], *second.dense]
-        return second, graph.add_node("step_redone", ends)

@@ -7,33 +7,28 @@ import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
 
-from shardembed.models.step_decision import AttemptBounds
 from shardembed.training.hooks import CommitFlags
 
 FLAG_COUNT = len(structs.fields(CommitFlags))
-# The loss, `empty_micro_batch_count`, the flags, `max_mean_length` and `max_input`.
-SCALAR_COUNT = FLAG_COUNT + 4
+# The loss, `empty_micro_batch_count` and the flags.
+SCALAR_COUNT = FLAG_COUNT + 2
 
 
 class StepSummary(NamedTuple):
     loss_sum: float
     commit_flags: CommitFlags
-    bounds: AttemptBounds
+    is_non_finite: NDArray[np.bool_]  # As in `check_finite_gradients`.
     empty_micro_batch_count: int  # 0 for a model without buffers.
 
 
 def encode_summary(summary: StepSummary) -> NDArray[np.float64]:
-    """Return all but `bounds.scale_entries`, whose number varies."""
-    flags, bounds = structs.astuple(summary.commit_flags), summary.bounds
-    sums = summary.loss_sum, summary.empty_micro_batch_count
-    scalars = [*sums, *flags, bounds.max_mean_length, bounds.max_input]
-    return np.concatenate([scalars, bounds.magnitudes])
+    flags = structs.astuple(summary.commit_flags)
+    scalars = [summary.loss_sum, summary.empty_micro_batch_count, *flags]
+    return np.concatenate([scalars, summary.is_non_finite], dtype=np.float64)
 
 
-def merge_summaries(encoded: NDArray[np.float64], scale_entries: NDArray[np.int64]) -> StepSummary:
+def merge_summaries(encoded: NDArray[np.float64]) -> StepSummary:
     """Return the summary of the whole step from one result of `encode_summary` per host."""
-    maxima = encoded[:, 2:].max(axis=0)
-    flags = CommitFlags(*map(bool, maxima[:FLAG_COUNT]))
-    max_mean_length, max_input = maxima[FLAG_COUNT : FLAG_COUNT + 2].tolist()
-    bounds = AttemptBounds(maxima[FLAG_COUNT + 2 :], int(max_mean_length), max_input, scale_entries)
-    return StepSummary(math.fsum(encoded[:, 0]), flags, bounds, int(encoded[:, 1].sum()))
+    is_set = encoded[:, 2:].max(axis=0) > 0
+    flags, is_non_finite = CommitFlags(*is_set[:FLAG_COUNT].tolist()), is_set[FLAG_COUNT:]
+    return StepSummary(math.fsum(encoded[:, 0]), flags, is_non_finite, int(encoded[:, 1].sum()))

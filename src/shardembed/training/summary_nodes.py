@@ -23,15 +23,10 @@ from shardembed.training.load_balancing import Delays, LoadBalancer
 from shardembed.training.summary import StepSummary, encode_summary, merge_summaries
 
 HopResult = TypeVar("HopResult")
-# Merges the non-empty `scale_entries` of several hosts.
-EntryMerger = Callable[[Sequence[NDArray[np.int64]]], NDArray[np.int64]]
 
 
 class SummaryHop:
-    """The messages of `node`. Each has `word_count` words that begin with a summary.
-
-    The summary's scale entries follow. Most steps have none.
-    """
+    """The messages of `node`. Each has `word_count` words that begin with a summary."""
 
     def __init__(self, node: Node, peers: Peers, host_count: int, word_count: int) -> None:
         self.node, self._word_count = node, word_count
@@ -39,11 +34,9 @@ class SummaryHop:
         self._host_count = host_count
 
     def send_words(self, task: Task, summary: StepSummary, delays: Delays | None) -> None:
-        words, entries = encode_summary(summary), summary.bounds.scale_entries
-        length = self._word_count + len(entries)
+        words, length = encode_summary(summary), self._word_count
         messages = task.scope.create_array(np.float64, len(self._destinations), length)
         messages[:, : len(words)], messages[:, len(words) :] = words, 0
-        messages.view(np.int64)[:, self._word_count :] = entries
         if delays:
             messages[:, len(words)] = delays.seen[self._destinations]
             messages[:, len(words) + 1 :][:, : len(delays.own)] = delays.own
@@ -57,20 +50,12 @@ class SummaryHop:
         """Return one row per source."""
         offsets, lengths = task.get_messages(self.node)
         is_invalid = np.zeros(self._host_count, bool)
-        is_invalid[self.sources] = lengths[self.sources] < 8 * self._word_count
+        is_invalid[self.sources] = lengths[self.sources] != 8 * self._word_count
         check_messages(is_invalid, "summaries")
         return task.arena.read_words(offsets[self.sources], self._word_count).view(np.float64)
 
-    def merge_messages(
-        self, task: Task, summary_word_count: int, merge_entries: EntryMerger
-    ) -> StepSummary:
-        words, (offsets, lengths) = self.get_words(task), task.get_messages(self.node)
-        counts = lengths // 8 - self._word_count
-        entries = [
-            task.arena.get_array(offsets[host] + 8 * self._word_count, np.int64, counts[host])
-            for host in self.sources[counts[self.sources] > 0]
-        ]
-        return merge_summaries(words[:, :summary_word_count], merge_entries(entries))
+    def merge_messages(self, task: Task, summary_word_count: int) -> StepSummary:
+        return merge_summaries(self.get_words(task)[:, :summary_word_count])
 
 
 class SummaryNodes(Generic[Result]):
@@ -84,9 +69,7 @@ class SummaryNodes(Generic[Result]):
         summarize: Callable[[Task], StepSummary],
         decide: Callable[[Task], Result],
         balancer: LoadBalancer | None,
-        merge_entries: EntryMerger,
     ) -> None:
-        self._merge_entries = merge_entries
         routing, priority = graph.routing, priorities.SUMMARY.frame
         self._summarize, self._balancer, self._word_count = summarize, balancer, word_count
         self._host_count, self._hops = routing.host_count, list[SummaryHop]()
@@ -113,7 +96,7 @@ class SummaryNodes(Generic[Result]):
         self.decided = add_hop("decide_step", decide, peers, covered_count)
 
     def get_summary(self, task: Task) -> StepSummary:
-        return self._hops[-1].merge_messages(task, self._word_count, self._merge_entries)
+        return self._hops[-1].merge_messages(task, self._word_count)
 
     def get_delays(self, task: Task) -> Delays:
         """Return the delay that each host saw from this one, or NaN, and that of each host."""
@@ -131,6 +114,4 @@ class SummaryNodes(Generic[Result]):
         first_hop, delays = self._hops[0], None
         if self._balancer:
             delays = self._balancer.get_delays()._replace(own=first_hop.get_words(task)[:, -1])
-        self._hops[1].send_words(
-            task, first_hop.merge_messages(task, self._word_count, self._merge_entries), delays
-        )
+        self._hops[1].send_words(task, first_hop.merge_messages(task, self._word_count), delays)

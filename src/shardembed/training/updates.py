@@ -15,7 +15,7 @@ from shardembed.exchange.routing import Routing
 from shardembed.models.layout import DenseLayout
 from shardembed.numerics import optimizers
 from shardembed.training import priorities
-from shardembed.training.backward import AttemptNodes
+from shardembed.training.backward import GradientNodes
 from shardembed.training.clipping import ClippingNodes
 from shardembed.training.indexing import IndexNodes
 from shardembed.training.split_rows import SplitRowNodes
@@ -44,10 +44,10 @@ def build_update_rules(
 
 
 class UpdateNodes:
-    """Each row is updated when its last gradient has arrived, but not before `accepted`.
+    """Each row is updated when its last gradient has arrived, but not before `gradients.decided`.
 
-    That node implies that the sums are exact, that the rows are marked for the next commit, and
-    that no host reads a row any more.
+    That node implies that the gradients are finite, that the rows are marked for the next commit,
+    and that no host reads a row any more.
     """
 
     def __init__(
@@ -57,20 +57,19 @@ class UpdateNodes:
         dense_layout: DenseLayout,
         progress: TrainingProgress,
         index: IndexNodes,
-        attempt: AttemptNodes,
-        accepted: Node,
+        gradients: GradientNodes,
     ) -> None:
         routing = self._routing = graph.routing
         self._training, self._first_step, self._input = job.training, progress.step, index.input
-        self._decided = attempt.decided
+        self._decided = decided = gradients.decided
         rules = build_update_rules(
             routing, dense_layout.buffer_row_start, progress.adam_step_offsets
         )
         self._state = state = UpdateState(
             index.indexed, graph.scope.copy_array(rules), graph.scope.create_zeros(np.float64, 2)
         )
-        writable = graph.add_node("begin_updates", [accepted], self._begin_updates)
-        dense_scales, dense_writable = state.scales, [writable, attempt.dense.received]
+        writable = graph.add_node("begin_updates", [decided], self._begin_updates)
+        dense_scales, dense_writable = state.scales, [writable, gradients.dense.received]
         if (max_norm := job.training.max_gradient_norm) is not None:
             clipping = ClippingNodes(graph, state, index.input, max_norm, dense_writable)
             dense_scales, dense_writable = clipping.scales, [clipping.clipped]
@@ -83,14 +82,14 @@ class UpdateNodes:
             routing.round_count, dense_scales, priorities.DENSE_UPDATE, dense_writable
         )
         groups = [self.dense_updated]
-        for group, (_, received) in enumerate(attempt.rounds):
+        for group, (_, received) in enumerate(gradients.rounds):
             priority = priorities.ROW_UPDATE + group
             groups.append(add_group(group, state.scales, priority, [writable, received]))
         # All but those that need block sums.
         self.whole_rows_updated = graph.add_node("whole_rows_updated", groups)
         split_rows = None
         if (layout := BlockSumLayout(routing)).is_needed:
-            dependencies = [writable, attempt.rounds[-1].received]
+            dependencies = [writable, gradients.rounds[-1].received]
             split_rows = SplitRowNodes(
                 graph, state, index.input, layout, self._build_error, dependencies
             )
@@ -102,7 +101,7 @@ class UpdateNodes:
             self.finished = graph.add_node("updates_finished", [self.updated, split_rows.finished])
         published = self.updated if routing.has_replicated_embeddings else self.dense_updated
         self.replicas_installed = graph.add_publication(
-            index.replicated_rows, priorities.REPLICAS, [published], accepted
+            index.replicated_rows, priorities.REPLICAS, [published], decided
         )
 
     def _begin_updates(self, task: Task) -> None:

@@ -16,13 +16,12 @@ from shardembed.engine.worker import load_engine_kernels
 from shardembed.errors import ShardembedError
 from shardembed.jit.compilation import load_kernel
 from shardembed.models.description import describe_model
-from shardembed.models.element_scales import can_need_scales
 from shardembed.models.fast_products import install_fast_products
 from shardembed.models.network import has_compiled_tasks
 from shardembed.models.runner import DenseRunner
 from shardembed.system.arena import Arena
 from shardembed.training.compiled_nodes import load_compiled_tasks
-from shardembed.training.dense_sums import load_shared_sum_kernels, load_shared_value_kernel
+from shardembed.training.dense_sums import load_shared_sum_kernels
 from shardembed.training.kernel_loading import (
     MINIMAL_JOB,
     TASK_KERNELS,
@@ -63,8 +62,6 @@ def load_template_kernels(job: Job) -> None:
         load_compiled_tasks(job)
         if not has_compiled_tasks(job):
             load_shared_sum_kernels(job)
-        elif can_need_scales(job):
-            load_shared_value_kernel()
 
     if load_cached_kernels(load_kernels):
         return

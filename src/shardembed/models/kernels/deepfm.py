@@ -128,9 +128,9 @@ def write_vector_gradient(
     width: int,
     addresses: tuple[int, int, int, int, int],
     factor: np.float32,
-    rounding: tuple[int, int],
-) -> np.float32:
-    """Return the result of `round_vector`, or 0 without rounding."""
+    bit_count: int,
+) -> bool:
+    """Return the result of `round_vector`, or False if `bit_count` is 0."""
     source, shared, total, target, upcoming = addresses
     prefetch_range(upcoming, 4 * width)
     for column in range(0, width, simd.count_lanes(lanes)):
@@ -139,7 +139,7 @@ def write_vector_gradient(
         )
         gradient = load_floats(lanes, shared, column, width) + others * factor
         simd.store_prefix(target + 4 * column, gradient, width - column)
-    return round_vector(lanes, target, width, *rounding) if rounding[1] else np.float32(0)
+    return bit_count != 0 and round_vector(lanes, target, width, bit_count)
 
 
 @kernel
@@ -149,17 +149,17 @@ def compute_vector_gradients(
     visits: NDArray[Any],
     interaction_gradients: NDArray[np.float32],
     gradients: int,
-    rounding: tuple[int, int],
-) -> NDArray[np.float32]:
+    bit_count: int,
+) -> bool:
     """Write the gradient of each vector to the address `gradients`, which may be `values`.
 
-    `rounding` has the exponent and the bit count for `round_vector`, which saves a pass over memory
-    here. Return its results, or none if the bit count is 0.
+    Unless `bit_count` is 0, they are rounded here, which saves a pass over memory. Return whether
+    they are rounded and finite.
     """
     network, block = get_network(batch), get_block(batch, 0)
     width, row_bytes, tile_bytes = block.width, block.row_bytes, network.tile_bytes
     shared, totals = batch.gradients + block.values, batch.gradients + network.totals
-    magnitudes = np.empty(len(visits), np.float32)
+    is_rounded = True
     for index in range(len(visits) - 1, -1, -1):
         visit = visits[np.uint64(index)]
         offset = get_row_offset(tile_bytes, row_bytes, np.int64(visit.sample))
@@ -170,12 +170,11 @@ def compute_vector_gradients(
             gradients + visit.vector * row_bytes,
             values + visits[np.uint64(max(index - VECTOR_PREFETCH_DISTANCE, 0))].vector * row_bytes,
         )
-        rest = (addresses, interaction_gradients[visit.sample], rounding)
+        rest = (addresses, interaction_gradients[visit.sample], bit_count)
         if width == WIDE_LANE_COUNT:
-            magnitude = write_vector_gradient(simd.get_wide_lanes(), WIDE_LANE_COUNT, *rest)
+            is_rounded &= write_vector_gradient(simd.get_wide_lanes(), WIDE_LANE_COUNT, *rest)
         elif width == LANE_COUNT:
-            magnitude = write_vector_gradient(simd.get_narrow_lanes(), LANE_COUNT, *rest)
+            is_rounded &= write_vector_gradient(simd.get_narrow_lanes(), LANE_COUNT, *rest)
         else:
-            magnitude = write_vector_gradient(simd.get_narrow_lanes(), width, *rest)
-        magnitudes[visit.vector] = magnitude
-    return magnitudes if rounding[1] else magnitudes[:0]
+            is_rounded &= write_vector_gradient(simd.get_narrow_lanes(), width, *rest)
+    return is_rounded

@@ -41,9 +41,9 @@ def backpropagate_logits(
     values: int,
     gradients: int,
     visits: NDArray[Any],
-    rounding: tuple[int, int],
-) -> NDArray[np.float32]:
-    """Write the gradients of the vectors. Return their magnitudes if they have been rounded."""
+    bit_count: int,
+) -> bool:
+    """Write the gradients of the vectors. Return True if they are finite and rounded already."""
     interaction_gradients = np.empty(batch.sample_count, np.float32)
     for sample in range(batch.sample_count):
         output_gradients = view_last_outputs(batch, batch.gradients, sample)
@@ -52,6 +52,6 @@ def backpropagate_logits(
         interaction_gradients[sample] = sum_pairwise(output_gradients)
     backpropagate_layers(batch, micro_batch_size)
     if not get_network(batch).group_count:
-        return interaction_gradients[:0]
-    rest = (interaction_gradients, gradients, rounding)
+        return False
+    rest = (interaction_gradients, gradients, bit_count)
     return compute_vector_gradients(batch, values, visits, *rest)

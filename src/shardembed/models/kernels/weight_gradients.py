@@ -1,4 +1,4 @@
-"""The exact sum of the rounded weight gradients of consecutive micro-batches.
+"""The exact sum of the weight gradients of consecutive micro-batches.
 
 The unit of work is a panel row: one output's weights in one panel. A range of them stays in the
 L2 cache while all micro-batches are added, and no micro-batch's gradient is ever stored.
@@ -13,7 +13,6 @@ from shardembed.jit.addresses import view_memory
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.records import Record
 from shardembed.jit.simd import CACHE_LINE_BYTES, LANE_COUNT
-from shardembed.models.kernels.gradients import add_rounded_vector, decode_magnitude, get_shift
 from shardembed.models.kernels.network import (
     MASK_BITS,
     PANEL_WIDTH,
@@ -47,6 +46,7 @@ from shardembed.models.kernels.tiles import (
     prefetch_to_l2,
 )
 from shardembed.numerics.codec import prefetch_range
+from shardembed.numerics.dense_sums import Accumulator, add_segment
 
 SUM_PREFETCH_DISTANCE = 4
 # With this many nonzero factors per output, a register tile is faster than skipping the zeros.
@@ -54,12 +54,11 @@ MIN_DENSE_FACTOR_COUNT = 43
 
 
 class PanelRows(NamedTuple):
-    """The outputs `[start, stop)` of a panel, and the address of the sum of the layer's weight."""
+    """The outputs `[start, stop)` of a panel, and the index of the weight's first sum."""
 
     start: int
     stop: int
-    sums: int
-    shift: float
+    first_index: int
 
 
 @inline_kernel
@@ -75,16 +74,6 @@ def plan_input_prefetch(batch: MicroBatch, tile: int, panel: Record, calls: int)
     address = rows.values + 4 * (panel.column_start - block.column_start)
     row_count = count_set_bits(find_panel_samples(batch, tile, panel))
     return plan_prefetch(address, max(block.row_bytes, PANEL_ROW_BYTES), row_count, calls)
-
-
-@inline_kernel
-def add_rounded_row(width: int, row: int, shift: float, sums: int, target: int) -> simd.Vector:
-    largest = simd.get_narrow_lanes()
-    for column in range(0, width, LANE_COUNT):
-        values = simd.load(row + 4 * column, np.float32)
-        rest = (sums + 8 * column if sums else 0, target + 8 * column, width - column)
-        largest = simd.maximum(largest, add_rounded_vector(values, shift, *rest))
-    return largest
 
 
 @inline_kernel
@@ -123,15 +112,16 @@ def add_panel_rows(
     layer: Record,
     panel: Record,
     rows: PanelRows,
+    accumulator: Accumulator,
     overwrites: bool,
-) -> int:
-    """Return the bits of the largest magnitude.
+) -> bool:
+    """Return False as `add_segment` does.
 
-    Between the first and the last micro-batch, the sums are in aligned scratch memory.
+    Between the first and the last micro-batch, term 0 of the sums is in aligned scratch memory.
     """
     packed, tile_bytes, width = locate_scratch(batch), get_network(batch).tile_bytes, panel.width
-    tiles_per_batch, stride = count_tiles(batch.sample_count), 8 * layer.input_width
-    largest, first_sums = simd.get_narrow_lanes(), rows.sums + 8 * panel.column_start
+    tiles_per_batch, stride = count_tiles(batch.sample_count), layer.input_width
+    is_finite, first_index = True, rows.first_index + panel.column_start
     products, product_stride = packed + PANEL_BYTES, PANEL_ROW_BYTES * (tiles_per_batch > 1)
     scratch_sums = products + layer.output_width * PANEL_ROW_BYTES
     for tile in range(tile_count):
@@ -149,12 +139,14 @@ def add_panel_rows(
         allows_tiles = HAS_AVX512 and tiles_per_batch == 1 and samples == -1 and width > TILE_WIDTH
         tile_start = tile_stop = rows.start  # The outputs whose products `multiply_tile` wrote.
         for output in range(rows.start, rows.stop):
-            factors, sums = gradients + output * TILE_ROW_BYTES, first_sums + output * stride
+            index = first_index + output * stride
+            factors, sums = gradients + output * TILE_ROW_BYTES, accumulator.terms + 8 * index
             pending = prefetch_rows(pending)
             for offset in range(0, 4 * MASK_BITS, CACHE_LINE_BYTES):
                 prefetch_to_l2(factors + (next_tile - tile) * tile_bytes + offset)
             if is_final:
-                prefetch_range(sums + SUM_PREFETCH_DISTANCE * stride, 8 * width + CACHE_LINE_BYTES)
+                upcoming = sums + 8 * SUM_PREFETCH_DISTANCE * stride
+                prefetch_range(upcoming, 8 * width + CACHE_LINE_BYTES)
             mask = find_nonzero_values(factors) & samples
             if (
                 allows_tiles
@@ -178,12 +170,9 @@ def add_panel_rows(
                 continue
             partial = scratch_sums + 8 * PANEL_WIDTH * (output - rows.start)
             source = sums * reads_sums if is_first_batch else partial
-            rest = (product, rows.shift, source, sums if is_final else partial)
-            if width == PANEL_WIDTH:
-                largest = simd.maximum(largest, add_rounded_row(PANEL_WIDTH, *rest))
-            else:
-                largest = simd.maximum(largest, add_rounded_row(width, *rest))
-    return simd.reduce_maximum(largest)
+            target = sums if is_final else partial
+            is_finite &= add_segment(accumulator, index, product, source, target, width)
+    return is_finite
 
 
 @kernel
@@ -193,22 +182,22 @@ def add_weight_gradients(
     layer_index: int,
     start: int,
     stop: int,
-    exponent: int,
-    sums: int,
+    sums: Accumulator,
+    first_index: int,
     overwrites: bool,
-) -> float:
-    """Do as `add_rounded_values` for the panel rows `[start, stop)` of a layer's weight gradient.
+) -> bool:
+    """Do as `add_dense_values` for the panel rows `[start, stop)` of a layer's weight gradient.
 
     The activations have `tile_count` tiles: those of `batch`, and of later micro-batches. Only the
-    last of these may be smaller. `sums` is the address of the first float64 sum of the weight.
+    last of these may be smaller. `first_index` is that of the weight's first element in `sums`.
     """
-    layer, largest = get_layer(batch, layer_index), 0
+    layer, is_finite = get_layer(batch, layer_index), True
     start, stop = max(start, 0), min(stop, count_panel_rows(layer))
     while start < stop:
         index, output = divmod(start, layer.output_width)
         count = min(layer.output_width - output, stop - start)
-        rows = PanelRows(output, output + count, sums, get_shift(exponent))
+        rows = PanelRows(output, output + count, first_index)
         panel = get_panel(batch, layer.panel_start + index)
-        largest = max(largest, add_panel_rows(batch, tile_count, layer, panel, rows, overwrites))
+        is_finite &= add_panel_rows(batch, tile_count, layer, panel, rows, sums, overwrites)
         start += count
-    return decode_magnitude(largest)
+    return is_finite

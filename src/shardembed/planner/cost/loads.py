@@ -49,10 +49,10 @@ class ValueBits(NamedTuple):
     replica: float
 
 
-PACKED_BITS = ValueBits(26, 28, 24, 28, 26, 35, 24)
+PACKED_BITS = ValueBits(26, 28, 24, 28, 26, 39, 24)
 # Beyond this many dense rows, gradients were measured to pack into fewer bits.
 SMALL_DENSE_ROW_COUNT = 2**10
-LARGE_DENSE_GRADIENT_BITS = 29
+LARGE_DENSE_GRADIENT_BITS = 33
 # An unpacked sum of gradients takes 64 bits per value unless it is exact in float32.
 UNPACKED_BITS = ValueBits(32, 32, 32, 52, 32, 64, 32)
 

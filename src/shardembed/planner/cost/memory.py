@@ -30,6 +30,11 @@ PYTORCH_WORKER_BYTES = 48 * 2**20
 # sums and outgoing messages in each host.
 WORKER_PARAMETER_BYTES = 16
 HOST_PARAMETER_BYTES = 106
+# Per dense parameter if all its sums have two terms: the term count, the second term, the copy of
+# both, and the growth of the sent and the received messages. See journal/arithmetic.md.
+EXPANSION_PARAMETER_BYTES = 1 + 8 + 16 + 8 + 12
+# The growth of gradient messages if 1 in 32 sums has two terms instead of 24 bits per value.
+EXPANSION_MESSAGE_FACTOR = 1 + (128 / 24 - 1) / 32
 # The histograms of an evaluation. HOST_BYTES includes those of one label.
 LABEL_METRIC_BYTES = 24 * 2**20
 # Buffer bytes per byte that a host sends or receives, and per byte of its model input, in a step.
@@ -69,7 +74,7 @@ def compute_process_bytes(profile: AccessProfile) -> FloatArray:
         + COORDINATOR_BYTES * min(profile.host_count, HOSTS_PER_COORDINATOR_HOST)
         + min(READER_BYTES * lookup_rate, MAX_READER_BYTES) * thread_counts
         + LABEL_METRIC_BYTES * (len(job.data.label_names) - 1) * has_evaluation
-        + HOST_PARAMETER_BYTES * parameter_count
+        + (HOST_PARAMETER_BYTES + EXPANSION_PARAMETER_BYTES) * parameter_count
         + profile.activation_bytes * profile.sample_shares
         + profile.worker_counts.astype(np.float64) * worker_bytes
     )
@@ -97,10 +102,14 @@ def get_pool_bytes(profile: AccessProfile, tables: Sequence[TablePlan]) -> int:
     return sum(row_bytes.values())
 
 
+def compute_message_bytes(loads: ShardLoads) -> FloatArray:
+    return loads.reply_bytes + EXPANSION_MESSAGE_FACTOR * loads.gradient_bytes
+
+
 def compute_owner_buffer_bytes(profile: AccessProfile, loads: ShardLoads) -> FloatArray:
     remote_share = profile.remote_share
     row_counts = remote_share * loads.served_row_counts + (1 - remote_share) * loads.lookup_counts
-    link_bytes = remote_share * (loads.reply_bytes + loads.gradient_bytes)
+    link_bytes = remote_share * compute_message_bytes(loads)
     pre_image_bytes = loads.pre_image_bytes * bool(profile.job.commit.pre_images)
     copy_count = count_broadcast_copies(profile.host_count, profile.allows_grid)
     replica_bytes = copy_count * loads.replica_update_bytes + loads.copy_list_bytes
@@ -113,7 +122,7 @@ def compute_owner_buffer_bytes(profile: AccessProfile, loads: ShardLoads) -> Flo
 
 
 def compute_requester_buffer_bytes(profile: AccessProfile, loads: ShardLoads) -> FloatArray:
-    link_bytes = profile.remote_share * (loads.reply_bytes + loads.gradient_bytes).sum()
+    link_bytes = profile.remote_share * compute_message_bytes(loads).sum()
     return LINK_BUFFER_FACTOR * loads.replica_update_bytes.sum() + profile.sample_shares * (
         LINK_BUFFER_FACTOR * link_bytes
         + RELOCATION_BUFFER_FACTOR * 2 * loads.relocated_bytes.sum()
@@ -124,7 +133,7 @@ def compute_requester_buffer_bytes(profile: AccessProfile, loads: ShardLoads) ->
 
 def compute_relay_buffer_bytes(profile: AccessProfile, loads: ShardLoads) -> float:
     """A relay of the grid keeps the vectors that it receives until their step ends."""
-    link_bytes = profile.remote_share * (loads.reply_bytes + loads.gradient_bytes).sum()
+    link_bytes = profile.remote_share * compute_message_bytes(loads).sum()
     return float(RELAY_BUFFER_FACTOR * link_bytes / profile.host_count)
 
 
