@@ -9,20 +9,20 @@ from msgspec.structs import replace
 from shardembed.checkpoint.assignment import PieceIndex, group_pieces
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, Piece, StoredFile
 from shardembed.checkpoint.redundancy.copy_planning import CopyPlanner
-from shardembed.checkpoint.redundancy.locations import list_candidates
-from shardembed.checkpoint.redundancy.stripes import is_readable
+from shardembed.checkpoint.redundancy.tolerance import is_readable
+from shardembed.redundancy.groups import assign_groups
 
 FILE_BYTES = 6 * 10**8
 
 
-def build_files(addresses, max_stripe_count=8):
+def build_files(addresses, is_striped=True):
     """Return one file per host, placed as a commit places it."""
     files = []
-    for index, address in enumerate(addresses):
-        holders = list_candidates(addresses, index)[: max_stripe_count + 2]
+    for address, group in assign_groups(addresses, {}).items():
+        holders = group.addresses if is_striped else group.addresses[: group.loss_count + 1]
         pieces = tuple(Piece(f"{address}.{i}", holder) for i, holder in enumerate(holders))
-        stripe_count = len(holders) - 1 - (len(holders) > 2)
-        files.append(StoredFile(FILE_BYTES, 0, stripe_count, pieces))
+        stripe_count = len(holders) - max(1, group.loss_count)
+        files.append(StoredFile(FILE_BYTES, 0, stripe_count, pieces, "cauchy"))
     return files
 
 
@@ -43,7 +43,7 @@ def are_readable(files, listings, addresses):
 def test_remaining_hosts_can_restore_and_then_lose_one_more(seed):
     rng = random.Random(seed)
     addresses = [f"host-{index}" for index in range(rng.randint(2, 14))]
-    files = build_files(addresses, rng.choice([1, 8]))
+    files = build_files(addresses, rng.choice([False, True]))
     listings = group_pieces(files)
     crashed = rng.sample(addresses, rng.randint(0, min(2, len(addresses) - 2)))
     for address in crashed:
@@ -76,7 +76,7 @@ def test_half_of_the_hosts_need_only_the_missing_stripes_spread_evenly():
     planner = CopyPlanner(group_pieces(files), "abcd", "efgh")
     assert planner.protect_files(files, tolerates_loss=False)
     sizes = [sum(copy.size for copy in planner.copies[address]) for address in "efgh"]
-    assert sizes == pytest.approx([FILE_BYTES / 3] * 4)
+    assert sizes == pytest.approx([FILE_BYTES / 5] * 4)
 
 
 def test_no_proof_without_a_receiver_or_with_too_few_pieces():

@@ -5,6 +5,7 @@ import threading
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from shardembed.checkpoint import host as host_module
 from shardembed.checkpoint.errors import CommitUnavailableError, CommitWriteError
@@ -13,7 +14,13 @@ from shardembed.checkpoint.reader import open_commit
 from shardembed.checkpoint.redundancy import byte_queue, locations, writer
 from shardembed.checkpoint.redundancy.locations import Locations
 from shardembed.errors import PeerError
-from tests.support.checkpoints import CheckpointCluster, build_job, flip_byte, inject_faults
+from tests.support.checkpoints import (
+    CheckpointCluster,
+    build_job,
+    build_row_wise_plan,
+    flip_byte,
+    inject_faults,
+)
 
 
 def check_two_host_tolerance(cluster, numbers):
@@ -122,7 +129,9 @@ def test_restore_does_not_wait_for_a_host_whose_pieces_are_redundant(cluster, mo
     cluster.train()
     with inject_faults(block_reads):
         try:
-            cluster.begin_generation(range(3), is_full=True)
+            # Host 3 is a member, so it is read, but has no shard to restore itself.
+            plan = replace(build_row_wise_plan(cluster.layouts, 3), host_count=4)
+            cluster.begin_generation(range(4), plan, is_full=True)
             assert is_blocked.is_set() and not finished_reads
         finally:
             is_released.set()

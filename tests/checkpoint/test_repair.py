@@ -2,6 +2,7 @@
 
 import errno
 import itertools
+import math
 import random
 
 import pytest
@@ -12,6 +13,7 @@ from shardembed.checkpoint.reader import open_commit
 from shardembed.checkpoint.redundancy.copy_planning import CopyPlanner
 from shardembed.checkpoint.redundancy.tolerance import drop_surplus_copies
 from shardembed.errors import PeerError
+from shardembed.redundancy.policy import build_loss_policy
 from tests.checkpoint.test_copy_planning import (
     FILE_BYTES,
     apply_copies,
@@ -30,18 +32,20 @@ def repair_listings(files, listings, addresses):
     byte_counts = [planner.repair_file(file) for file in files]
     for address, rebuilds in planner.rebuilds.items():
         for rebuild in rebuilds:
-            assert rebuild.file.name in listings[address]
+            assert not rebuild.piece_index or rebuild.file.name in listings[address]
             copy = rebuild.build_copy(address)
             listings[address][copy.name] = copy.size
     apply_copies(listings, planner)
+    if planner.rebuilds:  # Stripes are computed from a rebuilt full copy in the next round.
+        repair_listings(files, listings, addresses)
     return byte_counts
 
 
 @pytest.mark.parametrize("seed", range(60))
-def test_repaired_files_survive_any_two_losses_also_without_surplus_copies(seed):
+def test_repaired_files_survive_any_third_also_without_surplus_copies(seed):
     rng = random.Random(seed)
     addresses = [f"host-{index}" for index in range(rng.randint(4, 12))]
-    files = build_files(addresses, rng.choice([1, 8, 8]))
+    files = build_files(addresses, rng.choice([False, True, True]))
     listings = group_pieces(files)
     for round_index in range(3):
         addresses += [f"spare-{round_index}"] * (len(addresses) == 3 or rng.random() < 0.4)
@@ -49,27 +53,40 @@ def test_repaired_files_survive_any_two_losses_also_without_surplus_copies(seed)
             addresses.remove(address)
         assert None not in repair_listings(files, listings, addresses)
         index = PieceIndex((address, listings[address]) for address in addresses)
-        files = [drop_surplus_copies(index.locate_file(file), set(addresses)) for file in files]
+        policy = build_loss_policy(addresses, {})
+        files = [
+            drop_surplus_copies(index.locate_file(each), {*addresses}, policy) for each in files
+        ]
         listings = group_pieces(files)
-        for survivors in itertools.combinations(addresses, len(addresses) - 2):
+        loss_count = max(2, math.ceil(len(addresses) / 3))
+        for survivors in itertools.combinations(addresses, len(addresses) - loss_count):
             assert are_readable(files, listings, survivors)
         assert set(repair_listings(files, listings, addresses)) == {0}
 
 
-def test_lost_stripe_is_copied_twice_and_the_links_have_even_loads():
+def test_lost_stripe_is_copied_once_per_tolerated_loss_and_the_links_have_even_loads():
+    files = build_files(list("abcdefgh"))[1:]
+    listings = group_pieces(files)
+    stored_bytes = sum(listings["b"].values())
+    byte_counts = repair_listings(files, listings, list("bcdefgh"))
+    assert byte_counts == pytest.approx([FILE_BYTES * 3 / 5] * 7)
+    # Includes the rebuilt stripe, which is not sent.
+    assert max(sum(listings[each].values()) for each in "bcdefgh") < stored_bytes + 0.9 * FILE_BYTES
+
+
+def test_replacement_receives_only_the_pieces_of_the_lost_host():
     files = build_files(list("abcdefgh"))
     listings = group_pieces(files)
-    stored_bytes = sum(listings["a"].values())
-    lost_copy_bytes, *lost_stripe_bytes = repair_listings(files, listings, list("bcdefgh"))
-    assert lost_stripe_bytes == pytest.approx([FILE_BYTES / 3] * 7)
-    assert lost_copy_bytes == pytest.approx(FILE_BYTES)
-    # Includes the rebuilt stripe, which is not sent.
-    assert max(sum(listings[each].values()) for each in "bcdefgh") < stored_bytes + 0.7 * FILE_BYTES
+    byte_counts = repair_listings(files, listings, list("bcdefghi"))
+    assert byte_counts == pytest.approx([FILE_BYTES, *[FILE_BYTES / 5] * 7])
+    assert listings["i"] == listings["a"]
 
 
-def test_file_cannot_be_repaired_on_two_hosts():
-    files = build_files(list("abc"))
-    assert repair_listings(files, group_pieces(files), ["a", "b"]) == [None] * 3
+def test_too_few_receivers_give_the_highest_possible_tolerance():
+    files = build_files(["a"])
+    planner = CopyPlanner(group_pieces(files) | {"b": {}, "c": {}}, (), ["a", "b"])
+    assert planner.repair_file(files[0]) is None
+    assert list(planner.copies) == ["b"]
 
 
 @pytest.fixture
@@ -174,8 +191,6 @@ def test_deleted_copy_is_reported_and_repaired(degraded):
 
 def test_corrupt_full_copy_gives_no_stripe(degraded):
     flip_byte(degraded.list_files("*-h0-*.full")[0], 50)
-    degraded.commit()
-    assert degraded.needs_commit
     degraded.commit()
     check_repaired(degraded, SURVIVORS)
 

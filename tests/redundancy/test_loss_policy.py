@@ -6,8 +6,8 @@ import random
 
 import pytest
 
-from shardembed.redundancy.groups import assign_groups, build_groups, sort_hosts
-from shardembed.redundancy.policy import build_loss_policy, describe_tolerance, measure_tolerance
+from shardembed.redundancy.groups import assign_groups, build_groups, rank_hosts
+from shardembed.redundancy.policy import build_loss_policy, measure_tolerance
 from shardembed.redundancy.repair import plan_repair
 from shardembed.redundancy.tolerance import count_tolerated_losses
 
@@ -59,7 +59,7 @@ def test_groups_tolerate_a_contiguous_third_at_a_cost_of_at_most_one_and_a_half(
         addresses, third = list_addresses(host_count), math.ceil(host_count / 3)
         groups, policy = build_groups(addresses[::-1], {}), build_loss_policy(addresses, {})
         assert sorted(each for group in groups for each in group.addresses) == sorted(addresses)
-        assert host_count > 24 or groups == [(tuple(addresses), max(2, third))]
+        assert host_count > 24 or groups == [(tuple(addresses[::-1]), max(2, third))]
         thirds = [set(addresses[start : start + third]) for start in range(host_count)]
         for group in groups:
             data_stripe_count, holders = build_file(group)
@@ -87,16 +87,17 @@ def test_groups_tolerate_each_declared_domain(pattern):
 @pytest.mark.parametrize(
     ("pattern", "expected_text"),
     [
-        ("abcabcabcabc", "any 4 hosts, or any 1 of 3 failure domains"),
-        ("aaaaaabbbbbb", "any 6 hosts, or any 1 of 2 failure domains"),
-        ("aaaaaaaaaaaa", "any 4 hosts; it needs the failure domain a"),
-        ("aaaaaaaaaaab", "any 4 hosts; it needs the failure domain a"),
+        ("abcabcabcabc", "any 4 hosts, any 1 failure domain"),
+        ("aaaaaabbbbbb", "any 6 hosts, any 1 failure domain"),
+        ("aabbccddeeff", "any 4 hosts, any 2 failure domains"),
+        ("aaaaaaaaaaaa", "any 4 hosts, no failure domain"),
+        ("aaaaaaaaaaab", "any 4 hosts, no failure domain"),
     ],
 )
-def test_tolerance_names_a_domain_that_is_too_large(pattern, expected_text):
+def test_tolerance_counts_hosts_and_domains(pattern, expected_text):
     domains = dict(zip(list_addresses(12), pattern, strict=True))
     files = map(build_file, assign_groups(domains, domains).values())
-    assert describe_tolerance(measure_tolerance(files, domains)) == expected_text
+    assert str(measure_tolerance(files, domains)) == expected_text
 
 
 @pytest.mark.parametrize(
@@ -109,7 +110,7 @@ def test_tolerance_names_a_domain_that_is_too_large(pattern, expected_text):
     ],
 )
 def test_addresses_are_sorted_numerically(addresses):
-    assert sort_hosts(addresses[::-1], {}) == addresses
+    assert list(rank_hosts(addresses[::-1], {})) == addresses
 
 
 @pytest.mark.parametrize("host_count", range(3, 11))
@@ -152,10 +153,9 @@ def test_repair_covers_domains_that_are_declared_later():
             assert survives_loss(data_stripe_count, holders, loss)
 
 
-def test_repair_fails_without_pieces_receivers_or_budget():
+def test_repair_fails_without_pieces_or_receivers():
     policy = build_loss_policy("abcd", {})
     assert plan_repair(2, [set(), {"b"}, set(), set()], "abcd", policy) is None
     holders = [{"a"}, {"b"}, {"c"}, set()]
     assert plan_repair(2, holders, "ab", policy) is None
-    assert plan_repair(2, holders, "abcd", policy, max_size_ratio=0.4) is None
-    assert plan_repair(2, holders, "abcd", policy, max_size_ratio=0.5) == [(3, "d")]
+    assert plan_repair(2, holders, "abcd", policy) == [(3, "d")]

@@ -146,12 +146,12 @@ class Model:
 
 
 class Host:
-    def __init__(self, job, layouts, directory):
+    def __init__(self, job, layouts, directory, failure_domain=None):
         self.directory = directory
         self.server = Server("127.0.0.1:0", JOB_ID, None)
         self.client = RpcClient(JOB_ID, None)
         self.checkpointer = HostCheckpointer(
-            JOB_ID, job.commit, directory, self.server, self.client
+            JOB_ID, job.commit, directory, self.server, self.client, failure_domain=failure_domain
         )
         self.store = ShardStore(get_shared_arena(), layouts)
 
@@ -171,6 +171,7 @@ class CheckpointCluster:
         self.layouts = build_table_layouts(self.job, DENSE_LAYOUT.row_count)
         self.rng = np.random.default_rng(seed)
         self.hosts = {}
+        self.domains = {}  # By host number.
         self.members = []
         self.head = None
         self.generation = 0
@@ -211,7 +212,8 @@ class CheckpointCluster:
         """Restore `head` on the hosts `numbers`, starting those that are not running."""
         for number in (*numbers, *spares):
             if number not in self.hosts:
-                self.hosts[number] = Host(self.job, self.layouts, self.directory / f"host-{number}")
+                directory, domain = self.directory / f"host-{number}", self.domains.get(number)
+                self.hosts[number] = Host(self.job, self.layouts, directory, domain)
         for host in self.hosts.values():
             host.checkpointer.fence_generation()
         self.members = [self.hosts[number] for number in numbers]

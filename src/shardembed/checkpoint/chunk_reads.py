@@ -11,7 +11,7 @@ from typing import NamedTuple
 from shardembed.checkpoint.files import compute_checksum
 from shardembed.checkpoint.format.chunks import ChunkEntry
 from shardembed.checkpoint.format.records import Segment
-from shardembed.checkpoint.redundancy.stripes import FileReader
+from shardembed.checkpoint.redundancy.file_reader import FileReader
 
 MAX_COALESCED_BYTES = 2**20
 # The unused bytes between two chunks. At 1 Gbit/s they take about as long as a call to a peer.

@@ -35,7 +35,6 @@ from shardembed.checkpoint.format.records import (
 from shardembed.checkpoint.histories import create_history_id, is_other_history
 from shardembed.checkpoint.host import HEAD_METHOD, START_METHOD, VIEW_METHOD, HostCheckpointer
 from shardembed.checkpoint.reader import check_readable, read_manifest
-from shardembed.checkpoint.redundancy.locations import REDUNDANT_HOST_COUNT, list_candidates
 from shardembed.checkpoint.redundancy.remote import WRITE_TIMEOUT_SECONDS, DiskResult
 from shardembed.checkpoint.redundancy.retention import (
     delete_abandoned_files,
@@ -52,6 +51,7 @@ from shardembed.export.provenance import decode_provenance
 from shardembed.faults import reach_fault_point
 from shardembed.models.layout import DenseLayout
 from shardembed.numerics.digest import format_digest
+from shardembed.redundancy.groups import assign_groups
 from shardembed.storage.plan import Plan
 from shardembed.storage.slots import has_relocation
 from shardembed.system.cancellation import Cancellation
@@ -63,6 +63,8 @@ from shardembed.transport.methods import (
 THREAD_COUNT = 32
 # A spare that does not reply in this time is left out for the rest of the generation.
 SPARE_TIMEOUT_SECONDS = 3
+# A smaller manifest is stored as copies, which need fewer fsyncs and are readable from one disk.
+MAX_COPIED_MANIFEST_BYTES = 2**20
 
 
 class CommitCoordinator:
@@ -101,6 +103,7 @@ class CommitCoordinator:
         self._other_generations = fence.other_generations if fence else frozenset()
         self._shared_store = checkpointer.locations.shared_store
         self._inventories = {inventory.address: inventory for inventory in inventories}
+        self._domains = {i.address: i.failure_domain for i in inventories if i.failure_domain}
         listings = {inventory.address: inventory.files for inventory in inventories}
         listings[SHARED_ADDRESS] = self._shared_names = checkpointer.list_shared_files()
         self._check_head_is_latest(listings)
@@ -119,6 +122,9 @@ class CommitCoordinator:
             reader = checkpointer.create_reader()
             future = start_thread("commit-manifest", lambda: read_manifest(reader, head, file))
             self.manifest = index.locate_segments(self._cancellation.get_result(future))
+            checkpointer.tolerance_tracker.record_files(
+                head, self.list_files(), self._corrupt_files
+            )
             self._check_readable(head, self.manifest.job.commit.url)
             self._corrupt_files |= index.find_truncated_pieces(self.list_files())
             self._corrupt_files |= checkpointer.maintainer.corrupt_files
@@ -211,7 +217,7 @@ class CommitCoordinator:
         plans = (previous.plans if previous else {}) | {self._generation: self._plan}
         generations = {self._generation, *(segment.generation for segment in segments)}
         manifest = Manifest(
-            version=2,
+            version=3,
             generation=self._generation,
             job=redact_job(job),
             dense_layout=dense_layout,
@@ -219,6 +225,7 @@ class CommitCoordinator:
             plans={generation: plans[generation] for generation in sorted(generations)},
             segments=tuple(segments),
             cluster_state=cluster_state,
+            failure_domains=self._domains,
         )
         self._check_shared_segments(segments)
         provenance = decode_provenance(cluster_state)
@@ -266,9 +273,11 @@ class CommitCoordinator:
             raise ValueError(
                 f"the plan needs the inventories of {plan.host_count} distinct members"
             )
+        self._groups = assign_groups(self._members, self._domains)
         self._repair = FileRepair(
             self._checkpointer,
             self._members,
+            self._domains,
             self._corrupt_files,
             self._cancellation,
         )
@@ -315,14 +324,16 @@ class CommitCoordinator:
         checkpointer = self._checkpointer
         name = FileName(checkpointer.job_tag, sequence, self._generation, MANIFEST_LABEL)
         address = checkpointer.locations.address
-        host_index = self._members.index(address) if address in self._member_set else 0
-        candidates = list_candidates(self._members, host_index)
-        writer = checkpointer.create_writer(name, candidates, self._cancellation)
+        group = self._groups.get(address, self._groups[self._members[0]])
+        is_striped = len(content) > MAX_COPIED_MANIFEST_BYTES
+        writer = checkpointer.create_writer(name, group, self._cancellation, is_striped)
         return writer.write_file(lambda stream: stream.append(content))
 
     def _complete_head(self, head: CommitHead, failures: dict[str, str]) -> None:
         """Make `head` as durable as its files, given the agents that could not store it."""
         self._is_head_stored = False
+        tracker = self._checkpointer.tolerance_tracker
+        tracker.record_files(head, self.list_files(), self._corrupt_files)
         if self._shared_store:
             if any(map(self._repair.is_degraded, self.list_files())):
                 return
@@ -333,9 +344,7 @@ class CommitCoordinator:
                 raise CommitWriteError(message) from error
             if self._fence:
                 self._fence.check_token()
-        elif len(self._member_set - failures.keys()) < min(
-            REDUNDANT_HOST_COUNT, len(self._members)
-        ):
+        elif len(self._member_set - failures.keys()) <= self._repair.policy.loss_count:
             message = f"cannot write the head: {'; '.join(failures.values())}"
             raise CommitWriteError(message, min(self._member_set & failures.keys()))
         self._on_stored(head)
@@ -361,6 +370,7 @@ class CommitCoordinator:
             piece.is_missing for file in files if file.name in degraded for piece in file.pieces
         )
         has_slots = is_first and has_relocation(self._plan)
+        non_member_addresses = frozenset(referenced.keys() - self._member_set - {SHARED_ADDRESS})
         host_indices = {address: index for index, address in enumerate(self._members)}
 
         def build_view(address: str) -> HostView:
@@ -379,9 +389,8 @@ class CommitCoordinator:
                 degraded_segments=frozenset(rewritten.intersection(item.name for item in segments)),
                 uncached_segments=self._repair.select_uncached_segments(segments),
                 is_degraded=bool(degraded),
-                storage_host_addresses=()
-                if index is None
-                else list_candidates(self._members, index),
+                redundancy_group=self._groups.get(address),
+                non_member_addresses=frozenset() if index is None else non_member_addresses,
                 committed_plan=self.manifest.plan if self.manifest and has_slots else None,
                 member_addresses=tuple(self._members) if has_slots else (),
             )

@@ -21,7 +21,7 @@ from shardembed.checkpoint.errors import (
     LocalSnapshotError,
 )
 from shardembed.checkpoint.files import Bytes, FileStore, ManagedFileStore
-from shardembed.checkpoint.format.names import MANIFEST_LABEL, FileName, get_job_tag
+from shardembed.checkpoint.format.names import FileName, get_job_tag
 from shardembed.checkpoint.format.records import (
     CommitHead,
     GenerationStart,
@@ -47,6 +47,7 @@ from shardembed.checkpoint.local_snapshots import (
     get_model_id,
 )
 from shardembed.checkpoint.object_store import open_store
+from shardembed.checkpoint.redundancy.file_reader import FileReader
 from shardembed.checkpoint.redundancy.locations import Locations
 from shardembed.checkpoint.redundancy.maintenance import FileMaintainer
 from shardembed.checkpoint.redundancy.piece_copier import (
@@ -70,7 +71,7 @@ from shardembed.checkpoint.redundancy.retention import (
     select_job_files,
     write_head,
 )
-from shardembed.checkpoint.redundancy.stripes import FileReader
+from shardembed.checkpoint.redundancy.tolerance_tracker import ToleranceTracker
 from shardembed.checkpoint.redundancy.writer import RedundantWriter
 from shardembed.checkpoint.relocation.all_to_all import AllToAll, MessageHeader
 from shardembed.checkpoint.relocation.slot_assignment import start_reassignment
@@ -85,8 +86,8 @@ from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import DENSE_TABLE_NAME
 from shardembed.errors import AbortedError, PeerError
 from shardembed.export.rows import RowChunk
+from shardembed.redundancy.groups import RedundancyGroup
 from shardembed.storage.commit_sizes import (
-    MAX_DATA_STRIPE_COUNT,
     MIN_SNAPSHOT_BYTES,
     get_snapshot_budget,
 )
@@ -127,6 +128,7 @@ class HostCheckpointer:
         client: RpcClient,
         on_confirmed: Callable[[CommitHead], object] = lambda head: None,
         sharing_host_count: int = 1,
+        failure_domain: str | None = None,
     ) -> None:
         self.job_id = job_id
         self.job_tag = get_job_tag(job_id)
@@ -146,7 +148,9 @@ class HostCheckpointer:
             Path(state_directory), self.job_tag, sharing_host_count
         )
         self._buffer_fraction = config.buffer_fraction
-        self._max_stripe_count = 1 if config.redundancy == "copies" else MAX_DATA_STRIPE_COUNT
+        self.is_striped = config.redundancy != "copies"
+        self.tolerance_tracker = ToleranceTracker()
+        self._failure_domain = failure_domain
         self._on_confirmed = on_confirmed
         self._instance_id = secrets.token_hex(8)
         self._lock = threading.Lock()
@@ -222,6 +226,7 @@ class HostCheckpointer:
             files={name: sizes[name] for name in names},
             corrupt_files=self.maintainer.corrupt_files,
             read_error=read_error,
+            failure_domain=self._failure_domain,
             reported_step=max(self.reported_step, self.logged_step),
             logged_step=self.logged_step,
             archived_files=self._directory.list_archived_files(self.job_tag),
@@ -467,14 +472,19 @@ class HostCheckpointer:
             self.locations.address,
             self.maintainer.report_corruption,
             functools.partial(get_store, self.locations, FAST_READ_TIMEOUT_SECONDS),
+            view.non_member_addresses if (view := self._view) else (),
         )
 
     def create_writer(
-        self, name: FileName, candidates: Sequence[str], cancellation: Cancellation
+        self,
+        name: FileName,
+        group: RedundancyGroup,
+        cancellation: Cancellation,
+        is_striped: bool = True,
     ) -> RedundantWriter:
-        stripe_count = 1 if name.label == MANIFEST_LABEL else self._max_stripe_count
+        is_striped &= self.is_striped
         return RedundantWriter(
-            self.locations, candidates, stripe_count, name, cancellation, self._count_activity
+            self.locations, group, is_striped, name, cancellation, self._count_activity
         )
 
     def _begin_restore(self, generation: int) -> HostView:
@@ -571,13 +581,14 @@ class HostCheckpointer:
         host_index: int,
         local_segments: Sequence[Segment] = (),
     ) -> None:
-        cancellation = self.cancellation
+        cancellation, group = self.cancellation, view.redundancy_group
+        assert group
         self._committer = HostCommitter(
             tracker,
             view,
             host_index,
             self.job_tag,
-            lambda name: self.create_writer(name, view.storage_host_addresses, cancellation),
+            lambda name: self.create_writer(name, group, cancellation),
             self.maintainer,
             cancellation,
             self.local_snapshots,

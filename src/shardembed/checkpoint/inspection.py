@@ -3,7 +3,7 @@
 import contextlib
 import datetime
 import functools
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import Any
 
@@ -17,7 +17,7 @@ from shardembed.checkpoint.errors import (
 from shardembed.checkpoint.files import STORE_ERRORS, verify_file
 from shardembed.checkpoint.format.chunks import ChunkEntry
 from shardembed.checkpoint.format.names import HEAD_LABEL, get_job_tag
-from shardembed.checkpoint.format.records import Piece, Segment
+from shardembed.checkpoint.format.records import SHARED_ADDRESS, Piece, Segment
 from shardembed.checkpoint.reader import (
     StoredCommit,
     check_readable,
@@ -25,8 +25,8 @@ from shardembed.checkpoint.reader import (
     open_commit,
 )
 from shardembed.checkpoint.redundancy.retention import get_head_name, select_job_files
-from shardembed.checkpoint.redundancy.stripes import get_piece_size, is_readable
-from shardembed.checkpoint.redundancy.tolerance import survives_losses
+from shardembed.checkpoint.redundancy.stripes import get_piece_size
+from shardembed.checkpoint.redundancy.tolerance import count_tolerated_losses, is_readable
 from shardembed.checkpoint.restore import RowLoader, read_index
 from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.errors import RecoverableError, ShardembedError
@@ -41,6 +41,8 @@ from shardembed.export.writer import (
 )
 from shardembed.numerics.digest import format_digest
 from shardembed.outages import is_outage
+from shardembed.redundancy.groups import get_cluster_loss_count
+from shardembed.redundancy.policy import LossTolerance, measure_tolerance
 from shardembed.storage.plan import Shard
 from shardembed.storage.shards import LocalShard
 from shardembed.system.cancellation import Cancellation
@@ -69,10 +71,12 @@ def list_required_pieces(commit: StoredCommit) -> list[tuple[Piece, int]]:
     With `commit.url`, the full copy on the writing host is only a cache. A missing piece is not
     required if copies of the others have replaced it.
     """
-    pieces = []
+    pieces, url = [], commit.manifest.job.commit.url
+    min_loss_count = get_cluster_loss_count(commit.manifest.plan.host_count)
     for file, stored_file in zip(commit.files, commit.stored_files, strict=True):
-        is_protected = survives_losses(file)
-        indices = range(1 if commit.manifest.job.commit.url else 0, len(file.pieces))
+        loss_count = max(min_loss_count, count_tolerated_losses(stored_file))
+        is_protected = not url and count_tolerated_losses(file) >= loss_count
+        indices = range(1 if url else 0, len(file.pieces))
         for index in (0,) if commit.is_cache_only else indices:
             piece, stored = file.pieces[index], stored_file.pieces[index]
             copies = [piece.move_to([address]) for address in piece.addresses]
@@ -102,6 +106,30 @@ def list_required_heads(commit: StoredCommit) -> list[tuple[Piece, int]]:
     return heads
 
 
+def measure_commit_tolerance(commit: StoredCommit) -> LossTolerance | None:
+    """Count the pieces that were found. A location is the host that most of its pieces were on."""
+    origins: defaultdict[str, Counter[str]] = defaultdict(Counter)
+    for file, stored_file in zip(commit.files, commit.stored_files, strict=True):
+        for piece, stored in zip(file.pieces, stored_file.pieces, strict=True):
+            for location in piece.addresses:
+                origins[location].update(stored.addresses or [stored.address])
+    addresses = {location: counts.most_common(1)[0][0] for location, counts in origins.items()}
+    domains = {
+        location: commit.manifest.failure_domains.get(address)
+        for location, address in addresses.items()
+        if address != SHARED_ADDRESS
+    }
+    files = [
+        (file.data_stripe_count, [set(piece.addresses) for piece in file.pieces])
+        for file in commit.files
+        if all(location in domains for piece in file.pieces for location in piece.addresses)
+    ]
+    if not files:  # All are at `commit.url`.
+        domain_count = len(set(commit.manifest.failure_domains.values()))
+        return LossTolerance(commit.manifest.plan.host_count, domain_count or None)
+    return measure_tolerance(files, domains)
+
+
 def describe_commit(commit: StoredCommit) -> dict[str, Any]:
     """Return a JSON-serializable description. Only the manifest is read."""
     head, manifest = commit.head, commit.manifest
@@ -122,6 +150,7 @@ def describe_commit(commit: StoredCommit) -> dict[str, Any]:
         "file_count": len(pieces),
         "byte_count": sum(size for _, size in pieces),
         "is_complete": all(map(is_readable, commit.files)),
+        "loss_tolerance": measure_commit_tolerance(commit),
         "missing_files": [piece.name for piece, _ in pieces if piece.is_missing],
         "tables": [
             {

@@ -8,7 +8,6 @@ from shardembed.checkpoint.files import BLOCK_BYTES
 from shardembed.checkpoint.format.chunk_kernels import ShardTarget, place_rows
 from shardembed.checkpoint.format.chunks import decode_chunk, list_needed_positions
 from shardembed.checkpoint.redundancy.blocks import BlockStream
-from shardembed.checkpoint.redundancy.stripes import encode_groups
 from shardembed.checkpoint.relocation.slot_assignment import SLOT, fill_slots
 from shardembed.checkpoint.relocation.slot_loader import copy_rows_to_slots
 from shardembed.checkpoint.relocation.slot_permutation import load_permutation_kernels
@@ -50,4 +49,3 @@ def load_checkpoint_kernels() -> None:
     fill_slots(np.zeros((1, 2), np.int64), no_versions, no_holders, np.zeros(0, SLOT))
     load_permutation_kernels(tracker.arrays.shards)
     hash_local_rows(local, rows, weights, state)
-    encode_groups(np.zeros(2, np.uint8), 2, True)

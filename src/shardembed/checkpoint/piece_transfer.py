@@ -182,7 +182,7 @@ class PieceTransfer:
     def repair_files(
         self, files: Sequence[StoredFile], head: CommitHead, corrupt_names: Collection[str] = ()
     ) -> list[StoredFile]:
-        """Make `files` survive two lost hosts, as far as possible. Return them, located again."""
+        """Make `files` satisfy the loss policy as far as possible. Return them, located."""
         while True:
             self._send_checks(self._list_suspects(files, corrupt_names), head.sequence)
             planner = self._create_planner(head)
@@ -232,7 +232,8 @@ class PieceTransfer:
         listings = self._list_intact_pieces(head)
         for piece in self._list_archived_sources(files):
             listings.setdefault(piece.source_address, {}).setdefault(piece.name, piece.size)
-        return CopyPlanner(listings, self._leaving_addresses, receivers)
+        domains = {address: each.failure_domain for address, each in self.inventories.items()}
+        return CopyPlanner(listings, self._leaving_addresses, receivers, domains)
 
     def _list_archived_sources(self, files: Sequence[StoredFile]) -> set[PieceCopy]:
         pieces = {

@@ -24,6 +24,7 @@ from shardembed.checkpoint.format.records import (
 from shardembed.checkpoint.histories import has_other_start, is_other_history
 from shardembed.checkpoint.object_store import open_store
 from shardembed.checkpoint.open_files import retain_open_files
+from shardembed.checkpoint.redundancy.file_reader import FileReader
 from shardembed.checkpoint.redundancy.retention import (
     PIN_SECONDS,
     create_pin,
@@ -32,11 +33,7 @@ from shardembed.checkpoint.redundancy.retention import (
     read_heads,
     select_job_files,
 )
-from shardembed.checkpoint.redundancy.stripes import (
-    FileReader,
-    describe_missing_pieces,
-    is_readable,
-)
+from shardembed.checkpoint.redundancy.tolerance import describe_missing_pieces, is_readable
 from shardembed.config.tables import TableLayout, build_table_layouts
 from shardembed.errors import InvalidInputError
 from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME, IDENTITY_FILE_NAME

@@ -3,6 +3,7 @@
 See journal/piece-repair.md.
 """
 
+import functools
 from collections.abc import Sequence
 
 from msgspec.structs import replace
@@ -18,9 +19,14 @@ from shardembed.checkpoint.format.records import (
 from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.checkpoint.piece_transfer import PieceTransfer
 from shardembed.checkpoint.redundancy.copy_planning import CopyPlanner
-from shardembed.checkpoint.redundancy.locations import has_full_redundancy
 from shardembed.checkpoint.redundancy.remote import WRITE_TIMEOUT_SECONDS
-from shardembed.checkpoint.redundancy.tolerance import TOLERATED_LOSS_COUNT, drop_surplus_copies
+from shardembed.checkpoint.redundancy.tolerance import (
+    drop_surplus_copies,
+    get_layout,
+    has_full_redundancy,
+)
+from shardembed.redundancy.groups import Domains, get_traffic_factor
+from shardembed.redundancy.policy import build_loss_policy
 from shardembed.system.cancellation import Cancellation
 
 
@@ -31,11 +37,17 @@ class FileRepair:
         self,
         checkpointer: HostCheckpointer,
         member_addresses: Sequence[str],
+        domains: Domains,
         corrupt_names: set[str],
         cancellation: Cancellation,
     ) -> None:
         self._checkpointer = checkpointer
         self._members, self._member_set = member_addresses, set(member_addresses)
+        self._domains = domains
+        self.policy = policy = build_loss_policy(member_addresses, domains)
+        self._has_full_redundancy = functools.cache(
+            functools.partial(has_full_redundancy, member_addresses=self._member_set, policy=policy)
+        )
         self._corrupt_names = corrupt_names
         self._cancellation = cancellation
         self._is_shared = checkpointer.locations.shared_store is not None
@@ -47,7 +59,7 @@ class FileRepair:
         if self._is_shared:  # The full copy is only a cache. See `select_uncached_segments`.
             intact = (piece for piece in file.pieces if piece.name not in self._corrupt_names)
             return not any(SHARED_ADDRESS in piece.addresses for piece in intact)
-        return self._has_corrupt_piece(file) or not has_full_redundancy(file, self._member_set)
+        return self._has_corrupt_piece(file) or not self._has_full_redundancy(get_layout(file))
 
     def select_uncached_segments(self, segments: Sequence[Segment]) -> frozenset[str]:
         """Return those at `commit.url` that no member has. A move to another URL needs them."""
@@ -66,7 +78,7 @@ class FileRepair:
         degraded = [segment for segment in manifest.segments if self.is_degraded(segment.file)]
         listings = group_pieces(segment.file for segment in degraded)
         members = {address: listings[address] for address in self._members}
-        planner, names = CopyPlanner(members, (), self._members), set()
+        planner, names = CopyPlanner(members, (), self._members, self._domains), set()
         for segment in degraded:
             copy_bytes = planner.repair_file(segment.file) if self._is_copyable(segment) else None
             if copy_bytes is None or copy_bytes >= self._estimate_rewrite_bytes(segment, manifest):
@@ -91,7 +103,7 @@ class FileRepair:
         repaired = {
             file.name: file
             for file in transfer.repair_files(files, head, self._corrupt_names)
-            if has_full_redundancy(file, self._member_set)
+            if self._has_full_redundancy(get_layout(file))
         }
         for file in repaired.values():  # Its addresses are now only those of intact pieces.
             self._corrupt_names.difference_update(piece.name for piece in file.pieces)
@@ -111,14 +123,14 @@ class FileRepair:
 
     def _trim_segment(self, segment: Segment, file: StoredFile) -> Segment:
         if not (self._is_shared or self._has_corrupt_piece(file)):
-            file = drop_surplus_copies(file, self._member_set)
+            file = drop_surplus_copies(file, self._member_set, self.policy)
         return segment if file is segment.file else replace(segment, file=file)
 
     def _estimate_rewrite_bytes(self, segment: Segment, manifest: Manifest) -> float:
         """Steps wait for the busiest link, so a single sender's bytes count for each member."""
         file, member_count = segment.file, len(self._members)
-        stripe_count = max(1, min(file.data_stripe_count, member_count - TOLERATED_LOSS_COUNT))
+        overhead = get_traffic_factor(member_count, self._checkpointer.is_striped)
         live_bytes = file.byte_count * segment.live_bytes / max(1, segment.row_bytes)
         is_writer_replaced = member_count >= manifest.plan.host_count
         is_writer_replaced &= self._member_set.isdisjoint(file.pieces[0].addresses)
-        return live_bytes * (1 + 1 / stripe_count) * (member_count if is_writer_replaced else 1)
+        return live_bytes * overhead * (member_count if is_writer_replaced else 1)

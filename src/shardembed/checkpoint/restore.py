@@ -24,7 +24,7 @@ from shardembed.checkpoint.format.chunks import (
     list_needed_positions,
 )
 from shardembed.checkpoint.format.records import Segment
-from shardembed.checkpoint.redundancy.stripes import FileReader
+from shardembed.checkpoint.redundancy.file_reader import FileReader
 from shardembed.checkpoint.snapshot.buffer_sizes import get_shard_row_bytes
 from shardembed.checkpoint.snapshot.tracker import (
     SEEDED_VERSION,

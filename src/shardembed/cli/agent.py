@@ -66,6 +66,14 @@ def run_agent(
     name: Annotated[
         str | None, typer.Option(help="The name of this host. Default: its address.")
     ] = None,
+    failure_domain: Annotated[
+        str | None,
+        typer.Option(
+            metavar="NAME",
+            envvar="SHARDEMBED_FAILURE_DOMAIN",
+            help="This host's rack or zone. Commits survive the loss of a whole domain.",
+        ),
+    ] = None,
     token_file: TokenFileOption = None,
     metrics_address: MetricsAddressOption = None,
     host_timeout: HostTimeoutOption = DEFAULT_TIMEOUTS.host_seconds,
@@ -127,6 +135,7 @@ def run_agent(
         min_host_count=min_hosts,
         max_host_count=max_hosts,
         coordinator_host_count=coordinator_hosts,
+        failure_domain=failure_domain or None,
         output=output,
         token=read_token(token_file),
         metrics_address=metrics_address,

@@ -95,6 +95,8 @@ def describe_status(status: JobStatus, now: float) -> dict[str, str]:
         rows["Last commit"] = f"step {status.committed_step:,}, digest {status.model_digest}"
         if status.commit_time is not None:
             rows["Last commit"] += f", {format_duration(now - status.commit_time)} ago"
+    if status.loss_tolerance:
+        rows["Loss tolerance"] = str(status.loss_tolerance)
     if status.slow_hosts:
         rows["Slow hosts"] = ", ".join(describe_slow_hosts(status))
     return rows

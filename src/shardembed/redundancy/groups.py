@@ -3,6 +3,7 @@
 See journal/commit-redundancy.md.
 """
 
+import functools
 import ipaddress
 import math
 import re
@@ -42,11 +43,10 @@ def get_address_key(address: str) -> list[tuple[str, int]]:
         return [(text, int(digits or 0)) for text, digits in re.findall(r"(\D*)(\d*)", address)]
 
 
-def sort_hosts(addresses: Iterable[str], domains: Domains) -> list[str]:
-    """Hosts that probably fail together become adjacent."""
-    return sorted(
-        addresses, key=lambda each: (domains.get(each) or "", get_address_key(each), each)
-    )
+def rank_hosts(addresses: Iterable[str], domains: Domains) -> dict[str, int]:
+    """Number the hosts so that those which probably fail together are adjacent."""
+    keys = sorted((domains.get(each) or "", get_address_key(each), each) for each in addresses)
+    return {address: rank for rank, (*_, address) in enumerate(keys)}
 
 
 def group_by_domain(addresses: Iterable[str], domains: Domains) -> dict[str, frozenset[str]]:
@@ -68,7 +68,7 @@ def list_protected_domains(addresses: Collection[str], domains: Domains) -> list
 
 
 def build_groups(addresses: Collection[str], domains: Domains) -> list[RedundancyGroup]:
-    """Partition the hosts, independently of their order in `addresses`.
+    """Partition the hosts. Their order in `addresses` affects only the order within a group.
 
     The assignment of the sorted hosts repeats with a period of at least a third of them, so any
     third that is contiguous has at most the group's hosts of one period. The last period is short
@@ -77,8 +77,9 @@ def build_groups(addresses: Collection[str], domains: Domains) -> list[Redundanc
     group_count = math.ceil(len(addresses) / MAX_MEAN_GROUP_SIZE)
     period = (len(addresses) + 2 * group_count) // 3
     members: list[list[str]] = [[] for _ in range(group_count)]
-    for index, address in enumerate(sort_hosts(addresses, domains)):
-        members[index % period % group_count].append(address)
+    ranks = rank_hosts(addresses, domains)
+    for address in addresses:
+        members[ranks[address] % period % group_count].append(address)
     protected_domains = list_protected_domains(addresses, domains)
     groups = []
     for hosts in members:
@@ -87,6 +88,23 @@ def build_groups(addresses: Collection[str], domains: Domains) -> list[Redundanc
             RedundancyGroup(tuple(hosts), max([get_loss_count(len(hosts)), *domain_sizes]))
         )
     return groups
+
+
+@functools.cache
+def get_smallest_group_size(host_count: int) -> int:
+    groups = build_groups([str(index) for index in range(host_count)], {})
+    return min((len(group.addresses) for group in groups), default=1)
+
+
+def get_cluster_loss_count(host_count: int) -> int:
+    """Return how many of `host_count` members, of any choice, their commits survive at least."""
+    return get_loss_count(get_smallest_group_size(host_count))
+
+
+def get_traffic_factor(host_count: int, is_striped: bool) -> float:
+    """Return the bytes sent per byte of a file, if no failure domain exceeds a third."""
+    size, loss_count = get_smallest_group_size(host_count), get_cluster_loss_count(host_count)
+    return (size - 1) / (size - loss_count) if is_striped else loss_count
 
 
 def assign_groups(addresses: Collection[str], domains: Domains) -> dict[str, RedundancyGroup]:

@@ -11,11 +11,9 @@ from dataclasses import dataclass, field
 
 from shardembed.redundancy.groups import (
     Domains,
-    build_groups,
-    get_loss_count,
-    group_by_domain,
+    get_cluster_loss_count,
     list_protected_domains,
-    sort_hosts,
+    rank_hosts,
 )
 from shardembed.redundancy.tolerance import (
     Holders,
@@ -31,7 +29,7 @@ class LossPolicy:
 
     loss_count: int
     domains: tuple[frozenset[str], ...] = ()
-    ranks: Mapping[str, int] = field(default_factory=dict)  # The indices from `sort_hosts`.
+    ranks: Mapping[str, int] = field(default_factory=dict)  # From `rank_hosts`.
 
     def is_satisfied(self, data_stripe_count: int, holders: Holders) -> bool:
         return self.find_fatal_loss(data_stripe_count, holders) is None
@@ -65,46 +63,44 @@ class LossPolicy:
 
 def build_loss_policy(addresses: Collection[str], domains: Domains) -> LossPolicy:
     """Return the policy that each file satisfies which the hosts `addresses` write now."""
-    sizes = [len(group.addresses) for group in build_groups(addresses, domains)]
     return LossPolicy(
-        get_loss_count(min(sizes, default=1)),
+        get_cluster_loss_count(len(addresses)),
         tuple(list_protected_domains(addresses, domains)),
-        {address: rank for rank, address in enumerate(sort_hosts(addresses, domains))},
+        rank_hosts(addresses, domains),
     )
 
 
 @dataclass(frozen=True)
 class LossTolerance:
-    """A commit survives the loss of any `host_count` hosts, or of one of `tolerated_domains`."""
+    """A commit survives the loss of any `host_count` hosts, or of any `domain_count` domains."""
 
-    host_count: int  # -1 if a file is unreadable.
-    tolerated_domains: tuple[str, ...] = ()
-    required_domains: tuple[str, ...] = ()  # The other declared failure domains.
+    host_count: int
+    domain_count: int | None = None  # None if no host declares a failure domain.
 
-
-def measure_tolerance(files: Iterable[tuple[int, Holders]], domains: Domains) -> LossTolerance:
-    """`files` has the data stripe count and the holders of at least one file."""
-    domain_hosts, required_domains, counts = group_by_domain(domains, domains), set[str](), set()
-    for data_stripe_count, holders in files:
-        counts.add(count := count_tolerated_losses(data_stripe_count, holders))
-        addresses = frozenset[str]().union(*holders)
-        required_domains.update(
-            domain
-            for domain, hosts in domain_hosts.items()
-            if len(hosts & addresses) > count and not is_readable(data_stripe_count, holders, hosts)
+    def __str__(self) -> str:
+        counts = {"host": self.host_count, "failure domain": self.domain_count}
+        return ", ".join(
+            f"any {count} {noun}{'s' * (count > 1)}" if count else f"no {noun}"
+            for noun, count in counts.items()
+            if count is not None
         )
-    tolerated_domains = tuple(domain for domain in domain_hosts if domain not in required_domains)
-    return LossTolerance(min(counts), tolerated_domains, tuple(sorted(required_domains)))
 
 
-def describe_tolerance(tolerance: LossTolerance) -> str:
-    """Complete the sentence "The commit survives the loss of"."""
-    count = tolerance.host_count
-    text = f"any {count} host{'s' * (count > 1)}" if count > 0 else "no host"
-    if required := tolerance.required_domains:
-        return (
-            f"{text}; it needs the failure domain{'s' * (len(required) > 1)} {', '.join(required)}"
-        )
-    if tolerated := tolerance.tolerated_domains:
-        return f"{text}, or any 1 of {len(tolerated)} failure domains"
-    return text
+def measure_tolerance(
+    files: Iterable[tuple[int, Holders]], domains: Domains
+) -> LossTolerance | None:
+    """Return None if one of `files`, which are data stripe counts and holders, is unreadable.
+
+    `domains` has every host. One that declares no failure domain counts as a domain by itself.
+    """
+    labels = {address: domain or address for address, domain in domains.items()}
+    has_domains = any(domains.values())
+    host_count, domain_count = len(labels), len(set(labels.values()))
+    for stripe_count, holders in files:
+        host_count = min(host_count, count_tolerated_losses(stripe_count, holders))
+        if has_domains:
+            holding_domains = [{labels[each] for each in addresses} for addresses in holders]
+            domain_count = min(domain_count, count_tolerated_losses(stripe_count, holding_domains))
+    if host_count < 0:
+        return None
+    return LossTolerance(host_count, domain_count if has_domains else None)

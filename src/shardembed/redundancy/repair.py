@@ -19,23 +19,20 @@ def plan_repair(
     receivers: Sequence[str],
     policy: LossPolicy,
     loads: Mapping[str, float] | None = None,
-    max_size_ratio: float = float("inf"),
 ) -> list[PieceAddition] | None:
     """Return the additions, in order. A piece that has no holder must be rebuilt from the others.
 
-    Return None if the file is unreadable, `receivers` are too few, or the additions would exceed
-    `max_size_ratio` times the file's size. Of equal receivers, that with the least load is chosen.
+    Return None if the file is unreadable or `receivers` are too few. Of equal receivers, that with
+    the least load is chosen.
     """
     if not is_readable(data_stripe_count, holders):
         return None
     planned = [set(addresses) for addresses in holders]
     additions: list[PieceAddition] = []
-    size_ratio = 0.0
     while (loss := policy.find_fatal_loss(data_stripe_count, planned)) is not None:
         candidates = [address for address in receivers if address not in loss]
         index = choose_piece(data_stripe_count, planned, loss)
-        size_ratio += 1 / data_stripe_count if index else 1
-        if not candidates or size_ratio > max_size_ratio:
+        if not candidates:
             return None
         # Pieces that share a host are lost together.
         piece_counts = Counter(address for addresses in planned for address in addresses)
@@ -54,10 +51,11 @@ def choose_piece(data_stripe_count: int, holders: Holders, loss: frozenset[str])
     if not holders[0]:
         return 0
 
-    def get_rank(index: int) -> tuple[bool, int]:
+    def get_rank(index: int) -> tuple[bool, int, int]:
         # Without further hosts, many copies of one stripe cost less than one copy of each.
-        holder_count = len(holders[index] - holders[0])
-        return holder_count > 0, -holder_count
+        addresses = holders[index] - holders[0]
+        colocated_count = sum(not addresses.isdisjoint(others) for others in holders)
+        return bool(addresses), -len(addresses), -colocated_count
 
     return min((i for i in range(1, len(holders)) if holders[i] <= loss), key=get_rank)
 

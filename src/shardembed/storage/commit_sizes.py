@@ -3,8 +3,6 @@
 # For the rows of the steps that run before the commit has read anything.
 SNAPSHOT_STEP_BYTES = 2**27
 MIN_SNAPSHOT_BYTES = 2**24
-# More stripes save under 12% of the traffic, and make a degraded read involve more hosts.
-MAX_DATA_STRIPE_COUNT = 8
 
 
 def get_snapshot_budget(shard_bytes: float, buffer_fraction: float) -> int:

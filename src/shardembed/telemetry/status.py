@@ -9,6 +9,7 @@ import msgspec
 from msgspec import Struct
 
 from shardembed.config.redaction import encode_redacted_json
+from shardembed.redundancy.policy import LossTolerance
 from shardembed.telemetry.events import EvaluatedEvent
 from shardembed.telemetry.resource_usage import Straggler
 
@@ -50,6 +51,7 @@ class HostStatus(Struct, frozen=True, kw_only=True):
     worker_count: int
     times: StepTimes = StepTimes()
     waiting_for: str = ""
+    failure_domain: str | None = None
 
 
 class JobStatus(Struct, frozen=True, kw_only=True):
@@ -74,6 +76,8 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     committed_step: int | None = None
     commit_time: float | None = None
     model_digest: str | None = None
+    # Of that commit, on the connected hosts. None if it is unknown, or the commit is unreadable.
+    loss_tolerance: LossTolerance | None = None
     recovery_count: int = 0
     recovery_reason: str = ""
     evaluations: tuple[EvaluatedEvent, ...] = ()  # The latest ones, by step.
@@ -99,6 +103,7 @@ class JobStatus(Struct, frozen=True, kw_only=True):
             committed_step=other.committed_step,
             commit_time=other.commit_time,
             model_digest=other.model_digest,
+            loss_tolerance=other.loss_tolerance,
         )
 
 

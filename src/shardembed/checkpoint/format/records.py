@@ -11,6 +11,7 @@ from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress, migrate_progress
 from shardembed.config.stored_job import migrate_job
 from shardembed.models.layout import DenseLayout
+from shardembed.redundancy.groups import RedundancyGroup
 from shardembed.storage.plan import Plan
 
 Count = Annotated[int, Meta(ge=0)]
@@ -43,7 +44,7 @@ class Piece(Struct, frozen=True):
 class StoredFile(Struct, frozen=True):
     """A sequence of bytes with its redundancy.
 
-    `pieces` has a full copy, then `data_stripe_count` data stripes, then optionally their parity.
+    `pieces` has a full copy, then `data_stripe_count` data stripes, then any parity stripes.
     With one data stripe, all pieces have the same payload.
     """
 
@@ -51,9 +52,12 @@ class StoredFile(Struct, frozen=True):
     checksum: Count
     data_stripe_count: Count
     pieces: tuple[Piece, ...] = field(name="pieces")  # The name in commit format 1.
+    # Of the parity stripes. The commit formats 1 and 2 have only "xor", with at most one of them.
+    code: Literal["cauchy", "xor"] = "xor"
 
     def __post_init__(self) -> None:
-        if len(self.pieces) - self.data_stripe_count not in (1, 2):
+        parity_count = len(self.pieces) - 1 - self.data_stripe_count
+        if parity_count < 0 or (parity_count > 1 and self.code == "xor"):
             raise ValueError(f"{len(self.pieces)} pieces for {self.data_stripe_count} data stripes")
 
     @property
@@ -93,7 +97,8 @@ class Segment(Struct, frozen=True):
 class Manifest(Struct, frozen=True, kw_only=True):
     """Everything needed to continue a job from one commit."""
 
-    version: Literal[1, 2]  # Version 2 adds slot maps, and segments without a chunk.
+    # Version 2 adds slot maps, and segments without a chunk. Version 3 adds `StoredFile.code`.
+    version: Literal[1, 2, 3]
     generation: Count
     job: Job
     dense_layout: DenseLayout
@@ -102,6 +107,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     segments: tuple[Segment, ...]
     # An encoded `ClusterState`. `name` is that of commit format 1.
     cluster_state: bytes = msgspec.field(name="attachment")
+    failure_domains: dict[str, str] = {}  # By address, of the agents that declare one.
 
     def __post_init__(self) -> None:
         generations = {self.generation, *(segment.generation for segment in self.segments)}
@@ -147,6 +153,7 @@ class Inventory(Struct, frozen=True, kw_only=True):
     files: dict[str, int]  # Sizes by name.
     corrupt_files: frozenset[str]
     read_error: str | None = None  # Why `files` or `head` is incomplete.
+    failure_domain: str | None = None
     # The highest step that the agent has seen reported, and that it has logged itself, or -1.
     reported_step: int = -1
     logged_step: int = -1
@@ -198,7 +205,8 @@ class HostView(Struct, frozen=True, kw_only=True):
     uncached_segments: frozenset[str] = frozenset()
     is_degraded: bool = False  # Whether any file of `head` has lost redundancy.
     # This host, then the members on which it may store pieces, in the order of preference.
-    storage_host_addresses: tuple[str, ...] = ()
+    redundancy_group: RedundancyGroup | None = None
+    non_member_addresses: frozenset[str] = frozenset()  # Of the other agents that have pieces.
     # Only at the start of a generation: the plan of `head`, and the members by host index.
     committed_plan: Plan | None = None
     member_addresses: tuple[str, ...] = ()

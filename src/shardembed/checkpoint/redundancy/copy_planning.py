@@ -1,23 +1,29 @@
 """Chooses the pieces to copy, so that a commit needs no leaving host or regains its redundancy."""
 
+import functools
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
+from msgspec.structs import replace
+
 from shardembed.checkpoint.format.names import parse_file_name
-from shardembed.checkpoint.format.records import SHARED_ADDRESS, StoredFile
+from shardembed.checkpoint.format.records import SHARED_ADDRESS, Piece, StoredFile
 from shardembed.checkpoint.redundancy.piece_copier import PieceCopy, StripeRebuild
 from shardembed.checkpoint.redundancy.stripes import get_piece_size
-from shardembed.checkpoint.redundancy.tolerance import (
-    TOLERATED_LOSS_COUNT,
-    count_missing_stripes,
-    list_losses,
-    list_remaining_pieces,
-    survives_losses,
-)
+from shardembed.checkpoint.redundancy.tolerance import count_missing_stripes
+from shardembed.redundancy.groups import Domains
+from shardembed.redundancy.policy import LossPolicy, build_loss_policy
+from shardembed.redundancy.repair import PieceAddition, plan_repair
+from shardembed.redundancy.tolerance import list_remaining_pieces
 
 
 def get_piece_key(file: StoredFile, piece_index: int) -> tuple[str, int]:
     return file.pieces[piece_index].name, get_piece_size(file, piece_index)
+
+
+def is_shared(holders: Iterable[Collection[str]]) -> bool:
+    """Return whether `commit.url` has the file, which then survives the loss of all hosts."""
+    return any(SHARED_ADDRESS in addresses for addresses in holders)
 
 
 class CopyPlanner:
@@ -25,7 +31,7 @@ class CopyPlanner:
 
     `listings` has the size of each intact piece by address and name. The addresses that are not in
     `leaving_addresses` remain, and `receivers` are those of them that can store more. The hosts in
-    `rebuilds` must first compute lost stripes from their full copies.
+    `rebuilds` must first compute lost pieces. `domains` has the hosts' failure domains.
     """
 
     def __init__(
@@ -33,7 +39,10 @@ class CopyPlanner:
         listings: Mapping[str, Mapping[str, int]],
         leaving_addresses: Collection[str],
         receivers: Sequence[str],
+        domains: Domains | None = None,
     ) -> None:
+        self._remaining_addresses = {*listings, *receivers} - {*leaving_addresses, SHARED_ADDRESS}
+        self._domains = domains or {}
         self._leaving_addresses = set(leaving_addresses)
         self._receivers = receivers
         self._sources: defaultdict[tuple[str, int], list[str]] = defaultdict(list)
@@ -45,6 +54,11 @@ class CopyPlanner:
         self.copies: defaultdict[str, list[PieceCopy]] = defaultdict(list)
         self.rebuilds: defaultdict[str, list[StripeRebuild]] = defaultdict(list)
 
+    @functools.cached_property
+    def policy(self) -> LossPolicy:
+        """That of the remaining hosts, unless the caller assigns another."""
+        return build_loss_policy(self._remaining_addresses, self._domains)
+
     def protect_files(self, files: Iterable[StoredFile], tolerates_loss: bool) -> bool:
         """Return whether the remaining hosts can read all `files` after `copies`.
 
@@ -55,22 +69,32 @@ class CopyPlanner:
         for file in sorted(files, key=lambda file: -file.byte_count):
             holders = self._list_holders(file)
             is_affected = holders != self._list_sources(file)
-            if not self._survive_loss(file, holders, (), None):
+            if not self._survive_loss(file, holders, ()):
                 are_readable = False
-            elif is_affected and tolerates_loss:
-                self._survive_losses(file, holders, 1, None)
+            elif is_affected and tolerates_loss and not is_shared(holders):
+                while loss := LossPolicy(1).find_fatal_loss(file.data_stripe_count, holders):
+                    if not self._survive_loss(file, holders, loss):
+                        break
         return are_readable
 
     def repair_file(self, file: StoredFile) -> int | None:
-        """Add the copies with which `file` survives any two losses among the remaining hosts.
+        """Add the copies with which `file` satisfies `policy`, or else survives the most losses.
 
-        Return their size, or None if there are too few pieces or receivers.
+        Return the bytes to send, or None if the pieces or receivers are too few for `policy`.
         """
         holders, earlier_bytes = self._list_holders(file), self._received_bytes.total()
-        rebuilder = min(holders[0].intersection(self._receivers), default=None)
-        self._survive_losses(file, holders, TOLERATED_LOSS_COUNT, rebuilder)
-        byte_count = self._received_bytes.total() - earlier_bytes
-        return byte_count if survives_losses(file, holders) else None
+        if is_shared(holders):
+            return 0
+        if not self._survive_loss(file, holders, ()):
+            return None
+        for policy in [self.policy, *map(LossPolicy, range(self.policy.loss_count, 0, -1))]:
+            additions = plan_repair(
+                file.data_stripe_count, holders, self._receivers, policy, self._received_bytes
+            )
+            if additions is not None:
+                is_repaired = self._add_pieces(file, additions) and policy is self.policy
+                return self._received_bytes.total() - earlier_bytes if is_repaired else None
+        return None
 
     def protect_all_pieces(self, min_sequence: int = 0) -> bool:
         """Copy each piece that only leaving hosts have, for a commit that is unreadable now.
@@ -117,37 +141,39 @@ class CopyPlanner:
     def _list_holders(self, file: StoredFile) -> list[set[str]]:
         return [addresses - self._leaving_addresses for addresses in self._list_sources(file)]
 
-    def _survive_losses(
-        self, file: StoredFile, holders: list[set[str]], loss_count: int, rebuilder: str | None
-    ) -> None:
-        """A copy can add a host, and so more combinations of lost hosts."""
-        checked: set[tuple[str, ...]] = set()
-        while losses := [each for each in list_losses(holders, loss_count) if each not in checked]:
-            checked.update(losses)
-            for lost_addresses in losses:
-                self._survive_loss(file, holders, lost_addresses, rebuilder)
+    def _add_pieces(self, file: StoredFile, additions: Sequence[PieceAddition]) -> bool:
+        """Return False if a stripe of an earlier commit format is lost, which needs a rewrite."""
+        sources = self._list_sources(file)
+        if file.code == "xor" and any(index and not sources[index] for index, _ in additions):
+            return False
+        for index, receiver in additions:
+            key = get_piece_key(file, index)
+            if self._sources[key]:
+                self._add_copy(key, receiver)
+            elif index and not sources[0]:  # The next plan computes it from the rebuilt full copy.
+                self._received_bytes[receiver] += key[1]
+            else:
+                rebuilder = min(sources[0].intersection(self._receivers), default=receiver)
+                pieces = map(Piece.move_to, file.pieces, map(sorted, sources))
+                located = replace(file, pieces=tuple(pieces))
+                self.rebuilds[rebuilder].append(StripeRebuild(located, index))
+                self._sources[key].append(rebuilder)
+                if rebuilder == receiver:
+                    self._received_bytes[receiver] += file.byte_count
+                else:
+                    self._add_copy(key, receiver)
+        return True
 
     def _survive_loss(
-        self,
-        file: StoredFile,
-        holders: list[set[str]],
-        lost_addresses: Collection[str],
-        rebuilder: str | None,
+        self, file: StoredFile, holders: list[set[str]], lost_addresses: Collection[str]
     ) -> bool:
-        """Add to `holders` the copies that make `file` readable without `lost_addresses`.
-
-        `rebuilder` is a host that can compute a lost stripe from its full copy.
-        """
+        """Add to `holders` the copies that make `file` readable without `lost_addresses`."""
         present = list_remaining_pieces(holders, lost_addresses)
         if not (missing_count := count_missing_stripes(file, present)):
             return True
         sources = self._list_sources(file)
         receivers = [address for address in self._receivers if address not in lost_addresses]
-        stripes = [
-            index
-            for index in range(1, len(holders))
-            if (sources[index] or rebuilder) and index not in present
-        ]
+        stripes = [i for i in range(1, len(holders)) if sources[i] and i not in present]
         # A stripe that is lost together with the full copy helps after the most losses.
         stripes.sort(key=lambda index: len(holders[index] - holders[0]))
         needs_copy = len(stripes) < missing_count or missing_count >= file.data_stripe_count
@@ -155,9 +181,6 @@ class CopyPlanner:
         if not receivers or count_missing_stripes(file, {*present, *indices}):
             return False
         for index in indices:
-            if rebuilder and not sources[index]:
-                self.rebuilds[rebuilder].append(StripeRebuild(file, index))
-                self._sources[get_piece_key(file, index)].append(rebuilder)
             # Pieces that share a host are lost together.
             loads = self._received_bytes.copy()
             for piece_index, addresses in enumerate(holders):

@@ -2,19 +2,17 @@
 
 import copy
 import time
-from collections.abc import Sequence
 from typing import NamedTuple
 
 from shardembed.checkpoint.directory import CommitDirectory
 from shardembed.checkpoint.files import FileStore, ManagedFileStore
-from shardembed.checkpoint.format.records import SHARED_ADDRESS, StoredFile
+from shardembed.checkpoint.format.records import SHARED_ADDRESS
 from shardembed.checkpoint.redundancy.remote import READ_TIMEOUT_SECONDS, RemoteDirectory
-from shardembed.checkpoint.redundancy.tolerance import TOLERATED_LOSS_COUNT, survives_losses
+from shardembed.redundancy.groups import MIN_LOSS_COUNT, RedundancyGroup
 from shardembed.transport.rpc import Caller
 
-REDUNDANT_HOST_COUNT = TOLERATED_LOSS_COUNT + 1
-# A file has at most MAX_DATA_STRIPE_COUNT + 2 pieces. The other hosts replace failed disks.
-MAX_CANDIDATE_COUNT = 16
+# No commit is made on fewer disks, unless the job has fewer members.
+REDUNDANT_HOST_COUNT = MIN_LOSS_COUNT + 1
 # A failed disk or one behind a broken link gets no piece for this long, unless it is needed.
 EXCLUSION_SECONDS = 600
 PING_TIMEOUT_SECONDS = 2.0
@@ -23,27 +21,6 @@ PING_TIMEOUT_SECONDS = 2.0
 class PiecePlacement(NamedTuple):
     addresses: tuple[str, ...]  # In the order of `StoredFile.pieces`.
     data_stripe_count: int
-
-
-def list_candidates(member_addresses: Sequence[str], host_index: int) -> tuple[str, ...]:
-    """Return a host and its successors on the ring, so that every host stores as much."""
-    count = len(member_addresses)
-    return tuple(
-        member_addresses[(host_index + distance) % count]
-        for distance in range(min(count, MAX_CANDIDATE_COUNT))
-    )
-
-
-def has_full_redundancy(file: StoredFile, member_addresses: set[str]) -> bool:
-    """Return whether `file` is as durable as one that these members would write now."""
-    addresses = {piece.address for piece in file.pieces if not piece.is_missing}
-    required_count = min(REDUNDANT_HOST_COUNT, len(member_addresses))
-    if len(addresses & member_addresses) == len(file.pieces) >= required_count:
-        return True
-    holders = [member_addresses & {*piece.addresses} for piece in file.pieces]
-    is_repaired = any(len(addresses) > 1 for addresses in holders)
-    loss_count = required_count - 1 if is_repaired else TOLERATED_LOSS_COUNT
-    return survives_losses(file, holders, loss_count)
 
 
 class Locations:
@@ -101,9 +78,10 @@ class Locations:
         self._failure_times[address] = time.monotonic()
 
     def choose_placement(
-        self, candidates: Sequence[str], max_stripe_count: int, copy_address: str | None = None
+        self, group: RedundancyGroup, is_striped: bool, copy_address: str | None = None
     ) -> PiecePlacement:
         """Place the full copy, at `copy_address` if it is already written, and the stripes."""
+        candidates = group.addresses
         required_count = 1 if self.shared_store else min(REDUNDANT_HOST_COUNT, len(candidates))
         oldest_time = time.monotonic() - EXCLUSION_SECONDS
         failure_times = {
@@ -114,8 +92,10 @@ class Locations:
         usable_count = sum(
             address == copy_address or failure_times[address] == oldest_time for address in ordered
         )
-        addresses = tuple(ordered[: max(required_count, min(usable_count, max_stripe_count + 2))])
+        piece_count = usable_count if is_striped else min(usable_count, group.loss_count + 1)
+        addresses = tuple(ordered[: max(required_count, piece_count)])
         if self.shared_store:
             return PiecePlacement((addresses[0], SHARED_ADDRESS), 1)
-        has_parity = len(addresses) >= REDUNDANT_HOST_COUNT
-        return PiecePlacement(addresses, len(addresses) - 1 - has_parity)
+        # A failed disk costs a data stripe, not tolerance.
+        data_stripe_count = max(1, len(addresses) - group.loss_count)
+        return PiecePlacement(addresses, min(len(addresses) - 1, data_stripe_count))

@@ -8,20 +8,18 @@ import time
 from collections.abc import Callable
 from concurrent.futures import wait
 
-import numpy as np
-import xxhash
 from msgspec import Struct
 
 from shardembed.checkpoint.errors import CommitWriteError, CorruptFileError
-from shardembed.checkpoint.files import Bytes, FileStore, FileWriter, build_trailer, verify_file
+from shardembed.checkpoint.files import Bytes, FileStore, FileWriter, verify_file
 from shardembed.checkpoint.format.names import HEAD_LABEL, parse_file_name
 from shardembed.checkpoint.format.records import CommitHead, Count, StoredFile
 from shardembed.checkpoint.redundancy.locations import Locations
 from shardembed.checkpoint.redundancy.maintenance import FileMaintainer
+from shardembed.checkpoint.redundancy.rebuild import rebuild_piece
 from shardembed.checkpoint.redundancy.remote import READ_TIMEOUT_SECONDS
 from shardembed.checkpoint.redundancy.retention import select_job_files, write_head
-from shardembed.checkpoint.redundancy.stripes import encode_groups, get_piece_size
-from shardembed.checkpoint.redundancy.writer import get_block_bytes
+from shardembed.checkpoint.redundancy.stripes import get_piece_size
 from shardembed.errors import PeerError, RecoverableError
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import map_in_threads, start_thread
@@ -43,11 +41,13 @@ class PieceCopy(Struct, frozen=True):
 
 
 class StripeRebuild(Struct, frozen=True):
+    """Computes a stripe, or the full copy, from the pieces at the addresses in `file`."""
+
     file: StoredFile
     piece_index: Count
 
     def __post_init__(self) -> None:
-        if not 0 < self.piece_index < len(self.file.pieces):
+        if not self.piece_index < len(self.file.pieces):
             raise ValueError(f"{self.file.name} has no stripe {self.piece_index}")
 
     def build_copy(self, address: str) -> PieceCopy:
@@ -58,7 +58,7 @@ class StripeRebuild(Struct, frozen=True):
 
 class CopyRequest(Struct, frozen=True):
     copies: list[PieceCopy]
-    rebuilds: list[StripeRebuild]  # Of files whose full copy the receiver has.
+    rebuilds: list[StripeRebuild]
     # The commit that the pieces belong to. The receiver stores it too.
     head: CommitHead | None
     # The views of commits up to this one do not list the copies.
@@ -207,31 +207,13 @@ class PieceCopier:
         return True
 
     def _rebuild_stripe(self, rebuild: StripeRebuild, cancellation: Cancellation) -> None:
-        """The name appears only if the full copy has the file's checksum."""
-        file, directory = rebuild.file, self._locations.directory
-        name, stripe_count = file.pieces[rebuild.piece_index].name, file.data_stripe_count
-        block_bytes = get_block_bytes(stripe_count)
+        def report_progress() -> None:
+            cancellation.raise_if_canceled()
+            self._record_activity()
 
-        def write_contents(output: FileWriter) -> None:
-            file_hasher, stripe_hasher, byte_count = xxhash.xxh3_64(), xxhash.xxh3_64(), 0
-            for offset in range(0, file.byte_count, block_bytes):
-                cancellation.raise_if_canceled()
-                count = min(block_bytes, file.byte_count - offset)
-                block = directory.read_range(file.name, offset, count)
-                file_hasher.update(block)
-                stripes = encode_groups(np.frombuffer(block, np.uint8), stripe_count, True)
-                part = stripes[rebuild.piece_index - 1].data
-                stripe_hasher.update(part)
-                output.append(part)
-                byte_count += len(part)
-                self._record_activity()
-            if file_hasher.intdigest() != file.checksum:
-                self._maintainer.report_corruption(file.name)
-                raise CorruptFileError(f"{file.name} does not match the checksum in the manifest")
-            output.append(build_trailer(name, byte_count, stripe_hasher.intdigest()))
-
-        directory.publish_contents(name, write_contents)
-        self._maintainer.clear_corruption(name)
+        file, index, maintainer = rebuild.file, rebuild.piece_index, self._maintainer
+        rebuild_piece(file, index, self._locations, maintainer.report_corruption, report_progress)
+        maintainer.clear_corruption(file.pieces[index].name)
 
     def _record_activity(self) -> None:
         self._activity_time = time.monotonic()

@@ -1,58 +1,79 @@
-"""Which losses of hosts a stored file survives, given the hosts that have each of its pieces."""
+"""Applies the loss policies of `shardembed.redundancy` to stored files."""
 
 import itertools
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Set
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from shardembed.checkpoint.format.records import SHARED_ADDRESS, StoredFile
+from shardembed.checkpoint.format.records import StoredFile
+from shardembed.redundancy import tolerance
+from shardembed.redundancy.groups import MIN_LOSS_COUNT
+from shardembed.redundancy.policy import LossPolicy
 
-TOLERATED_LOSS_COUNT = 2
+
+class FileLayout(NamedTuple):
+    """What determines the tolerance of a file. The files of one writer mostly share it."""
+
+    data_stripe_count: int
+    piece_addresses: tuple[tuple[str, ...], ...]
+
+    def list_holders(self, addresses: Set[str]) -> list[set[str]]:
+        """Return those of `addresses` that have each piece."""
+        return [{each for each in piece if each in addresses} for piece in self.piece_addresses]
+
+
+def get_layout(file: StoredFile, corrupt_names: Collection[str] = ()) -> FileLayout:
+    addresses = (() if piece.name in corrupt_names else piece.addresses for piece in file.pieces)
+    return FileLayout(file.data_stripe_count, tuple(addresses))
 
 
 def count_missing_stripes(file: StoredFile, piece_indices: Collection[int]) -> int:
     """Return how many more stripes make `file` readable from the pieces `piece_indices`."""
-    if 0 in piece_indices:
-        return 0
-    return max(0, max(1, file.data_stripe_count) - len(piece_indices))
+    return tolerance.count_missing_stripes(file.data_stripe_count, piece_indices)
 
 
-def list_remaining_pieces(holders: Sequence[set[str]], lost_addresses: Collection[str]) -> set[int]:
-    """`holders` has the addresses of each piece."""
-    return {i for i, addresses in enumerate(holders) if addresses.difference(lost_addresses)}
+def is_readable(file: StoredFile) -> bool:
+    indices = [index for index, piece in enumerate(file.pieces) if not piece.is_missing]
+    return not count_missing_stripes(file, indices)
 
 
-def list_losses(holders: Sequence[set[str]], loss_count: int) -> list[tuple[str, ...]]:
-    """Return each combination of `loss_count` hosts with a piece, or of all if there are fewer."""
-    addresses = sorted(set().union(*holders) - {SHARED_ADDRESS})
-    return list(itertools.combinations(addresses, min(loss_count, len(addresses))))
+def count_tolerated_losses(file: StoredFile) -> int:
+    holders = [set(piece.addresses) for piece in file.pieces]
+    return tolerance.count_tolerated_losses(file.data_stripe_count, holders)
 
 
-def survives_losses(
-    file: StoredFile,
-    holders: Sequence[set[str]] | None = None,
-    loss_count: int = TOLERATED_LOSS_COUNT,
-) -> bool:
-    """Return whether `file` is readable after the loss of any `loss_count` hosts."""
-    holders = holders or [set(piece.addresses) for piece in file.pieces]
-    return not any(
-        count_missing_stripes(file, list_remaining_pieces(holders, lost_addresses))
-        for lost_addresses in list_losses(holders, loss_count)
-    )
+def describe_missing_pieces(file: StoredFile) -> str:
+    missing = [
+        f"{piece.name} (last at {piece.address})" for piece in file.pieces if piece.is_missing
+    ]
+    return f"{len(missing)} of its {len(file.pieces)} pieces are missing: {', '.join(missing)}"
 
 
-def drop_surplus_copies(file: StoredFile, member_addresses: set[str]) -> StoredFile:
+def has_full_redundancy(layout: FileLayout, member_addresses: Set[str], policy: LossPolicy) -> bool:
+    """Return whether a file is as durable as one that these members would write now."""
+    holders = layout.list_holders(member_addresses)
+    # One or two members replace a file of more hosts, so that the others' pieces become obsolete.
+    is_repaired = any(len(addresses) > 1 for addresses in holders)
+    if policy.loss_count < MIN_LOSS_COUNT and not (all(holders) or is_repaired):
+        return False
+    return policy.is_satisfied(layout.data_stripe_count, holders)
+
+
+def drop_surplus_copies(
+    file: StoredFile, member_addresses: Set[str], policy: LossPolicy
+) -> StoredFile:
     """If the members protect `file` with copies of pieces, omit those that it does not need."""
-    if not any(piece.copy_addresses for piece in file.pieces):
+    if policy.loss_count < MIN_LOSS_COUNT or not any(each.copy_addresses for each in file.pieces):
         return file
-    holders = [member_addresses & {*piece.addresses} for piece in file.pieces]
-    if not survives_losses(file, holders):
+    holders = get_layout(file).list_holders(member_addresses)
+    if not policy.is_satisfied(file.data_stripe_count, holders):
         return file
-    # The copies go before the originals, and first those of hosts with several pieces.
+    # First the copies of hosts with several pieces go, and the originals last.
     piece_counts = Counter(itertools.chain(*holders))
     copies = sorted(
-        (address == file.pieces[index].address, -piece_counts[address], index, address)
+        (-piece_counts[address], address == file.pieces[index].address, index, address)
         for index, addresses in enumerate(holders)
         for address in addresses
     )
@@ -60,7 +81,7 @@ def drop_surplus_copies(file: StoredFile, member_addresses: set[str]) -> StoredF
         addresses = holders[index]
         if len(addresses) > 1:
             addresses.remove(address)
-            if not survives_losses(file, holders):
+            if not policy.is_satisfied(file.data_stripe_count, holders):
                 addresses.add(address)
     pieces = (
         piece.move_to([address for address in piece.addresses if address in addresses])

@@ -7,7 +7,7 @@ While training is not running, the bytes pass between the two in memory instead.
 
 import contextlib
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Self
 
@@ -27,8 +27,9 @@ from shardembed.checkpoint.redundancy.locations import (
     Locations,
     PiecePlacement,
 )
-from shardembed.checkpoint.redundancy.stripes import MAX_TRANSFER_BYTES, encode_groups
+from shardembed.checkpoint.redundancy.stripes import MAX_TRANSFER_BYTES, encode_block
 from shardembed.errors import PeerError
+from shardembed.redundancy.groups import RedundancyGroup
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
 
@@ -36,16 +37,17 @@ from shardembed.system.threads import start_thread
 MAX_PENDING_BLOCK_COUNT = 2
 # Each call costs thread switches and competes with the step driver for the GIL, so calls are large.
 TARGET_BLOCK_BYTES = 2**23
-MIN_BLOCK_GROUP_COUNT = 2
 LINK_CHECK_SECONDS = 2.0
 
 Producer = Callable[[BlockStream], None]
 
 
 def get_block_bytes(data_stripe_count: int) -> int:
-    """Return the size of the blocks in which a file is written and read: whole stripe groups."""
-    group_bytes = max(1, data_stripe_count) * BLOCK_BYTES
-    return group_bytes * max(MIN_BLOCK_GROUP_COUNT, TARGET_BLOCK_BYTES // group_bytes)
+    """Return the size in which a file is written and read: a multiple of BLOCK_BYTES per stripe."""
+    min_bytes = max(1, data_stripe_count) * BLOCK_BYTES
+    if min_bytes > TARGET_BLOCK_BYTES:
+        return min_bytes
+    return min_bytes * max(2, TARGET_BLOCK_BYTES // min_bytes)
 
 
 class DiskError(CommitWriteError):
@@ -141,19 +143,19 @@ class RedundantWriter:
     def __init__(
         self,
         locations: Locations,
-        candidates: Sequence[str],
-        max_stripe_count: int,
+        group: RedundancyGroup,
+        is_striped: bool,
         name: FileName,
         cancellation: Cancellation,
         report_sent_bytes: Callable[[int], object],
     ) -> None:
         self._locations = locations.route_calls() if name.label == MANIFEST_LABEL else locations
-        self._candidates = candidates
-        self._max_stripe_count = max_stripe_count
+        self._group = group
+        self._is_striped = is_striped
         self._name = name
         self._cancellation = cancellation
         self._report_sent_bytes = report_sent_bytes
-        placement = locations.choose_placement(candidates, max_stripe_count)
+        placement = locations.choose_placement(group, is_striped)
         self._block_bytes = get_block_bytes(placement.data_stripe_count)
         self._copy = Piece(name.extend_uniquely("full"), placement.addresses[0])
         self._copy_writer: PieceWriter | None = None
@@ -203,7 +205,7 @@ class RedundantWriter:
         failure: DiskError | None = None
         while True:
             placement = self._locations.choose_placement(
-                self._candidates, self._max_stripe_count, self._copy.address
+                self._group, self._is_striped, self._copy.address
             )
             if failure and failed_addresses.intersection(placement.addresses):
                 raise CommitWriteError(
@@ -220,7 +222,8 @@ class RedundantWriter:
                 failure = error
             else:
                 checksum, pieces = self._checksum.result(), (self._copy, *stripes)
-                return StoredFile(self._byte_count, checksum, placement.data_stripe_count, pieces)
+                stripe_count = placement.data_stripe_count
+                return StoredFile(self._byte_count, checksum, stripe_count, pieces, "cauchy")
 
     def _write_copy(self, produce: Producer) -> int:
         def append(content: Bytes) -> None:
@@ -246,12 +249,13 @@ class RedundantWriter:
 
     def _can_avoid_link(self, address: str) -> bool:
         """Return whether the link to `address` is broken, and other hosts can take its piece."""
-        has_spare_disk = len(self._candidates) > REDUNDANT_HOST_COUNT
+        has_spare_disk = len(self._group.addresses) > REDUNDANT_HOST_COUNT
         return has_spare_disk and self._locations.is_link_broken(address)
 
     def _write_stripes(self, placement: PiecePlacement) -> list[Piece]:
         stripe_count = placement.data_stripe_count
-        labels = [f"{index + 1}of{stripe_count}" for index in range(stripe_count)] + ["parity"]
+        labels = [f"{index + 1}of{stripe_count}" for index in range(stripe_count)]
+        labels += ["parity", *(f"parity{number}" for number in range(2, len(placement.addresses)))]
         pieces = [
             Piece(self._name.extend_uniquely(label), address)
             for label, address in zip(labels, placement.addresses[1:], strict=False)
@@ -263,7 +267,7 @@ class RedundantWriter:
         with contextlib.ExitStack() as stack:
             senders = [stack.enter_context(self._create_sender(piece)) for piece in pieces]
             for block in self._read_blocks(get_block_bytes(stripe_count)):
-                parts = encode_groups(block, stripe_count, len(pieces) > stripe_count)
+                parts = encode_block(block, stripe_count, len(pieces))
                 for sender, piece, part in zip(senders, pieces, parts, strict=True):
                     sender.append(part.data)
                     self._count_bytes(piece.address, len(part))

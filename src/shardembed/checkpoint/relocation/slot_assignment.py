@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from shardembed.checkpoint.errors import CorruptFileError
 from shardembed.checkpoint.files import Bytes
 from shardembed.checkpoint.format.records import HostView, Segment
-from shardembed.checkpoint.redundancy.stripes import FileReader
+from shardembed.checkpoint.redundancy.file_reader import FileReader
 from shardembed.checkpoint.relocation.slot_map import (
     PendingSlotMap,
     SlotMap,

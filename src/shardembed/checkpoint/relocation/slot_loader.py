@@ -17,7 +17,7 @@ from shardembed.checkpoint.errors import CorruptFileError
 from shardembed.checkpoint.format.chunk_kernels import ChunkRows, copy_words
 from shardembed.checkpoint.format.chunks import ChunkEntry, decode_chunk
 from shardembed.checkpoint.format.records import Segment
-from shardembed.checkpoint.redundancy.stripes import FileReader
+from shardembed.checkpoint.redundancy.file_reader import FileReader
 from shardembed.checkpoint.relocation.row_numbers import RowNumbering
 from shardembed.checkpoint.relocation.slot_assignment import split_by_key
 from shardembed.checkpoint.relocation.slot_map import (

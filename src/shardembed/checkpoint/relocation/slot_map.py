@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from shardembed.checkpoint.errors import CorruptFileError
 from shardembed.checkpoint.files import compute_checksum
 from shardembed.checkpoint.format.records import Segment, decode_record, encode_record
-from shardembed.checkpoint.redundancy.stripes import FileReader
+from shardembed.checkpoint.redundancy.file_reader import FileReader
 from shardembed.checkpoint.snapshot.tracker import SEEDED_VERSION, RowTracker, number_segments
 from shardembed.storage.slots import NO_ROW, SlotLayout
 from shardembed.system.threads import start_thread

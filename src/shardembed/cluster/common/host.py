@@ -113,7 +113,11 @@ class Host:
         self.client = RpcClient(settings.job_id, settings.token)
         self.control_rpc = ControlRpcClient(self.server, self.client)
         self.member = MemberRecord(
-            settings.name or self.server.address, self.server.address, disk_id, secrets.token_hex(8)
+            settings.name or self.server.address,
+            self.server.address,
+            disk_id,
+            secrets.token_hex(8),
+            settings.failure_domain,
         )
         self.recorder = StepRecorder(events)
         self.listing_provider = ListingProvider(
@@ -128,6 +132,7 @@ class Host:
             self.client,
             on_confirmed=self._report_commit,
             sharing_host_count=settings.local_agent_count or 1,
+            failure_domain=settings.failure_domain,
         )
         self.deadline_time = parse_deadline(job.training.deadline, datetime.datetime.now())
         self.checkpointer.locations.router = self.control_rpc.router

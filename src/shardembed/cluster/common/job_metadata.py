@@ -47,6 +47,7 @@ class MemberRecord(Struct, frozen=True):
     disk_id: str
     # Random for each agent process.
     agent_id: str
+    failure_domain: str | None = None
 
 
 class GenerationRecord(Struct, frozen=True):

@@ -80,6 +80,8 @@ class AgentSettings(Struct, frozen=True, kw_only=True):
     max_host_count: int | None = None
     # The hosts without shards: the coordinator and its standbys. None depends on the host count.
     coordinator_host_count: int | None = None
+    # The rack or zone, whose hosts may fail together.
+    failure_domain: str | None = None
     output: str | None = None
     token: str | None = None
     metrics_address: str | None = None

@@ -465,13 +465,14 @@ class Coordinator:
     def _start_probe(self, agent_ids: tuple[str, ...], timeout: float) -> None:
         state, registry = self._state, self._state.registry
         if state.probe is None:
-            ids_by_address = {registry.get_heartbeat(key).member.address: key for key in agent_ids}
+            members = [registry.get_heartbeat(key).member for key in agent_ids]
             arguments = (
-                ids_by_address,
+                {member.address: member.agent_id for member in members},
                 dict(registry.suspected_addresses),
                 timeout,
                 registry.broken_pairs,
                 self._planning.needs_all_pairs(),
+                {member.address: member.failure_domain for member in members},
             )
             state.probe = start_thread("probe", probe_agents, self._host.control_rpc, *arguments)
             state.probe.add_done_callback(lambda task: self._events.put(ProbeFinished(task)))

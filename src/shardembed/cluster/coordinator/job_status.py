@@ -48,6 +48,7 @@ def build_job_status(
             worker_count=heartbeat.worker_count,
             times=heartbeat.times if heartbeat.member.agent_id in indices else StepTimes(),
             waiting_for=exclusion_reasons.get(heartbeat.member.agent_id, heartbeat.waiting_for),
+            failure_domain=heartbeat.member.failure_domain,
         )
         for heartbeat in connected
     ]
@@ -67,6 +68,8 @@ def build_job_status(
     waiting_for = name_blocked_member(waiting_for, members)
     request = monitor.driver.request if monitor else None
     evaluations = [heartbeat.evaluations for heartbeat in connected if heartbeat.evaluations]
+    domains = {status.address: status.failure_domain for status in hosts}
+    tolerance_tracker = host.checkpointer.tolerance_tracker
     return JobStatus(
         job_id=host.settings.job_id,
         time=time.time(),
@@ -86,6 +89,7 @@ def build_job_status(
         committed_step=head.step if head else None,
         commit_time=head.time if head else None,
         model_digest=head.model_digest if head else None,
+        loss_tolerance=tolerance_tracker.measure_tolerance(head, domains) if head else None,
         recovery_count=generation.recovery_count if generation else 0,
         recovery_reason=request.pause_reason if request and request.is_recovery else "",
         evaluations=max(evaluations, key=lambda events: events[-1].time, default=()),

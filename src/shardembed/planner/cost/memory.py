@@ -9,8 +9,8 @@ from shardembed.data.sample_loader import count_decoding_threads
 from shardembed.planner.cluster import HOST_BYTES, WORKER_BYTES
 from shardembed.planner.cost.access_profile import AccessProfile, FloatArray
 from shardembed.planner.cost.loads import ShardLoads
+from shardembed.redundancy.groups import get_traffic_factor
 from shardembed.storage.commit_sizes import (
-    MAX_DATA_STRIPE_COUNT,
     MIN_SNAPSHOT_BYTES,
     SNAPSHOT_STEP_BYTES,
 )
@@ -158,9 +158,7 @@ def get_redundancy_factor(profile: AccessProfile) -> float:
     """Return the bytes that a host sends per byte of its own commit files."""
     if profile.job.commit.url is not None:
         return 1.0
-    if profile.host_count < 3 or profile.job.commit.redundancy == "copies":
-        return min(profile.host_count - 1, 2)
-    return 1 + 1 / min(profile.host_count - 2, MAX_DATA_STRIPE_COUNT)
+    return get_traffic_factor(profile.host_count, profile.job.commit.redundancy != "copies")
 
 
 def get_commit_traffic_factor(profile: AccessProfile) -> float:

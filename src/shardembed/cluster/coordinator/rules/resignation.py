@@ -11,6 +11,7 @@ from shardembed.cluster.coordinator.observation import (
     select_ready,
 )
 from shardembed.cluster.coordinator.rules.leaving import find_current_hand_over
+from shardembed.redundancy.groups import MIN_LOSS_COUNT, get_cluster_loss_count
 
 MIN_UNAVAILABLE_ATTEMPT_COUNT = 2
 # Of the host timeout. After this silence, the coordinator has seen a lost host's lease expire.
@@ -29,7 +30,8 @@ def can_continue_in_minority(
         # Fewer members suffice for a restore, and the other side may have none.
         ready_count = len(select_ready(connected))
         has_commit |= member_count > 0 and host_count > 0 and ready_count >= REDUNDANT_HOST_COUNT
-        has_commit &= host_count - member_count < REDUNDANT_HOST_COUNT
+        loss_count = max(MIN_LOSS_COUNT, get_cluster_loss_count(host_count))
+        has_commit &= host_count - member_count <= loss_count
     has_hosts = len(select_ready(connected)) >= policy.required_host_count
     has_hosts |= observation.idle_seconds < policy.timeouts.restart_seconds
     # The partition may also separate them from a storage that the other hosts reach. That helps

@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 
-from shardembed.checkpoint.redundancy.locations import REDUNDANT_HOST_COUNT
 from shardembed.cluster.common.messages import Failure
 from shardembed.cluster.coordinator.decisions import (
     Continue,
@@ -38,6 +37,7 @@ from shardembed.cluster.coordinator.rules.returning import (
     select_silent_members,
 )
 from shardembed.cluster.coordinator.rules.stragglers import handle_stragglers
+from shardembed.redundancy.groups import MIN_LOSS_COUNT, get_cluster_loss_count
 
 
 def can_recover_without_stalled_disks(
@@ -47,7 +47,8 @@ def can_recover_without_stalled_disks(
     stalled_ids = {agent.agent_id for agent in connected if agent.has_recent_disk_stall}
     usable_ids = {a.agent_id for a in select_ready(connected) if not a.is_backing_off} - stalled_ids
     stalled_member_count = len(stalled_ids.intersection(generation.agent_ids))
-    is_restorable = policy.has_shared_storage or stalled_member_count < REDUNDANT_HOST_COUNT
+    loss_count = max(MIN_LOSS_COUNT, get_cluster_loss_count(len(generation.agent_ids)))
+    is_restorable = policy.has_shared_storage or stalled_member_count <= loss_count
     # A stall of most disks has a common cause, which may end before the progress timeout.
     is_minority = 2 * stalled_member_count > len(connected)
     return len(usable_ids) >= policy.required_host_count and is_restorable and not is_minority
