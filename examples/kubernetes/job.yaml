@@ -69,6 +69,11 @@ spec:
               valueFrom:
                 fieldRef:
                   fieldPath: status.podIP
+            # Kubernetes 1.35 and later copy this label from the node. Without it, the value is empty.
+            - name: SHARDEMBED_FAILURE_DOMAIN
+              valueFrom:
+                fieldRef:
+                  fieldPath: metadata.labels['topology.kubernetes.io/zone']
           envFrom:
             # SHARDEMBED_TOKEN, AWS_REGION, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY
             - secretRef:

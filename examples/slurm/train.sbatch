@@ -30,6 +30,10 @@ export SHARDEMBED_TOKEN
 run_agent() {
     local address
     address="$(sinfo --noheader --Node --nodes="$SLURMD_NODENAME" --format=%o | head --lines=1)"
+    # With a topology plugin, the value is the switches and the node, such as spine.rack1.node7.
+    if [[ ${SLURM_TOPOLOGY_ADDR:-} == *.* ]]; then
+        export SHARDEMBED_FAILURE_DOMAIN="${SLURM_TOPOLOGY_ADDR%.*}"
+    fi
     exec shardembed agent "$JOB_FILE" \
         --job-id "$JOB_ID" \
         --etcd "$ETCD_URLS" \

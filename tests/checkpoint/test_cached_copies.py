@@ -12,6 +12,7 @@ from shardembed.checkpoint.format.names import FileName
 from shardembed.checkpoint.inspection import verify_commit
 from shardembed.checkpoint.reader import open_commit
 from shardembed.checkpoint.redundancy.writer import TARGET_BLOCK_BYTES
+from shardembed.redundancy.groups import RedundancyGroup
 from shardembed.system.threads import start_thread
 from tests.checkpoint.test_early_segments import request_commit
 from tests.support.checkpoints import CheckpointCluster, build_job, inject_faults
@@ -42,8 +43,8 @@ def fail_operations(point, success_count=0, directory_name="commits"):
 def write_content(cluster, content, copy_host_index=0, is_training=False):
     checkpointer = cluster.members[0].checkpointer
     name = FileName(checkpointer.job_tag, 0, cluster.generation, "h0")
-    candidates = [cluster.members[copy_host_index].server.address]
-    writer = checkpointer.create_writer(name, candidates, checkpointer.cancellation)
+    group = RedundancyGroup((cluster.members[copy_host_index].server.address,), 0)
+    writer = checkpointer.create_writer(name, group, checkpointer.cancellation)
     if is_training:
         writer.byte_queue.close()
     early_files = []

@@ -96,6 +96,22 @@ def test_training_resumes_from_the_commit(release, version, lost_hosts):
     assert release.read_events("training_started")[-1]["step"] == 3
 
 
+@pytest.mark.parametrize("version", ["0.3.0", "0.4.1"])  # The commit formats 1 and 2.
+def test_commit_gains_the_tolerance_of_a_third_without_a_new_step(release, version):
+    def inspect_state():
+        return release.start_command("inspect", release.state_directory, "--json").get_summary()
+
+    assert inspect_state()["loss_tolerance"]["host_count"] == 2
+    shutil.rmtree(release.output_directory)
+    release.start_train(7, "--set", "training.max_steps=3").wait_for_exit()
+    assert inspect_state()["loss_tolerance"]["host_count"] == 3
+    for index in range(3):
+        shutil.rmtree(release.state_directory / f"host-{index}")
+    arguments = (release.state_directory, "--output", release.directory / "new-model")
+    summary = release.start_command("export", *arguments).get_summary()
+    assert summary["model_digest"] == COMMITTED_DIGESTS[version]
+
+
 @pytest.mark.parametrize("version", ["0.2.0", "0.3.0", "0.4.0", "0.4.1"])
 def test_export_predicts_the_scores_of_its_release(release):
     samples = pq.read_table(release.directory / "train")
