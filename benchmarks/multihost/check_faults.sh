@@ -40,6 +40,9 @@ inject_faults() {
         --scenario={lose_two_disks_twice,fail_during_repair,preempt_starting_agents}{,}
     inject_faults joins --first-seed 966 --job-count 3 --host-count 5 --features \
         --feature=join_rounds --scenario=fail_during_join{,,,,,,,}
+    inject_faults racks --first-seed 1 --job-count 2 --host-count 9 --worker-count 1 \
+        --scenario={destroy,partition}_rack{,,} --scenario=destroy_racks_in_turn \
+        --scenario=exceed_tolerance --scenario=destroy_declared_domain
 } &
 {
     inject_faults storage --first-seed 1 --job-count 3 --host-count 4 --worker-count 1 --s3 \
@@ -57,6 +60,8 @@ inject_faults() {
         --scenario=join_with_{full_disk,other_token} --scenario=partition_{groups,chain} \
         --scenario=cut_off_spares --scenario=lose_etcd_for_long \
         --scenario=freeze_{coordinator,member}_disk
+    inject_faults spot --first-seed 3 --job-count 2 --host-count 10 --worker-count 1 --no-export \
+        --scenario=revoke_{half_with_notice,third_with_short_notice,third_beside_lost_rack}{,}
 } &
 inject_faults random --job-count 14 --fault-count 38
 inject_faults features --first-seed 21 --job-count 7 --fault-count 15 --features
@@ -69,4 +74,4 @@ inject_faults killed-workers --first-seed 49 --job-count 7 --host-count 4 --no-e
     --scenario=kill_workers_rapidly{,,}
 wait
 cat "$directory/results.txt"
-[[ $(grep -c ': passed' "$directory/results.txt") == 16 ]]
+[[ $(grep -c ': passed' "$directory/results.txt") == 18 ]]

@@ -70,8 +70,8 @@ def test_lost_stripe_is_copied_once_per_tolerated_loss_and_the_links_have_even_l
     stored_bytes = sum(listings["b"].values())
     byte_counts = repair_listings(files, listings, list("bcdefgh"))
     assert byte_counts == pytest.approx([FILE_BYTES * 3 / 5] * 7)
-    # Includes the rebuilt stripe, which is not sent.
-    assert max(sum(listings[each].values()) for each in "bcdefgh") < stored_bytes + 0.9 * FILE_BYTES
+    # Includes the rebuilt stripe, which is not sent. The mean is 0.8, and a stripe is 0.2.
+    assert max(sum(listings[each].values()) for each in "bcdefgh") < stored_bytes + 1.1 * FILE_BYTES
 
 
 def test_replacement_receives_only_the_pieces_of_the_lost_host():
@@ -191,6 +191,8 @@ def test_deleted_copy_is_reported_and_repaired(degraded):
 
 def test_corrupt_full_copy_gives_no_stripe(degraded):
     flip_byte(degraded.list_files("*-h0-*.full")[0], 50)
+    degraded.commit()
+    check_two_host_tolerance(degraded, SURVIVORS)  # The stripes have replaced the full copy.
     degraded.commit()
     check_repaired(degraded, SURVIVORS)
 

@@ -3,7 +3,7 @@
 import time
 
 from shardembed.telemetry.status import read_latest_status
-from tests.fault_injection.member_scenarios import MemberScenarios
+from tests.fault_injection.correlated_scenarios import CorrelatedScenarios
 from tests.fault_injection.record import Violation
 from tests.fault_injection.storage import COMMITS, INPUT, OUTPUT, PREFIXES, WARM_START
 from tests.fault_injection.testbed import ViolationError
@@ -30,7 +30,7 @@ END_POINTS = (
 )
 
 
-class StorageScenarios(MemberScenarios):
+class StorageScenarios(CorrelatedScenarios):
     def __init__(self, testbed, rng, proxies):
         super().__init__(testbed, rng)
         self.proxies = proxies
