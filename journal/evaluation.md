@@ -25,6 +25,29 @@ evaluations 20 or 40 steps apart. The percentage is their duration divided by 1,
 The first grouped evaluation of a generation also reads the keys.
 100,000 samples are 2.4% of 1,000 batches of 4,096. With smaller batches the cost rises in proportion.
 
+## The bins of the AUC
+
+| Option | Outcome |
+|---|---|
+| 131,072 fixed bins of the logit (to 0.4.1) | A bin is 6e-5 wide at 0, so logits of 1e-5 tie. Raw outputs needed a second mapping |
+| Sorting all scores | Exact, but memory and traffic grow with the samples. Not built |
+| A quantile sketch | Its result depends on the order of merges, and so on the plan. Not built |
+| One bin per float32 value, with as many low bits dropped as leave 262,144 bins (chosen) | That number depends only on the set of scores, so every plan has the same bits |
+
+Normal scores in batches of 4,096, including one encoding and merge. CPU seconds are the range of three alternating runs
+on a busy AMD EPYC virtual machine. The error is against the ranks of a sort.
+
+| Samples, mean, deviation | Error, fixed | Error, adaptive | Seconds, fixed | Seconds, adaptive | KiB, fixed | KiB, adaptive |
+|---|---|---|---|---|---|---|
+| 1,000, -3, 1 | 6e-6 | 1e-16 | 0.018 to 0.029 | 0.002 to 0.003 | 3 | 4 |
+| 100,000, -3, 1 | 9e-8 | 0 | 0.060 to 0.085 | 0.080 to 0.091 | 47 | 237 |
+| 4,000,000, -3, 1 | 8e-9 | 2e-10 | 1.6 to 2.2 | 1.6 to 1.8 | 120 | 606 |
+| 100,000, 0, 1e-5 | 0.09 | 0 | 0.054 to 0.074 | 0.052 to 0.064 | 1 | 269 |
+| 1,000,000, 100, 0.01 | 0.2 | 0 | 0.43 to 0.46 | 0.34 to 0.42 | 1 | 26 |
+
+Beyond the limit, a tight cluster among widely spread scores can still share a bin. The pairs within bins bound that
+error, and the result reports the bound once it exceeds 1e-4.
+
 ## Grouped AUC
 
 A histogram per group is too large, and a group's samples are on all hosts.

@@ -24,11 +24,24 @@ tensors has no such evidence, and is withheld.
 Not built: scoring an export on S3 of more than 32 GiB. The hosts have its tables after the warm start,
 so the next step is to run the export's dense model and decoder against them.
 
-## The objective
+## What is compared
 
-The workers return `model.loss` as one more column of the logits. A forward hook captures the outputs
-that are not labels. A loss that fails in evaluation mode must not end a job that 0.3.0 ran, so the gate
-then uses the labels' metrics.
+| Option | Outcome |
+|---|---|
+| Each label's log loss (0.3.0) | Withheld 122 of 300 good nights of a masked task |
+| The mean of `model.loss` (0.4.0) | Withheld none of them. But a loss with a sign error approves its own model, and [a lower penalty hides worse predictions](bug-lower-penalty-hides-worse-predictions.md) |
+| The same, with probes for a changed loss, penalties and offsets (0.4.1) | Missed penalties that it could not separate, and withheld a good session ranker. With a logit offset in the loss, it published a model with a calibration of 0.12 and a 35% higher log loss |
+| Declared `export.gate_metrics` on the served outputs (chosen) | Has none of these cases, and needs no probe. A job with `model.loss` needs one more line |
+
+The wrong guess was that the trained loss is the user's definition of quality. It describes the training data, which may be
+sampled, and the optimization, which needs penalties.
+
+A mask could have replaced its label's metrics. It adds an entry `purchase|click` instead, so that an existing key keeps its
+meaning, and a job can gate both. A function is one more column of the logits, and a forward hook captures the outputs
+that are not labels. The model check calls it, since a cold start would otherwise fail after training.
+
+The processes that score an export exchange no records, so one of them scores all samples if `grouped_auc` is gated.
+That happens only on a night that changes the model's definition. Distributing it was not built.
 
 With the default loss, the sum hides a rare label. Each label is therefore judged too, but only if its
 AUC fell: the calibration of a rare label varies from step to step.
@@ -51,9 +64,10 @@ Nights withheld in a simulation (`tests/support/simulated_nights.py`):
 
 Good nights withheld in real training with `reference`. The first four rows use `tests/support/nights.py`,
 with 3,000 evaluation samples. MovieLens-100K was cut into 10 nights, each with its last 20% held out, for
-one label, two labels and a masked task. The fixed limit was applied to the same runs' metrics.
+one label, two labels and a masked task. The fixed limit was applied to the same runs' metrics. The last column is
+of 0.4.0, which judged `model.loss`.
 
-| Job | Nights | Fixed 2% | Now |
+| Job | Nights | Fixed 2% | Paired error |
 |---|---|---|---|
 | One label | 300 | 0 | 0 |
 | A masked task | 300 | 122 | 0 |
@@ -69,6 +83,10 @@ simulation, and withheld a night of MovieLens in time order, whose holdout is a 
 Contiguous partitions would make the error huge for a file that is sorted by label. The evaluation now
 also assigns runs of 64 samples in turn, and the gate takes the larger error. Longer correlations, such as
 a day's events, are not covered.
+
+A gated AUC has a paired error too: DeLong's terms, summed by partition from a histogram of 1,024 bins. By arithmetic,
+the unpaired formula would accept a fall of 0.022 on 100,000 samples with 3% of clicks. The groups of a grouped AUC are
+assigned to partitions by their keys.
 
 The allowance is capped at 20% of the loss, because one extreme loss raises the standard error as much as
 the mean, and would never be significant.

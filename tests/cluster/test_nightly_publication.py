@@ -12,7 +12,12 @@ import shardembed
 from shardembed.errors import QualityGateError
 from shardembed.export.rollback import describe_history, restore_previous_export
 from tests.support.exports import run_command
-from tests.support.nights import CITY_TABLE, ITEM_TABLE, Nights
+from tests.support.nights import (
+    CITY_TABLE,
+    ITEM_TABLE,
+    MASKED_GATE,
+    Nights,
+)
 
 PAST_DEADLINE = "2020-01-01T06:00:00+00:00"
 
@@ -71,11 +76,15 @@ def test_hosts_score_the_export_like_the_reference(harness, nights):
         "loss": "nightly_model:compute_masked_loss",
         "raw_outputs": [],
     }
-    nights.sections |= {"model": model, "data": {"label": ["label", "purchase"]}}
+    nights.sections |= {
+        "model": model,
+        "data": {"label": ["label", "purchase"]},
+        "export": MASKED_GATE,
+    }
     nights.run_night()
     corrupt = {"label": np.random.default_rng(0).permutation}
     harness.job_path = nights.write_job(corrupt, False, tables=[ITEM_TABLE, CITY_TABLE])
-    with pytest.raises(QualityGateError, match=r"model\.loss rose") as expected:
+    with pytest.raises(QualityGateError, match="log loss of label .label. rose") as expected:
         nights.run_job(harness.job_path)
     harness.faults.add_rule("fault", "worker.gradients", "kill", step=10)
     command = harness.start_train(3)

@@ -6,7 +6,7 @@ import pytest
 
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.rollback import describe_history, restore_previous_export
-from tests.support.nights import Nights
+from tests.support.nights import LOG_LOSS_GATE, Nights
 
 PAST_DEADLINE = (
     "--set=training.deadline=2020-01-01T06:00:00+00:00",
@@ -84,6 +84,7 @@ def test_rerun_with_corrected_raw_outputs_is_published_after_a_rollback(harness,
     nights.sections |= {
         "model": {"loss": "nightly_model:compute_masked_loss", "raw_outputs": []},
         "data": {"label": ["label", "purchase"]},
+        "export": LOG_LOSS_GATE,
     }
     nights.run_night(sample_count=256)
     harness.job_path = nights.write_job(sample_count=256, warm_start=None)

@@ -35,6 +35,16 @@ RECORD_TYPES = {
     "slot_map": StoredSlotMap,
     "serving": ServingIndex,
 }
+# Decoding ignores these stored fields. Their names must not be used again.
+REMOVED_FIELDS = (
+    ".losses.custom",
+    ".losses.unpenalized",
+    ".losses.reference",
+    ".baseline.has_changed_loss",
+    ".baseline.requires_varied_labels",
+    ".baseline.may_rescale_penalty",
+    ".baseline.offset_invariant_labels",
+)
 SCHEMA_PATH = Path(__file__).with_name("stored-schema.json")
 
 
@@ -75,7 +85,9 @@ def test_released_fields_keep_their_name_index_and_default():
         if value != "unrecorded":  # A record that lacks the setting gets this, not the default.
             schema[f"job.{key}"]["default"] = value
     for key, expected in json.loads(SCHEMA_PATH.read_text()).items():
-        if not any(f"{key}.".startswith(f"job.{rule}.") for rule in rules):
+        if key.endswith(REMOVED_FIELDS):
+            assert key not in schema
+        elif not any(f"{key}.".startswith(f"job.{rule}.") for rule in rules):
             assert key in schema, f"the stored field {key} was renamed or removed"
             expected.pop("required", None)
             assert schema[key] | expected == schema[key], key

@@ -10,18 +10,24 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from shardembed.config.loader import load_job
 from shardembed.errors import ShardembedError, WorkerError
 from shardembed.export import baseline_scoring
 from shardembed.export.baseline import Baseline
 from shardembed.export.model import load_model
 from shardembed.export.quality_gate import find_gate_failure
 from shardembed.faults import FAULT_HANDLER_VARIABLE
-from shardembed.models.description import describe_model
-from shardembed.models.runner import DenseRunner
-from tests.export.test_quality_gate import FACTORY, MASKED, check_withheld, invert, shuffle
+from tests.export.test_quality_gate import FACTORY, check_withheld, invert, shuffle
 from tests.support.jobs import create_job
-from tests.support.nights import CITY_TABLE, ITEM_COUNT, ITEM_TABLE, MODEL_SOURCE, Nights
+from tests.support.nights import (
+    AUC_GATE,
+    CITY_TABLE,
+    ITEM_COUNT,
+    ITEM_TABLE,
+    LOG_LOSS_GATE,
+    MODEL_SOURCE,
+    Nights,
+    declare_metrics,
+)
 from tests.support.simulated_nights import evaluate_simulated_models
 
 LOSS_SOURCE = """
@@ -68,6 +74,7 @@ def compute_loss(outputs, labels):
     return F.cross_entropy(scores, torch.arange(len(scores)), reduction="none")
 """
 TOWERS = {
+    "export": declare_metrics("nightly_towers:compute_loss"),
     "model": {
         "factory": "nightly_towers:Model",
         "loss": "nightly_towers:compute_loss",
@@ -113,11 +120,11 @@ def test_new_loss_does_not_judge_itself(tmp_path, forbid_scorer):
     nights = create_nights(tmp_path)
     nights.run_night()
     model = {"loss": "nightly_losses:compute_inverted_loss", "raw_outputs": []}
-    check_withheld(nights, "log loss of label 'label' rose", model=model)
+    check_withheld(nights, "log loss of label 'label' rose", model=model, export=LOG_LOSS_GATE)
 
 
 def test_edited_weighted_loss_is_judged_by_the_auc(tmp_path, forbid_scorer):
-    nights = create_nights(tmp_path, model=WEIGHTED_LOSS)
+    nights = create_nights(tmp_path, model=WEIGHTED_LOSS, export=AUC_GATE)
     assert nights.run_night()["eval_metrics"]["label"]["normalized_entropy"] > 1
     (tmp_path / "nightly_losses.py").write_text(LOSS_SOURCE + "SIGN = -1")
     check_withheld(nights, "AUC of label 'label' fell")
@@ -125,8 +132,8 @@ def test_edited_weighted_loss_is_judged_by_the_auc(tmp_path, forbid_scorer):
     check_published(nights)
 
 
-def test_changed_constant_of_the_loss_is_a_changed_loss(tmp_path, monkeypatch, forbid_scorer):
-    nights = create_nights(tmp_path, model=WEIGHTED_LOSS)
+def test_changed_constant_of_the_loss_is_judged_by_the_auc(tmp_path, monkeypatch, forbid_scorer):
+    nights = create_nights(tmp_path, model=WEIGHTED_LOSS, export=AUC_GATE)
     source = LOSS_SOURCE.replace("SIGN *", "int(os.environ['LOSS_SIGN']) *")
     (tmp_path / "nightly_losses.py").write_text(f"import os{source}")
     monkeypatch.setenv("LOSS_SIGN", "1")
@@ -135,29 +142,19 @@ def test_changed_constant_of_the_loss_is_a_changed_loss(tmp_path, monkeypatch, f
     check_withheld(nights, "AUC of label 'label' fell")
 
 
-def test_values_of_the_loss_do_not_depend_on_the_model(tmp_path):
-    nights = create_nights(tmp_path, **MASKED)
-    changes = {"seed": 7, "tables": [CITY_TABLE], "training": {"micro_batch_size": 24}}
-    first, second = (
-        describe_model(DenseRunner(load_job(nights.write_job(**options)))).loss_probe
-        for options in ({}, changes)
-    )
-    assert first.values and second.values and not first.differs_from(second.values)
-
-
-def test_new_model_code_is_compared_with_the_export_by_the_loss(tmp_path):
-    nights = create_nights(tmp_path, model=FACTORY | WEIGHTED_LOSS)
+def test_new_model_code_is_compared_with_the_export(tmp_path):
+    nights = create_nights(tmp_path, model=FACTORY | WEIGHTED_LOSS, export=AUC_GATE)
     nights.run_night()
     (tmp_path / "blind_model.py").write_text(BLIND_SOURCE)
     model = {"factory": "blind_model:Model"}
-    check_withheld(nights, r"mean of model\.loss rose", model=model)
+    check_withheld(nights, "AUC of label 'label' fell", model=model)
 
 
 def test_in_batch_losses_have_the_same_number_of_negatives(tmp_path):
     nights, positives = create_nights(tmp_path, **TOWERS), {"label": np.ones_like}
     nights.run_night(positives)
     options = {"training": {"micro_batch_size": 16}}
-    check_withheld(nights, r"model\.loss rose", positives | {"city": shuffle}, False, **options)
+    check_withheld(nights, "compute_loss rose", positives | {"city": shuffle}, False, **options)
     check_published(nights, positives, training={"micro_batch_size": 128})
 
 
@@ -185,7 +182,7 @@ def test_baseline_has_the_constants_of_the_export(tmp_path):
 
 
 def test_unchanged_night_needs_no_scoring_process(tmp_path, forbid_scorer):
-    nights = create_nights(tmp_path, model=FACTORY | WEIGHTED_LOSS)
+    nights = create_nights(tmp_path, model=FACTORY | WEIGHTED_LOSS, export=AUC_GATE)
     nights.run_night()
     check_published(
         nights, seed=5, training={"batch_size": 256}, optimizer={"sparse": {"lr": 0.05}}
@@ -202,10 +199,13 @@ def test_unchanged_night_needs_no_scoring_process(tmp_path, forbid_scorer):
     ],
 )
 def test_corrupt_labels_are_withheld_without_recorded_metrics(tmp_path, loss, corrupt, message):
-    nights = create_nights(tmp_path, model={"loss": f"nightly_losses:{loss}", "raw_outputs": []})
+    is_raw = loss == "compute_probability_loss"
+    model = {"loss": f"nightly_losses:{loss}", "raw_outputs": ["label"] * is_raw}
+    export = declare_metrics("rmse of label" if is_raw else "log_loss of label")
+    nights = create_nights(tmp_path, model=model, export=export)
     nights.run_night(data={"eval": None})
     check_withheld(nights, message, {"label": corrupt})
-    check_published(nights)
+    check_published(nights, export=AUC_GATE)
 
 
 @pytest.mark.parametrize("create_labels", [np.zeros_like, np.ones_like])
@@ -257,7 +257,7 @@ def test_job_does_not_start_without_the_scores(tmp_path, monkeypatch, statement,
 
 def test_baseline_without_loss_sums_still_judges_a_weighted_loss(tmp_path):
     """Release 0.3.0 stored such baselines."""
-    job = create_job(tmp_path, model=WEIGHTED_LOSS)
+    job = create_job(tmp_path, model=WEIGHTED_LOSS, export=AUC_GATE)
     for new_error, message in ((0.4, "None"), (2.0, "AUC of label 'label' fell")):
         _, old, new = evaluate_simulated_models(np.random.default_rng(0), 20000, -1, 0, new_error)
         labels = {"label": replace(old.labels["label"], normalized_entropy=1.5)}

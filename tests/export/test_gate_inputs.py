@@ -11,10 +11,9 @@ import pytest
 from shardembed.config.loader import load_job
 from shardembed.data.listing import list_dataset
 from shardembed.errors import QualityGateError, WorkerError
-from shardembed.export import verdict
 from shardembed.export.baseline_scoring import (
     ScoringShare,
-    load_with_objective,
+    load_predictor,
     merge_shares,
     run_share,
 )
@@ -26,8 +25,15 @@ from tests.export.test_gate_comparability import (
     compute_served_loss,
     inject_scorer_fault,
 )
-from tests.export.test_quality_gate import MASKED, check_withheld, shuffle
-from tests.support.nights import CITY_TABLE, ITEM_TABLE, MODEL_SOURCE, Nights
+from tests.export.test_quality_gate import check_withheld, shuffle
+from tests.support.nights import (
+    AUC_GATE,
+    CITY_TABLE,
+    ITEM_TABLE,
+    LOG_LOSS_GATE,
+    Nights,
+    declare_metrics,
+)
 
 HASHED_ITEMS = ITEM_TABLE | {"num_embeddings": 10007, "hash": True}
 PENALTY_SOURCE = """
@@ -174,29 +180,12 @@ def test_export_is_not_scored_on_the_labels_of_another_column(tmp_path):
     assert get_baseline_loss(summary) == expected
 
 
-@pytest.mark.parametrize(("penalty", "has_changed_loss"), [("0.001", False), ("0.0", True)])
-def test_new_table_alone_does_not_change_a_penalty(
-    tmp_path, monkeypatch, penalty, has_changed_loss
-):
-    nights, baselines = Nights(tmp_path, **MASKED), []
-    source = MODEL_SOURCE.replace("1e-3", "self.penalty").replace(
-        "super().__init__()",
-        """super().__init__()
-        self.penalty = float(__import__("os").environ["PENALTY"])""",
-    )
-    (tmp_path / "nightly_model.py").write_text(source)
-    monkeypatch.setenv("PENALTY", "0.001")
-    nights.run_night()
-    monkeypatch.setenv("PENALTY", penalty)
-    monkeypatch.setattr(verdict, "find_gate_failure", lambda *args: baselines.append(args[2]))
-    nights.run_night(tables=[ITEM_TABLE, CITY_TABLE])
-    assert baselines[0].export_result and baselines[0].has_changed_loss == has_changed_loss
-
-
 def test_lower_penalty_of_the_model_does_not_hide_a_worse_model(tmp_path):
     (tmp_path / "penalized.py").write_text(PENALTY_SOURCE)
     model = {"factory": "penalized:Model", "loss": "penalized:compute_loss", "raw_outputs": []}
-    nights = Nights(tmp_path, model=model | {"kwargs": {"penalty": 0.5, "scale": 1.0}})
+    nights = Nights(
+        tmp_path, export=LOG_LOSS_GATE, model=model | {"kwargs": {"penalty": 0.5, "scale": 1.0}}
+    )
     nights.run_night()
     message = "log loss of label 'label' rose"
     check_withheld(nights, message, model={"kwargs": {"penalty": 0.0, "scale": 0.0}})
@@ -224,10 +213,10 @@ def test_export_is_mapped_without_readahead(tmp_path):
     nights = Nights(tmp_path)
     nights.run_night()
     index = (directory := ExportDirectory(nights.output_directory)).read_index()
-    model = load_with_objective(directory, index, index.job)
+    model = load_predictor(directory, index, index.job)
     pattern = rf"{re.escape(directory.path)}/.*?VmFlags:([^\n]*)"
     flags = re.findall(pattern, Path("/proc/self/smaps").read_text(), re.DOTALL)
-    assert model.export_id == index.export_id and flags
+    assert model.label_names == ("label",) and flags
     assert all("rr" in each.split() for each in flags)  # MADV_RANDOM
 
 
@@ -329,59 +318,29 @@ def test_invalid_row_limit_applies_to_all_shares_together(tmp_path, row_count, i
             ScoringShare(job, listing, index.export_id, host_index, host_count)
             for host_index in range(host_count)
         )
-        result = merge_shares(index, list(map(run_share, shares)))
+        result = merge_shares(job, index, list(map(run_share, shares)))
         assert result.sample_count == 3000 if is_scored else "'price'" in result
-
-
-@pytest.mark.parametrize(
-    ("remaining_table", "dense_tensors"), [(ITEM_TABLE, "auto"), (CITY_TABLE, "initialize")]
-)
-def test_removed_table_changes_a_penalty_of_the_embeddings(
-    tmp_path, monkeypatch, remaining_table, dense_tensors
-):
-    nights, baselines = Nights(tmp_path, **MASKED), []
-    source = MODEL_SOURCE.replace("logits.square()", "embeddings.get_padded().square()")
-    (tmp_path / "nightly_model.py").write_text(source)
-    nights.run_night(tables=[ITEM_TABLE, CITY_TABLE])
-    monkeypatch.setattr(verdict, "find_gate_failure", lambda *args: baselines.append(args[2]))
-    nights.run_night(tables=[remaining_table], warm_start={"dense_tensors": dense_tensors})
-    assert baselines[0].has_changed_loss
-
-
-@pytest.mark.parametrize(
-    "sections",
-    [
-        {"tables": [CITY_TABLE, ITEM_TABLE]},
-        {"tables": [ITEM_TABLE | {"feature_names": ["city"]}]},
-        {"data": {"dense_features": ["seconds"]}},
-    ],
-    ids=["inserted table", "renamed sparse feature", "renamed dense feature"],
-)
-def test_moved_or_renamed_input_is_not_a_removed_one(tmp_path, monkeypatch, sections):
-    nights, baselines = Nights(tmp_path, **MASKED), []
-    nights.run_night()
-    monkeypatch.setattr(verdict, "find_gate_failure", lambda *args: baselines.append(args[2]))
-    nights.run_night(warm_start={"dense_tensors": "load"}, **sections)
-    assert baselines[0].export_result and not baselines[0].has_changed_loss
 
 
 FEWER_POSITIVES = {"label": lambda values: values * (np.arange(len(values)) % 3 > 0)}
 
 
 @pytest.mark.parametrize(
-    ("corrupt", "is_frozen", "dense_tensors", "message"),
+    ("corrupt", "is_frozen", "dense_tensors"),
     [
-        ({"item": shuffle}, False, "initialize", "log loss of label 'label' rose"),
-        (FEWER_POSITIVES, True, "auto", r"mean of model\.loss rose"),
-        (FEWER_POSITIVES, True, "initialize", "without penalties rose from"),
+        ({"item": shuffle}, False, "initialize"),
+        (FEWER_POSITIVES, True, "auto"),
+        (FEWER_POSITIVES, True, "initialize"),
     ],
 )
 def test_new_table_that_lowers_a_mean_penalty_does_not_hide_a_worse_model(
-    tmp_path, corrupt, is_frozen, dense_tensors, message
+    tmp_path, corrupt, is_frozen, dense_tensors
 ):
     (tmp_path / "penalized.py").write_text(MEAN_PENALTY_SOURCE)
     model = {"factory": "penalized:Model", "loss": "penalized:compute_loss", "raw_outputs": []}
-    nights = Nights(tmp_path, model=model | {"kwargs": {"penalty": 0.6, "scale": 1.0}})
+    nights = Nights(
+        tmp_path, export=LOG_LOSS_GATE, model=model | {"kwargs": {"penalty": 0.6, "scale": 1.0}}
+    )
     table = ITEM_TABLE | {"initializer": "normal", "initializer_scale": 1.0}
     nights.run_night(tables=[table], sample_count=20000)
     nights.sections |= {
@@ -389,7 +348,7 @@ def test_new_table_that_lowers_a_mean_penalty_does_not_hide_a_worse_model(
         "warm_start": {"dense_tensors": dense_tensors},
         "optimizer": {"dense": {"name": "adam", "lr": 0.1}},
     }
-    check_withheld(nights, message, corrupt, False)
+    check_withheld(nights, "log loss of label 'label' rose", corrupt, False)
     check_published(nights)
 
 
@@ -397,10 +356,14 @@ def test_new_table_does_not_hide_a_worse_model_with_the_default_warm_start(tmp_p
     source = MEAN_PENALTY_SOURCE.replace("3 * torch.ones", "torch.zeros")
     (tmp_path / "penalized.py").write_text(source)
     model = {"factory": "penalized:Model", "loss": "penalized:compute_loss", "raw_outputs": []}
-    nights = Nights(tmp_path, model=model | {"kwargs": {"penalty": 0.6, "scale": 1.0}})
+    nights = Nights(
+        tmp_path, export=LOG_LOSS_GATE, model=model | {"kwargs": {"penalty": 0.6, "scale": 1.0}}
+    )
     tables = [ITEM_TABLE | {"initializer": "normal", "initializer_scale": 1.0}, CITY_TABLE]
     nights.run_night(tables=tables[:1], sample_count=30000)
-    check_withheld(nights, r"mean of model\.loss rose", {"item": shuffle}, False, tables=tables)
+    check_withheld(
+        nights, "log loss of label 'label' rose", {"item": shuffle}, False, tables=tables
+    )
     check_published(nights, tables=tables)
 
 
@@ -426,24 +389,26 @@ def test_pairwise_ranker_is_published_after_a_removed_table_shifts_its_scores(
     source = PENALTY_SOURCE.replace("+ self.bias", "+ (16 - embeddings.get_padded().shape[1]) / 4")
     (tmp_path / "ranker.py").write_text(source + PAIRWISE_LOSS_SOURCE)
     model = {"factory": "ranker:Model", "loss": "ranker:compute_pairwise_loss", "raw_outputs": []}
-    nights = Nights(tmp_path, model=model | {"kwargs": {"penalty": 1e-5, "scale": 1.0}})
+    nights = Nights(
+        tmp_path, export=AUC_GATE, model=model | {"kwargs": {"penalty": 1e-5, "scale": 1.0}}
+    )
     nights.run_night(tables=[ITEM_TABLE, CITY_TABLE])
     if has_corrupt_night:
-        check_withheld(nights, "rose from", {"item": shuffle}, False, 20000, tables=[ITEM_TABLE])
+        check_withheld(nights, "fell from", {"item": shuffle}, False, 20000, tables=[ITEM_TABLE])
     check_published(nights, tables=[ITEM_TABLE])
 
 
-KEEPS_PENALTY = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="only labels identify the main term"
-)
-
-
-@pytest.mark.parametrize("penalty", [1.0, pytest.param(0.0, marks=KEEPS_PENALTY)])
+@pytest.mark.parametrize("penalty", [1.0, 0.0])
 def test_worse_model_is_withheld_if_its_loss_ignores_the_labels(tmp_path, penalty):
     source = PENALTY_SOURCE.replace('labels["label"]', 'torch.ones_like(outputs["label"])')
+    source += "def compute_metric(outputs, _): return compute_loss(outputs | {'penalty': 0}, {})"
     (tmp_path / "penalized.py").write_text(source)
     model = {"factory": "penalized:Model", "loss": "penalized:compute_loss", "raw_outputs": []}
-    nights = Nights(tmp_path, model=model | {"kwargs": {"penalty": 1.0, "scale": 1.0}})
+    nights = Nights(
+        tmp_path,
+        export=declare_metrics("penalized:compute_metric"),
+        model=model | {"kwargs": {"penalty": 1.0, "scale": 1.0}},
+    )
     nights.run_night(changes := {"label": np.ones_like})
     kwargs = {"penalty": penalty, "scale": 0.0}
     check_withheld(nights, "rose from", changes, model={"kwargs": kwargs})
@@ -469,43 +434,55 @@ def compute_loss(outputs, labels):
 """
 
 
-@pytest.mark.xfail(strict=True, raises=QualityGateError, reason="Its global AUC is judged.")
 def test_session_ranker_is_published_after_its_offsets_per_session_change(tmp_path):
     (tmp_path / "ranker.py").write_text(SESSION_RANKER_SOURCE)
     nights = Nights(
         tmp_path,
         model={"factory": "ranker:Model", "loss": "ranker:compute_loss", "raw_outputs": []},
+        evaluation={"group_column": "session"},
+        export=declare_metrics("grouped_auc of label"),
     )
-    nights.run_night(tables=[ITEM_TABLE, CITY_TABLE])
-    check_published(nights, tables=[ITEM_TABLE])
+
+    def run_night(*arguments, **options):
+        job_path = nights.write_job(*arguments, **options)
+        table = pq.read_table(path := tmp_path / f"{job_path.stem}-eval.parquet")
+        sessions = (1000 * np.float32(table["price"])).astype(int) % 2
+        pq.write_table(table.append_column("session", [sessions]), path)
+        return nights.run_job(job_path)
+
+    run_night(tables=[ITEM_TABLE, CITY_TABLE])
+    with pytest.raises(QualityGateError, match="grouped AUC of label 'label' fell"):
+        run_night({"item": shuffle}, False, 20000, tables=[ITEM_TABLE])
+    summary = run_night(tables=[ITEM_TABLE])
+    assert summary["model_digest"] == nights.read_published_digest()
+    assert summary["eval_auc"] < summary["warm_start_metrics"]["label"]["auc"] - 0.1
 
 
 def test_lower_penalty_does_not_hide_a_worse_pairwise_ranker(tmp_path):
     (tmp_path / "ranker.py").write_text(PENALTY_SOURCE + PAIRWISE_LOSS_SOURCE)
     model = {"factory": "ranker:Model", "loss": "ranker:compute_pairwise_loss", "raw_outputs": []}
-    nights = Nights(tmp_path, model=model | {"kwargs": {"penalty": 0.5, "scale": 1.0}})
+    nights = Nights(
+        tmp_path, export=AUC_GATE, model=model | {"kwargs": {"penalty": 0.5, "scale": 1.0}}
+    )
     nights.run_night()
     kwargs = {"penalty": 0.0, "scale": 0.0}
     check_withheld(nights, "AUC of label 'label' fell", model={"kwargs": kwargs})
 
 
-@pytest.mark.parametrize(
-    ("label_names", "message"),
-    [(["label"], "AUC of label 'label' fell"), (["label", "seconds"], "without penalties rose")],
-)
-def test_class_weight_does_not_hide_a_lower_auc_after_a_new_table(tmp_path, label_names, message):
+@pytest.mark.parametrize("label_names", [["label"], ["label", "seconds"]])
+def test_class_weight_does_not_hide_a_lower_auc_after_a_new_table(tmp_path, label_names):
     source = MEAN_PENALTY_SOURCE.replace("reduction=", "pos_weight=torch.tensor(8.0), reduction=")
     source = source.replace('"label": logits', f"**dict.fromkeys({label_names}, logits)")
     (tmp_path / "penalized.py").write_text(source)
     model = {"factory": "penalized:Model", "loss": "penalized:compute_loss", "raw_outputs": []}
     model |= {"kwargs": {"penalty": 4.0, "scale": 1.0}, "raw_outputs": label_names[1:]}
-    nights = Nights(tmp_path, model=model, data={"label": label_names})
+    nights = Nights(tmp_path, model=model, data={"label": label_names}, export=AUC_GATE)
     # This table dominates the mean penalty, and the new one lowers that mean.
     table = CITY_TABLE | {"initializer": "normal", "initializer_scale": 3.0, "frozen": True}
     nights.run_night(tables=[ITEM_TABLE, table], sample_count=20000)
     new_table = table | {"name": "region", "feature_names": ["purchase"], "frozen": False}
     nights.sections["tables"] = [ITEM_TABLE, table, new_table | {"initializer_scale": 0.5}]
-    check_withheld(nights, message, {"item": shuffle}, False, 20000)
+    check_withheld(nights, "AUC of label 'label' fell", {"item": shuffle}, False, 20000)
     check_published(nights, sample_count=20000)
 
 
@@ -538,10 +515,10 @@ def compute_loss(outputs, labels):
     ],
     ids=["unit-norm penalty", "task weight"],
 )
-def test_model_is_published_if_zeroed_outputs_give_another_loss_function(tmp_path, outputs, loss):
+def test_model_is_published_if_a_new_table_changes_the_scale_of_its_loss(tmp_path, outputs, loss):
     source = ADDITIONAL_OUTPUT_SOURCE.format(outputs=outputs, loss=loss)
     (tmp_path / "penalized.py").write_text(source)
     model = {"factory": "penalized:Model", "loss": "penalized:compute_loss", "raw_outputs": []}
-    nights = Nights(tmp_path, model=model)
+    nights = Nights(tmp_path, export=LOG_LOSS_GATE, model=model)
     nights.run_night()
     check_published(nights, tables=[ITEM_TABLE, CITY_TABLE])

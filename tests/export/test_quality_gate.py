@@ -9,15 +9,25 @@ from shardembed.export.loss_statistics import get_label_loss
 from shardembed.export.quality_gate import find_gate_failure
 from shardembed.export.scoring import ScoringRequest, evaluate_files
 from tests.support.jobs import create_job
-from tests.support.nights import CITY_TABLE, ITEM_TABLE, MODEL_SOURCE, Nights
+from tests.support.nights import (
+    CITY_TABLE,
+    ITEM_TABLE,
+    LOG_LOSS_GATE,
+    MASKED_GATE,
+    MODEL_SOURCE,
+    Nights,
+    declare_metrics,
+)
 from tests.support.simulated_nights import evaluate_simulated_models
 
 FACTORY = {"factory": "nightly_model:Model"}
 MASKED = {
+    "export": MASKED_GATE,
     "data": {"label": ["label", "purchase"]},
     "model": FACTORY | {"loss": "nightly_model:compute_masked_loss", "raw_outputs": []},
 }
 REGRESSION = {
+    "export": declare_metrics("rmse of seconds"),
     "data": {"label": "seconds"},
     "model": {"loss": "nightly_model:compute_squared_error", "raw_outputs": ["seconds"]},
 }
@@ -48,11 +58,15 @@ def check_withheld(nights, message, *arguments, **options):
         ({}, {"price": lambda values: 100 * values}, "input may be corrupt"),
         ({}, {"label": lambda values: values * (np.arange(len(values)) % 5 == 0)}, "a constant"),
         ({}, {"label": np.zeros_like}, "no label of the evaluation data has both classes"),
-        (MASKED, {"purchase": np.zeros_like}, "label 'purchase' of the warm start has no AUC"),
+        (
+            MASKED,
+            {"purchase": np.zeros_like},
+            r"label 'purchase\|label' of the warm start has no AUC",
+        ),
         (MASKED, {"label": shuffle}, "input may be corrupt"),
         (REGRESSION, {"seconds": shuffle}, "input may be corrupt"),
         (REGRESSION, {"seconds": lambda values: values / 1000}, "input may be corrupt"),
-        (REGRESSION, {"seconds": np.zeros_like}, "constant values"),
+        (REGRESSION, {"seconds": np.zeros_like}, "only one value"),
         ({"data": {"sample_weight": "city"}}, {"city": np.zeros_like}, "positive weight"),
     ],
 )
@@ -120,16 +134,18 @@ def test_export_whose_code_is_gone_is_judged_by_its_own_metrics(tmp_path):
     assert nights.run_night()["model_digest"] == nights.read_published_digest()
 
 
-def test_masked_task_is_judged_by_the_trained_loss(tmp_path):
+def test_masked_task_is_judged_on_the_samples_of_its_mask(tmp_path):
     nights = Nights(tmp_path, **MASKED)
     for _ in range(8):
         assert nights.run_night()["model_digest"] == nights.read_published_digest()
-    check_withheld(nights, r"mean of model\.loss rose", {"purchase": invert}, False)
+    check_withheld(nights, r"log loss of label 'purchase\|label' rose", {"purchase": invert}, False)
 
 
-def test_loss_that_works_only_in_training_falls_back_to_the_log_loss(tmp_path):
+def test_loss_that_works_only_in_training_is_not_evaluated(tmp_path):
     nights = Nights(
-        tmp_path, model=FACTORY | {"loss": "nightly_model:compute_training_loss", "raw_outputs": []}
+        tmp_path,
+        model=FACTORY | {"loss": "nightly_model:compute_training_loss", "raw_outputs": []},
+        export=LOG_LOSS_GATE,
     )
     nights.run_night()
     check_withheld(nights, "log loss of label 'label' rose", {"label": shuffle}, False)

@@ -87,8 +87,15 @@ def test_random_loss_is_seeded_in_every_call(tmp_path, model):
     model = shardembed.load_model(tmp_path / "model")
     (batch,) = RequestDecoder(job).decode_request(pq.read_table(tmp_path / "eval"))
     batch = batch._replace(labels=np.ones((batch.sample_count, 1), np.float32))
-    expected = model.predict_logits(batch, includes_loss=True)
+    expected = model.predict_logits(
+        batch, [lambda outputs, _: torch.rand_like(outputs["label"])[:, None]]
+    )
     assert (expected[:, 1] > 0).all()
     for seed in range(2):
         torch.manual_seed(seed)
-        np.testing.assert_array_equal(model.predict_logits(batch, includes_loss=True), expected)
+        np.testing.assert_array_equal(
+            model.predict_logits(
+                batch, [lambda outputs, _: torch.rand_like(outputs["label"])[:, None]]
+            ),
+            expected,
+        )

@@ -2,10 +2,10 @@
 
 import pytest
 
+from shardembed.errors import InvalidJobError
 from shardembed.export.model import load_model
 from tests.export.test_gate_comparability import check_published
-from tests.export.test_quality_gate import check_withheld
-from tests.support.nights import Nights
+from tests.support.nights import AUC_GATE, Nights, declare_metrics
 
 LOSS_SOURCE = """
 from torch.nn import functional as F
@@ -22,7 +22,9 @@ def compute_two_losses(outputs, labels):
 @pytest.fixture
 def nights(tmp_path):
     (tmp_path / "typed_losses.py").write_text(LOSS_SOURCE)
-    return Nights(tmp_path, model={"loss": "typed_losses:compute_loss", "raw_outputs": []})
+    return Nights(
+        tmp_path, export=AUC_GATE, model={"loss": "typed_losses:compute_loss", "raw_outputs": []}
+    )
 
 
 @pytest.mark.parametrize("raw_outputs", [[], ["label"]])
@@ -32,11 +34,13 @@ def test_warm_start_has_the_declared_output_type(nights, raw_outputs):
     assert list(load_model(nights.output_directory).raw_labels) == raw_outputs
 
 
-def test_regression_output_that_becomes_a_logit_is_withheld(nights):
-    nights.sections = {
+def test_regression_output_that_becomes_a_logit_is_refused(nights):
+    nights.sections |= {
         "model": {"loss": "typed_losses:compute_two_losses", "raw_outputs": []},
         "data": {"label": ["label", "seconds"]},
     }
     nights.run_night(model={"raw_outputs": []})
     check_published(nights, model={"raw_outputs": ["seconds"]})
-    check_withheld(nights, "label 'seconds' is a logit", model={"raw_outputs": []})
+    for metric, message in (("rmse", "it is a logit"), ("log_loss", "is undefined for the warm")):
+        with pytest.raises(InvalidJobError, match=message):
+            nights.run_night(export=declare_metrics(f"{metric} of seconds"))

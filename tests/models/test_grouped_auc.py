@@ -31,7 +31,9 @@ def test_group_aucs_with_ties_soft_labels_and_weights():
     keys = rng.zipf(1.3, 600)
     values = [rng.integers(0, 9, 600), rng.choice([0, 0, 0.25, 1], 600), rng.lognormal(0, 2, 600)]
     inputs = (keys, *np.float32(values))
-    np.testing.assert_allclose(compute_group_aucs(*inputs), compare_all_pairs(*inputs), atol=1e-5)
+    np.testing.assert_allclose(
+        compute_group_aucs(*inputs)[:2], compare_all_pairs(*inputs), atol=1e-5
+    )
 
 
 def test_reference_and_evaluate_report_grouped_auc_and_normalized_entropy(tmp_path):

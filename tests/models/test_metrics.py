@@ -3,7 +3,9 @@ import numpy as np
 import pytest
 
 from shardembed.errors import NumericError
-from shardembed.models.metrics import LabelMetrics, MetricAccumulator
+from shardembed.models.evaluation import label_accumulator
+from shardembed.models.evaluation_result import LabelMetrics
+from shardembed.models.metrics import MetricAccumulator
 
 LABELS = ["click", "purchase"]
 
@@ -16,7 +18,9 @@ def draw_predictions(count, center=0.0, spread=2.0):
     return [array.astype(np.float32) for array in arrays]
 
 
-@pytest.mark.parametrize(("center", "spread"), [(0, 2), (-4, 0.01), (0, 30)])
+@pytest.mark.parametrize(
+    ("center", "spread"), [(0, 2), (-4, 0.01), (0, 30), (0, 1e-5), (0, 1e-30), (100, 1e-4)]
+)
 def test_metrics_equal_their_definitions(center, spread):
     logits, labels, weights = draw_predictions(2000, center, spread)
     accumulator = MetricAccumulator(LABELS)
@@ -29,7 +33,7 @@ def test_metrics_equal_their_definitions(center, spread):
         losses = np.logaddexp(0, np.where(targets, -scores, scores))
         calibration = weights @ (1 / (1 + np.exp(-scores))) / (weights @ targets)
         metrics = result.labels[name]
-        assert metrics.auc == pytest.approx(auc, abs=1e-4)
+        assert metrics.auc == pytest.approx(auc, abs=1e-6)
         assert metrics.log_loss == pytest.approx(np.average(losses, weights=weights))
         assert metrics.calibration == pytest.approx(calibration)
 
@@ -55,10 +59,12 @@ def test_auc_of_raw_outputs_equals_its_definition_at_any_scale(transform):
     values, targets = outputs[:, 0].astype(float), labels[:, 0]
     pair_weights = np.outer(weights * targets, weights * (1 - targets))
     auc = np.average(np.sign(values[:, None] - values) / 2 + 0.5, weights=pair_weights)
-    assert accumulator.get_result().auc == pytest.approx(auc, abs=1e-4)
+    assert accumulator.get_result().auc == pytest.approx(auc, abs=1e-6)
 
 
-def test_result_is_independent_of_partition_and_order():
+@pytest.mark.parametrize("max_bin_count", [2**18, 1000, 16])
+def test_result_is_independent_of_partition_and_order(monkeypatch, max_bin_count):
+    monkeypatch.setattr(label_accumulator, "MAX_BIN_COUNT", max_bin_count)
     arrays = draw_predictions(5000)
     whole, merged = MetricAccumulator(LABELS), MetricAccumulator(LABELS)
     whole.add(*arrays)
@@ -67,6 +73,29 @@ def test_result_is_independent_of_partition_and_order():
         part.add(*(array[indices] for array in arrays))
         merged.merge(part.encode())
     assert merged.get_result() == whole.get_result()
+
+
+def compute_rank_auc(scores, labels):
+    negatives, positives = np.sort(scores[~labels]), scores[labels]
+    ranks = negatives.searchsorted(positives, "left") + negatives.searchsorted(positives, "right")
+    return ranks.mean() / 2 / len(negatives)
+
+
+@pytest.mark.parametrize(
+    ("offset", "scale", "has_cluster"),
+    [(0, 1, False), (0, 1e-20, False), (-7, 0.1, False), (1e6, 1e5, False), (0, 1, True)],
+)
+def test_auc_of_more_scores_than_bins_is_precise_or_has_a_bound(offset, scale, has_cluster):
+    rng, count = np.random.default_rng(0), 600_000
+    labels = rng.random(count) < 0.3
+    scores = np.float32(offset + scale * (rng.standard_normal(count) + labels))
+    if has_cluster:
+        scores[: count // 4] = 5 + 1e-6 * scores[: count // 4]
+    accumulator = MetricAccumulator(["click"])
+    accumulator.add(scores, np.float32(labels), np.ones(count, np.float32))
+    metrics = accumulator.get_result().labels["click"]
+    assert (metrics.max_auc_error is not None) == has_cluster
+    assert abs(metrics.auc - compute_rank_auc(scores, labels)) <= (metrics.max_auc_error or 1e-7)
 
 
 def test_undefined_metrics_are_none():

@@ -4,13 +4,15 @@ import numpy as np
 import pyarrow as pa
 import pytest
 import torch
+from msgspec.structs import replace
 
 import shardembed
+from shardembed.config.job import ExportConfig, GateMetric
 from shardembed.data.batch import concatenate_batches
 from shardembed.data.invalid_rows import create_placeholder
 from shardembed.models.compiled import compute_gradient_values
 from shardembed.models.description import describe_model
-from shardembed.models.objective import predict_with_loss
+from shardembed.models.evaluation.metric_functions import predict_with_metrics
 from shardembed.models.runner import DenseRunner
 from shardembed.reference.trainer import run_reference
 from tests.support.hosts import ThreadCluster, build_plan
@@ -52,18 +54,21 @@ def list_results(runner, batch, vectors):
     ],
 )
 def test_placeholders_change_no_result(tmp_path, statements, model):
-    runner = DenseRunner(create_model_job(tmp_path, *statements, model=model))
+    export = ExportConfig(gate_metrics=(GateMetric(function=model["loss"]),) if model else ())
+    runner = DenseRunner(
+        replace(create_model_job(tmp_path, *statements, model=model), export=export)
+    )
     describe_model(runner)
     batch, vectors = draw_micro_batch(runner, 6)
     batch = batch._replace(id_weights=batch.id_weights[:0])
     placeholder = create_placeholder(runner.job)
     padded = concatenate_batches([placeholder, batch, placeholder])
     assert list_results(runner, padded, vectors) == list_results(runner, batch, vectors)
-    outputs = predict_with_loss(runner, padded, vectors)
+    outputs = predict_with_metrics(runner, padded, vectors)
     assert np.isfinite(outputs).all()
-    np.testing.assert_array_equal(outputs[1:-1], predict_with_loss(runner, batch, vectors))
+    np.testing.assert_array_equal(outputs[1:-1], predict_with_metrics(runner, batch, vectors))
     assert list_results(runner, placeholder, vectors[:0]) == [0, [], []]
-    assert np.isfinite(predict_with_loss(runner, placeholder, vectors[:0])).all()
+    assert np.isfinite(predict_with_metrics(runner, placeholder, vectors[:0])).all()
 
 
 def test_running_statistics_are_those_of_the_valid_rows(tmp_path):

@@ -51,6 +51,22 @@ def compute_squared_error(outputs, labels):
 """
 
 
+def declare_metrics(*names):
+    """Return an [export] section for names such as "auc of purchase|label" or "module:function"."""
+    entries = []
+    for name in names:
+        subject, _, mask = name.partition("|")
+        metric, _, label = subject.partition(" of ")
+        entry = {"label": label, "metric": metric} if label else {"function": subject}
+        entries.append(entry | {"mask": mask or None})
+    return {"gate_metrics": entries}
+
+
+LOG_LOSS_GATE = declare_metrics("log_loss of label")
+AUC_GATE = declare_metrics("auc of label")
+MASKED_GATE = declare_metrics("log_loss of label", "log_loss of purchase|label")
+
+
 def draw_columns(rng, sample_count):
     item, price = rng.integers(0, ITEM_COUNT, sample_count), rng.uniform(0, 6, sample_count)
     logits = ITEM_LOGITS[item] + 0.4 * (3 - price)

@@ -32,6 +32,7 @@ FORMAT_KEYS = (
     "column_names",
     "list_separator",
 )
+FUNCTION_PATTERN = r"[\w.]+:[\w.]+"
 
 BagLength = Annotated[int, Meta(gt=0, le=MAX_BAG_LENGTH)]
 
@@ -188,8 +189,36 @@ class EvaluationConfig(Section, frozen=True, kw_only=True):
     group_column: Annotated[str, Meta(min_length=1)] | None = None
 
 
+def get_masked_name(name: str, mask: str | None) -> str:
+    return name if mask is None else f"{name}|{mask}"
+
+
+class GateMetric(Section, frozen=True, kw_only=True):
+    """Either `label` and `metric`, or `function`, which returns a loss for each sample."""
+
+    label: str | None = None
+    metric: Literal["log_loss", "auc", "grouped_auc", "rmse", "mae"] | None = None
+    function: str | None = None
+    mask: str | None = None  # A label. The samples in which it is 0 do not count.
+
+    @property
+    def masked_label(self) -> str:
+        """The key in `EvaluationResult.labels`."""
+        return get_masked_name(str(self.label), self.mask)
+
+    @property
+    def name(self) -> str:
+        return get_masked_name(self.function or f"{self.metric} of {self.label}", self.mask)
+
+    @property
+    def is_auc(self) -> bool:
+        return self.metric in ("auc", "grouped_auc")
+
+
 class ExportConfig(Section, frozen=True, kw_only=True):
-    # A fraction of the warm start's log loss.
+    # Empty selects the labels' log losses, which only a job without `model.loss` may do.
+    gate_metrics: tuple[GateMetric, ...] = ()
+    # A fraction of the warm start's value of each gate metric, or of 1 minus an AUC.
     max_log_loss_increase: Literal["off"] | NonNegativeFloat = 0.02
     # The fraction of its AUC above 0.5 that the warm start may lose on this job's evaluation data.
     max_data_shift: Literal["off"] | PositiveFloat = 0.5

@@ -12,7 +12,15 @@ import msgspec
 from msgspec import inspect
 
 from shardembed.config.deadline import parse_deadline
-from shardembed.config.job import DataConfig, EvaluationConfig, Job, ModelConfig, TableConfig
+from shardembed.config.gate_metrics import validate_gate_metrics
+from shardembed.config.job import (
+    FUNCTION_PATTERN,
+    DataConfig,
+    EvaluationConfig,
+    Job,
+    ModelConfig,
+    TableConfig,
+)
 from shardembed.config.suggestions import suggest_name
 from shardembed.config.tables import DENSE_TABLE_NAME
 from shardembed.errors import InvalidJobError
@@ -130,6 +138,7 @@ def validate_job(job: Job) -> None:
     )
     validate_columns(job)
     validate_training(job)
+    validate_gate_metrics(job)
     validate_model_sizes(job.model)
 
 
@@ -215,7 +224,7 @@ def validate_training(job: Job) -> None:
     for key in ("factory", "loss"):
         reference = getattr(model, key)
         require(
-            reference is None or re.fullmatch(r"[\w.]+:[\w.]+", reference),
+            reference is None or re.fullmatch(FUNCTION_PATTERN, reference),
             f'model.{key} = {reference!r} must have the form "package.module:function".',
         )
     require(

@@ -1,7 +1,6 @@
 """What the quality gate knows about the export from which a job started."""
 
 import itertools
-from collections import Counter
 from collections.abc import Callable
 
 import msgspec
@@ -9,17 +8,17 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from shardembed.config.identity import describe_arithmetic
-from shardembed.config.job import FORMAT_KEYS, DataConfig, Feature, Job
+from shardembed.config.job import FORMAT_KEYS, DataConfig, GateMetric, Job
 from shardembed.errors import InvalidJobError
 from shardembed.export.index import ExportIndex
-from shardembed.export.loss_statistics import has_constant_labels
+from shardembed.export.loss_statistics import get_metric_loss
 from shardembed.export.model_identity import TRAINING_ONLY_SETTINGS, has_same_constants
 from shardembed.models.evaluation_result import EvaluationResult, LabelMetrics
-from shardembed.models.layout import DenseLayout, LossProbe
+from shardembed.models.layout import DenseLayout, SourceFingerprint
 from shardembed.models.sources import find_sources
 
 # Every other setting may change the scores of given weights, so a new one is on the safe side.
-# The export is judged on the job's samples by the job's loss, so their settings are free too.
+# The export is judged on the job's samples by the job's metrics, so their settings are free too.
 NON_SCORING_SETTINGS = (
     *TRAINING_ONLY_SETTINGS,
     "seed",
@@ -38,6 +37,7 @@ class RecordedEvaluation(Struct, frozen=True):
     sample_count: int
     labels: dict[str, LabelMetrics]
     evaluation_hash: str | None = None
+    functions: dict[str, float | None] = {}  # Empty if the micro-batches had another size.
 
 
 class Baseline(Struct, frozen=True):
@@ -47,30 +47,66 @@ class Baseline(Struct, frozen=True):
     # If step 0 scores differently from the export, the export's result or why there is none.
     export_result: EvaluationResult | None = None
     scoring_error: str = ""
-    # Whether `served_result` has the job's objective.
+    # Whether the export was trained by the default loss, on the job's labels.
     has_same_objective: bool = True
-    # Whether the export may have been trained with another loss, so the job's one is unproven.
-    has_changed_loss: bool = False
-    # Whether `model.loss` reads the labels, and the export is not known to have had constant ones.
-    requires_varied_labels: bool = False
-    # Whether the model has new inputs and additional outputs, such as a mean over those inputs.
-    may_rescale_penalty: bool = False
-    # See `LossProbe`. Empty if `model.loss` differs from that of the export.
-    offset_invariant_labels: tuple[str, ...] = ()
+    # The modules of the functions in `export.gate_metrics`.
+    function_sources: dict[str, SourceFingerprint] = {}
+    group_column: str | None = None
 
     @property
     def served_result(self) -> EvaluationResult:
         """The best available result of the export on the job's evaluation data."""
         return self.export_result or self.result
 
+    def select_result(self, metric: GateMetric) -> EvaluationResult:
+        """A label that the export lacks is compared with step 0."""
+        is_new = metric.label is not None and metric.label not in self.served_result.labels
+        return self.result if is_new else self.served_result
+
+    def find_undefined_metric(self, job: Job) -> GateMetric | None:
+        metrics = job.export.gate_metrics
+        return next((x for x in metrics if not get_metric_loss(self.select_result(x), x)), None)
+
     def check_listing(self, job: Job, listing_fingerprint: str) -> None:
         is_checked = job.export.max_log_loss_increase != "off"
         if is_checked and listing_fingerprint != self.listing_fingerprint:
-            raise InvalidJobError(
-                "data.eval differs from the data on which the warm start was evaluated at step 0, "
-                "so the quality gate cannot compare the models. Restore it, or set "
-                'export.max_log_loss_increase = "off".'
+            raise build_comparison_error(
+                "data.eval differs from the data on which the warm start was evaluated at step 0"
             )
+
+    def check_gate_metrics(self, job: Job) -> None:
+        """Raise InvalidJobError unless step 0 has evaluated those of the resumed `job`."""
+        if job.export.max_log_loss_increase == "off":
+            return
+        if metric := self.find_undefined_metric(job):
+            raise build_comparison_error(
+                f"export.gate_metrics: {metric.name} has no value for the warm start at step 0"
+            )
+        if has_grouped_metric(job) and self.group_column not in (None, job.evaluation.group_column):
+            raise build_comparison_error("evaluation.group_column has changed since step 0")
+        for name, fingerprint in find_function_sources(job).items():
+            if not fingerprint.is_equivalent(self.function_sources.get(name, fingerprint)):
+                raise build_comparison_error(
+                    f"export.gate_metrics: the module {name} has changed since step 0"
+                )
+
+
+def build_comparison_error(finding: str) -> InvalidJobError:
+    return InvalidJobError(
+        f"{finding}, so the quality gate cannot compare the models. Restore it, or set "
+        'export.max_log_loss_increase = "off".'
+    )
+
+
+def has_grouped_metric(job: Job) -> bool:
+    return any(each.metric == "grouped_auc" for each in job.export.gate_metrics)
+
+
+def find_function_sources(job: Job) -> dict[str, SourceFingerprint]:
+    modules = [each.function.partition(":")[0] for each in job.export.gate_metrics if each.function]
+    return {
+        name: each.fingerprint for name, each in find_sources(modules, job.base_directory).items()
+    }
 
 
 def read_stored_metrics(index: ExportIndex) -> dict[str, LabelMetrics]:
@@ -91,9 +127,14 @@ def read_recorded_evaluation(job: Job, index: ExportIndex) -> RecordedEvaluation
     if job.warm_start and job.warm_start.dense_tensors == "load":  # Columns may have new names.
         renamed = zip(job.data.label_names, data.label_names, strict=False)
         stored = {new: stored[old] for new, old in renamed if old in stored} | stored
-    labels = {name: stored[name] for name in job.data.label_names if name in stored}
+    names = (*job.data.label_names, *(x.masked_label for x in job.export.gate_metrics if x.label))
+    labels = {name: stored[name] for name in names if name in stored}
     evaluation_hash = provenance.evaluation_hash if provenance else None
-    return RecordedEvaluation(sample_count, labels, evaluation_hash) if labels else None
+    if job.evaluation.group_column != index.job.evaluation.group_column:
+        labels = {name: replace(each, grouped_auc=None) for name, each in labels.items()}
+    is_same_size = job.training.micro_batch_size == index.job.training.micro_batch_size
+    functions = index.summary.get("eval_functions", {}) if is_same_size else {}
+    return RecordedEvaluation(sample_count, labels, evaluation_hash, functions) if labels else None
 
 
 def get_row_counts(index: ExportIndex) -> dict[str, int]:
@@ -139,77 +180,6 @@ def has_same_code(layout: DenseLayout, stored: DenseLayout) -> bool:
     )
 
 
-def has_same_loss(job: Job, layout: DenseLayout, probe: LossProbe, index: ExportIndex) -> bool:
-    if job.model.loss and index.provenance and probe.differs_from(index.provenance.loss_values):
-        return False  # It may have read another constant from a file or the environment.
-    return has_same_loss_code(job, layout, index)
-
-
-def has_same_loss_code(job: Job, layout: DenseLayout, index: ExportIndex) -> bool:
-    """Only the modules of the loss count, not the other ones of the model."""
-    if job.model.loss is None or job.model.loss != index.job.model.loss:
-        return job.model.loss == index.job.model.loss
-    code, stored = layout.code, index.dense_layout.code
-    if code is None or stored is None:
-        return False
-    # The files are read only for their imports. They may have been edited since the job started.
-    sources = find_sources([job.model.loss.partition(":")[0]], job.base_directory)
-    is_current = all(code.sources.get(name) == each.fingerprint for name, each in sources.items())
-    names = sources if sources and is_current else code.sources
-    return all(
-        name in stored.sources and code.sources[name].is_equivalent(stored.sources[name])
-        for name in names
-    )
-
-
-def remove_sizes(layout: DenseLayout) -> DenseLayout:
-    """Omit the constants that follow from the number of features: integers and probe logits."""
-    if not (layout.code and (constants := layout.code.constants)):
-        return layout
-    numbers = {path: each for path, each in constants.numbers.items() if type(each) is not int}
-    # The number of probes identifies the release of the record.
-    probe_logits = (b"",) * len(constants.probe_logits)
-    constants = replace(constants, numbers=numbers, probe_logits=probe_logits)
-    return replace(layout, code=replace(layout.code, constants=constants))
-
-
-def has_same_inputs(job: Job, stored_job: Job) -> bool:
-    inputs, stored_inputs = (
-        (each.features, each.data.dense_features) for each in (job, stored_job)
-    )
-    return inputs == stored_inputs
-
-
-def has_removed_input(job: Job, stored_job: Job) -> bool:
-    """An input remains if it has moved, or if either its column or its table has a new name."""
-
-    def count_by_column(each: Job) -> Counter[Feature]:
-        return Counter(replace(feature, table_index=0) for feature in each.features)
-
-    def count_by_table(each: Job) -> Counter[Feature]:
-        return Counter(
-            replace(feature, name=each.tables[feature.table_index].name, table_index=0)
-            for feature in each.features
-        )
-
-    return len(job.data.dense_features) < len(stored_job.data.dense_features) or all(
-        count(stored_job) - count(job) for count in (count_by_column, count_by_table)
-    )
-
-
-def has_same_module(job: Job, layout: DenseLayout, index: ExportIndex) -> bool:
-    """Return whether `model.factory` differs from that of the export at most by new inputs."""
-    model, stored_model, layouts = job.model, index.job.model, (layout, index.dense_layout)
-    return (
-        (model.factory, model.kwargs) == (stored_model.factory, stored_model.kwargs)
-        and not has_removed_input(job, index.job)
-        and has_same_code(*layouts)
-        and has_same_constants(
-            *(layouts if has_same_inputs(job, index.job) else map(remove_sizes, layouts))
-        )
-    )
-
-
 def starts_as_export(job: Job, layout: DenseLayout, index: ExportIndex) -> bool:
     """Return whether step 0 of `job` computes the scores of its warm start, `index`.
 
@@ -229,16 +199,9 @@ def starts_as_export(job: Job, layout: DenseLayout, index: ExportIndex) -> bool:
     )
 
 
-def has_same_outputs(job: Job, layout: DenseLayout, index: ExportIndex) -> bool:
-    """Return whether the loss of `job` can be applied to the outputs of the export."""
-    stored = (index.job.data.label_names, index.dense_layout.raw_labels)
-    return (job.data.label_names, layout.raw_labels) == stored
-
-
 def build_baseline(
     job: Job,
     layout: DenseLayout,
-    loss_probe: LossProbe,
     index: ExportIndex,
     initial_result: EvaluationResult,
     listing_fingerprint: str,
@@ -246,31 +209,36 @@ def build_baseline(
 ) -> Baseline:
     """`initial_result` is that of step 0, with the row counts of the export `index`.
 
-    `score_export` returns the result of the export itself by the job's loss, or why there is none.
+    `score_export` returns the result of the export itself, or why there is none.
     """
-    stored_metrics = read_stored_metrics(index)
-    had_constant_labels = bool(stored_metrics) and has_constant_labels(stored_metrics)
     baseline = Baseline(
         initial_result,
         listing_fingerprint,
         read_recorded_evaluation(job, index),
-        has_changed_loss=not has_same_loss(job, layout, loss_probe, index),
-        requires_varied_labels=loss_probe.reads_labels and not had_constant_labels,
+        has_same_objective=(index.job.model.loss, index.job.data.label_names)
+        == (None, job.data.label_names),
+        function_sources=find_function_sources(job),
+        group_column=job.evaluation.group_column,
     )
-    if starts_as_export(job, layout, index):
-        return baseline
-    if not baseline.has_changed_loss:
-        baseline = replace(baseline, offset_invariant_labels=loss_probe.offset_invariant_labels)
-    if loss_probe.has_additional_outputs and not has_same_module(job, layout, index):
-        baseline = replace(baseline, has_changed_loss=True)  # It may compute another penalty.
-    elif loss_probe.has_additional_outputs and not has_same_inputs(job, index.job):
-        baseline = replace(baseline, may_rescale_penalty=True)
-    result: EvaluationResult | str = "it has none of the labels of the job"
-    if job.export.max_log_loss_increase == "off":
-        result = "the gate was off at step 0"
-    elif set(job.data.label_names) & set(index.job.data.label_names):
-        result = score_export()
-    if isinstance(result, str):
-        return replace(baseline, scoring_error=result)
-    is_same = has_same_outputs(job, layout, index)
-    return replace(baseline, export_result=result, has_same_objective=is_same)
+    is_checked = job.export.max_log_loss_increase != "off"
+    if not starts_as_export(job, layout, index):
+        result: EvaluationResult | str = "it has none of the labels of the job"
+        if not is_checked:
+            result = "the gate was off at step 0"
+        elif set(job.data.label_names) & set(index.job.data.label_names):
+            result = score_export()
+        if isinstance(result, str):
+            baseline = replace(baseline, scoring_error=result)
+        else:
+            baseline = replace(baseline, export_result=result)
+    if is_checked and (metric := baseline.find_undefined_metric(job)):
+        cause = "it raised an exception, or a value is not finite"
+        if metric.label:
+            cause = "the label lacks a class, is outside [0, 1] or had another output type"
+        cause += ", or the export lacks the label of the mask" * bool(metric.mask)
+        raise InvalidJobError(
+            f"export.gate_metrics: {metric.name} is undefined for the warm start on the evaluation "
+            f"data: no sample has a positive weight, or {cause}. Check the data, choose another "
+            'metric, or add `max_log_loss_increase = "off"` to [export] for this run.'
+        )
+    return baseline

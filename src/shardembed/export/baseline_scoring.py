@@ -1,11 +1,12 @@
 """Scores a job's evaluation data with its warm start, under that export's own settings and code.
 
-The samples, their micro-batches and the loss are those of the job. A child process does it,
+The samples, their micro-batches and the gate metrics are those of the job. A child process does it,
 because the job's model code may have the same module names.
 """
 
 import contextlib
 import errno
+import functools
 import logging
 import math
 import os
@@ -15,6 +16,7 @@ import subprocess
 import sys
 import tempfile
 from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -26,6 +28,7 @@ from numpy.typing import NDArray
 from shardembed.config.job import FORMAT_KEYS, DataConfig, Job
 from shardembed.data.batch import SampleBatch, concatenate_batches, permute_batch, slice_batch
 from shardembed.data.files import InputUnavailableError
+from shardembed.data.groups import GroupReader
 from shardembed.data.invalid_rows import SkippedSampleQueue, create_limit_error, create_placeholder
 from shardembed.data.listing import Listing
 from shardembed.data.reader import iterate_batches
@@ -36,13 +39,14 @@ from shardembed.errors import (
     ShardembedError,
     WorkerError,
 )
-from shardembed.export.baseline import list_input_formats
+from shardembed.export.baseline import has_grouped_metric, list_input_formats
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import ExportIndex, InvalidExportError
-from shardembed.export.loss_statistics import MeanLoss, get_objective, sum_label_losses
+from shardembed.export.loss_statistics import MeanLoss, get_metric_loss, sum_label_losses
 from shardembed.export.model import ExportedModel, download_weights
 from shardembed.faults import reach_fault_point
 from shardembed.models.environment import get_worker_environment
+from shardembed.models.grouped_auc import GroupedScores
 from shardembed.models.metrics import EvaluationResult, MetricAccumulator
 from shardembed.models.skipped_samples import find_placeholders
 from shardembed.models.sources import verify_sources
@@ -69,6 +73,12 @@ HOST_ERROR_NUMBERS = (*RESOURCE_ERROR_NUMBERS, errno.ENOMEM, errno.EMFILE)
 RowIndices = NDArray[np.int64]  # In ascending order.
 
 logger = logging.getLogger(__name__)
+
+
+class Predictor(NamedTuple):
+    predict: Callable[[SampleBatch], NDArray[np.float32]]
+    label_names: tuple[str, ...]
+    raw_labels: tuple[str, ...]
 
 
 class ScoringShare(Struct, frozen=True):
@@ -126,19 +136,33 @@ def read_same_index(source: ExportDirectory, export_id: str) -> ExportIndex:
     return index
 
 
-def load_with_objective(directory: ExportDirectory, index: ExportIndex, job: Job) -> ExportedModel:
-    """Return the export with the loss of `job`, whose value may depend on the micro-batch."""
-    from shardembed.models.user_code import import_function
+def load_predictor(directory: ExportDirectory, index: ExportIndex, job: Job) -> Predictor:
+    """Apply the metric functions of `job`, whose values may depend on its micro-batches."""
+    import torch
+
+    from shardembed.models.evaluation.metric_functions import import_metric_functions
+
+    failed_functions = set()
+
+    def call_function(function: Callable, outputs: dict, labels: dict) -> torch.Tensor:
+        """The export may lack an output or a label. The function is then undefined for it."""
+        if function not in failed_functions:
+            try:
+                return function(outputs, labels)
+            except InvalidJobError as error:
+                logger.warning("On the outputs of the warm start, %s", error)
+                failed_functions.add(function)
+        return torch.full_like(next(iter(labels.values())), torch.nan)[:, None]
 
     # This import comes first, because the modules of the export replace those of equal names.
-    loss = job.model.loss
-    loss_function = import_function("model.loss", loss, job.base_directory) if loss else None
+    functions = [functools.partial(call_function, each) for each in import_metric_functions(job)]
     # The shards may leave little memory for the page cache, and readahead would thrash it.
     model = ExportedModel(directory, index, uses_readahead=False)
-    model.dense_runner.loss_function = loss_function
-    training = job.training if loss else index.job.training
-    model.job = replace(index.job, model=replace(index.job.model, loss=loss), training=training)
-    return model
+    raw_labels = model.raw_labels  # Builds the dense model under the export's own settings.
+    if functions:
+        model.job = replace(index.job, training=job.training)
+    predict = functools.partial(model.predict_logits, functions=functions)
+    return Predictor(predict, model.label_names, raw_labels)
 
 
 def score_share(share: ScoringShare) -> ShareResult:
@@ -153,7 +177,8 @@ def score_share(share: ScoringShare) -> ShareResult:
 
 def score_export(share: ScoringShare, source: ExportDirectory, index: ExportIndex) -> ShareResult:
     job, listing = share.job, share.listing
-    host_count = share.host_count if source.is_local else 1
+    # The processes exchange no scores, and a group may have samples anywhere in the listing.
+    host_count = share.host_count if source.is_local and not has_grouped_metric(job) else 1
     batch_size = job.training.batch_size
     share_size = -(-listing.sample_count // (batch_size * host_count)) * batch_size
     if (position := share.host_index * share_size) >= listing.sample_count:
@@ -172,7 +197,7 @@ def score_export(share: ScoringShare, source: ExportDirectory, index: ExportInde
     directory = (
         source if source.is_local else download_export(source, index, share.download_directory)
     )
-    model = load_with_objective(directory, index, job)
+    model = load_predictor(directory, index, job)
     formats = list_input_formats(job, index)
     max_invalid_rows = job.data.max_invalid_rows
     if len(formats) > 1:
@@ -191,6 +216,7 @@ def build_reading_job(job: Job, index: ExportIndex, data: DataConfig) -> Job:
         data=replace(index.job.data, **{key: getattr(data, key) for key in SAMPLE_KEYS}),
         training=job.training,
         evaluation=job.evaluation,
+        export=job.export,
         base_directory=job.base_directory,
     )
 
@@ -209,7 +235,7 @@ def find_skipped_rows(job: Job, listing: Listing) -> RowIndices:
 
 
 def score_formats(
-    model: ExportedModel,
+    model: Predictor,
     reading_jobs: Sequence[Job],
     listing: Listing,
     position: int,
@@ -238,24 +264,32 @@ def replace_with_placeholders(job: Job, batch: SampleBatch, indices: RowIndices)
 
 
 def score_listing(
-    model: ExportedModel, job: Job, listing: Listing, position: int, excluded_rows: RowIndices
+    model: Predictor, job: Job, listing: Listing, position: int, excluded_rows: RowIndices
 ) -> tuple[ShareResult, RowIndices]:
     """Return the result and the rows that it omits: `excluded_rows` and the invalid ones.
 
     `position` is that of the first sample of `listing` in the evaluation data.
     """
-    metrics = MetricAccumulator(model.label_names, model.raw_labels)
+    metrics = MetricAccumulator(model.label_names, model.raw_labels, job.export.gate_metrics)
+    groups = None
+    if has_grouped_metric(job):
+        groups = GroupedScores(GroupReader(job, listing), len(model.label_names))
     skipped, skipped_rows, first_row_error = SkippedSampleQueue(job), [], ""
     try:
         for decoded in iterate_batches(job, listing, "eval", skipped_samples=skipped):
             rows = metrics.sample_count + np.arange(decoded.sample_count)
             start, stop = np.searchsorted(excluded_rows, (rows[0], rows[-1] + 1))
             batch = replace_with_placeholders(job, decoded, excluded_rows[start:stop] - rows[0])
-            outputs = model.predict_logits(batch, includes_loss=True)
+            outputs = model.predict(batch)
             metrics.add_outputs(outputs, batch, position + rows)
+            if groups:
+                logits = outputs[:, : len(model.label_names)]
+                groups.add_scores(rows, logits, batch.labels, batch.sample_weights)
             skipped_rows.append(rows[find_placeholders(batch)])
             if (samples := skipped.take_samples()) and not first_row_error:
                 first_row_error = str(samples[0].message)
+        if groups:
+            groups.flush_scores(metrics)
     except InvalidInputError as error:  # Another input format may fit the data.
         if describe_failure(error).is_transient:
             raise
@@ -344,7 +378,9 @@ def read_output(process: subprocess.Popen[bytes], on_poll: Callable[[bool], None
             on_poll(cpu_seconds > previous_seconds)
 
 
-def merge_shares(index: ExportIndex, results: Sequence[ShareResult]) -> EvaluationResult | str:
+def merge_shares(
+    job: Job, index: ExportIndex, results: Sequence[ShareResult]
+) -> EvaluationResult | str:
     """Return the export's metrics, or why it cannot be scored.
 
     Of the entries of `list_input_formats`, the export is best with the one that the data has.
@@ -355,7 +391,7 @@ def merge_shares(index: ExportIndex, results: Sequence[ShareResult]) -> Evaluati
     formats = list(zip(*rows, strict=True))
     errors = list(map(find_scoring_error, formats))
     candidates = {
-        format_index: merge_metrics(index, shares)
+        format_index: merge_metrics(job, index, shares)
         for format_index, shares in enumerate(formats)
         if not errors[format_index]
     }
@@ -364,19 +400,21 @@ def merge_shares(index: ExportIndex, results: Sequence[ShareResult]) -> Evaluati
     best_index, *other_indices = sorted(candidates, key=lambda key: -candidates[key].sample_count)
     max_row_count = candidates[best_index].sample_count
     for other_index in other_indices:
-        result = merge_metrics(index, formats[other_index], best_index)
-        best_result = merge_metrics(index, formats[best_index], other_index)
-        if has_lower_loss(result, best_result, max_row_count):
+        result = merge_metrics(job, index, formats[other_index], best_index)
+        best_result = merge_metrics(job, index, formats[best_index], other_index)
+        if has_lower_loss(job, result, best_result, max_row_count):
             best_index = other_index
     return candidates[best_index]
 
 
-def has_lower_loss(result: EvaluationResult, other: EvaluationResult, max_row_count: int) -> bool:
+def has_lower_loss(
+    job: Job, result: EvaluationResult, other: EvaluationResult, max_row_count: int
+) -> bool:
     """Compare the results of two formats on their common rows, out of `max_row_count`.
 
     A baseline that omits many rows is biased, so sampling error alone must not select it.
     """
-    loss, other_loss = get_total_loss(result), get_total_loss(other)
+    loss, other_loss = get_main_loss(job, result), get_main_loss(job, other)
     if not (loss and other_loss) or 2 * result.sample_count <= max_row_count:
         return False
     margin = 0.0
@@ -385,8 +423,12 @@ def has_lower_loss(result: EvaluationResult, other: EvaluationResult, max_row_co
     return loss.value + margin < other_loss.value
 
 
-def get_total_loss(result: EvaluationResult) -> MeanLoss | None:
-    return get_objective(result, has_custom_loss=True) or sum_label_losses(result)
+def get_main_loss(job: Job, result: EvaluationResult) -> MeanLoss | None:
+    """Return the first gate metric that applies to the export, or else the sum of its losses."""
+    for metric in job.export.gate_metrics:
+        if metric.function or metric.label in result.labels:
+            return get_metric_loss(result, metric)
+    return sum_label_losses(result)
 
 
 def find_scoring_error(results: Sequence[ShareResult]) -> str:
@@ -400,10 +442,12 @@ def find_scoring_error(results: Sequence[ShareResult]) -> str:
 
 
 def merge_metrics(
-    index: ExportIndex, results: Sequence[ShareResult], other_format_index: int = -1
+    job: Job, index: ExportIndex, results: Sequence[ShareResult], other_format_index: int = -1
 ) -> EvaluationResult:
     """With `other_format_index`, omit the rows that are invalid in that format too."""
-    metrics = MetricAccumulator(index.job.data.label_names, index.dense_layout.raw_labels)
+    metrics = MetricAccumulator(
+        index.job.data.label_names, index.dense_layout.raw_labels, job.export.gate_metrics
+    )
     for result in results:
         if encoded := result.common_row_metrics.get(other_format_index, result.encoded_metrics):
             metrics.merge(encoded)

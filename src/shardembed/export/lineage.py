@@ -199,7 +199,7 @@ def find_unlisted_window(listing: Listing, index: ExportIndex) -> TrainingWindow
     time_order = sorted(file_indexes, key=lambda each: listing.files[each].change_time)
     for order in (file_indexes, file_indexes[::-1], time_order):
         if subset := select_first_files(listing, order, index):
-            expected = build_provenance(index.job, index.dense_layout, (subset, subset), 0, b"")
+            expected = build_provenance(index.job, index.dense_layout, (subset, subset), 0)
             if expected.training_hash == index.provenance.training_hash:
                 window = build_window(index.job, expected)
                 return msgspec.structs.replace(window, is_sliding_window=None)

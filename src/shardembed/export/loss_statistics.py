@@ -7,11 +7,11 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from shardembed.config.job import GateMetric
 from shardembed.models.evaluation_result import RUN_LENGTHS, EvaluationResult, LabelMetrics
 
 # Of the variance. Samples that are sorted by their label would have an arbitrarily large one.
 MAX_DESIGN_EFFECT = 4
-REFERENCE_LOSS_TOLERANCE = 1e-5  # Relative. It covers float32 rounding.
 
 
 class MeanLoss(NamedTuple):
@@ -43,12 +43,30 @@ def compute_mean_loss(sums: Sequence[float], weights: Sequence[float]) -> MeanLo
     return MeanLoss(mean, residuals.reshape(len(RUN_LENGTHS), -1))
 
 
+def get_partitioned_loss(result: EvaluationResult, name: str) -> MeanLoss | None:
+    sums = result.losses.get_sums(name) if result.losses else None
+    return compute_mean_loss(sums.sums, sums.weights) if sums else None
+
+
 def get_label_loss(result: EvaluationResult, name: str) -> MeanLoss | None:
     """Return the log loss, or the mean squared error of a raw output."""
-    if result.losses:
-        return compute_mean_loss(result.losses.labels[name], result.losses.weights)
-    value = get_loss_value(result.labels[name])
-    return None if value is None else MeanLoss(value)
+    if (value := get_loss_value(result.labels[name])) is None:
+        return None
+    return get_partitioned_loss(result, name) or MeanLoss(value)
+
+
+def get_metric_loss(result: EvaluationResult, metric: GateMetric) -> MeanLoss | None:
+    """Return `metric`, the square of an RMSE or 1 minus an AUC. None if it is undefined."""
+    if metric.metric is None:
+        value = (result.functions or {}).get(metric.name)
+    else:
+        value = getattr(result.labels.get(metric.masked_label), metric.metric, None)
+    if value is None:
+        return None
+    if metric.metric in ("log_loss", "rmse"):
+        return get_label_loss(result, metric.masked_label)
+    loss = get_partitioned_loss(result, metric.name)
+    return MeanLoss(1 - value if metric.is_auc else value, loss.residuals if loss else None)
 
 
 def get_loss_value(metrics: LabelMetrics) -> float | None:
@@ -59,36 +77,6 @@ def sum_label_losses(result: EvaluationResult) -> MeanLoss | None:
     if not (losses := result.losses):
         return None
     return compute_mean_loss(np.sum(list(losses.labels.values()), 0), losses.weights)
-
-
-def get_objective(result: EvaluationResult, has_custom_loss: bool) -> MeanLoss | None:
-    """Return the mean of the loss that training minimizes, if it is known and finite."""
-    if not (losses := result.losses):
-        return None
-    if not has_custom_loss:
-        if any(metrics.rmse is not None for metrics in result.labels.values()):
-            return None
-        return sum_label_losses(result)
-    return compute_mean_loss(losses.custom, losses.weights) if losses.custom else None
-
-
-def get_unpenalized_loss(result: EvaluationResult) -> MeanLoss | None:
-    if not (result.losses and result.losses.unpenalized):
-        return None
-    return compute_mean_loss(result.losses.unpenalized, result.losses.weights)
-
-
-def has_same_reference_loss(result: EvaluationResult, other: EvaluationResult) -> bool:
-    """Return whether equal predictions give both models the same loss without penalties.
-
-    At 0, a penalty such as `(norms - 1).square().sum(1)` is a constant that depends on the model.
-    """
-    values = [
-        sum(each.reference) / sum(each.weights)
-        for each in (result.losses, other.losses)
-        if each and each.reference
-    ]
-    return len(values) == 2 and math.isclose(*values, rel_tol=REFERENCE_LOSS_TOLERANCE)
 
 
 def get_normalized_loss(metrics: LabelMetrics) -> float | None:
@@ -103,10 +91,10 @@ def has_constant_labels(labels: dict[str, LabelMetrics]) -> bool:
 
 def get_effective_fraction(result: EvaluationResult, name: str) -> float:
     """Return the number of independent, equally weighted samples that one sample is worth."""
-    losses, loss = result.losses, get_label_loss(result, name)
-    if not (losses and loss and losses.squared_weight and result.sample_count):
+    sums = result.losses.get_sums(name) if result.losses else None
+    if not (sums and sums.squared_weight and (loss := get_label_loss(result, name))):
         return 1.0
-    weighted_count = (math.fsum(losses.weights) / len(RUN_LENGTHS)) ** 2 / losses.squared_weight
+    weighted_count = (math.fsum(sums.weights) / len(RUN_LENGTHS)) ** 2 / sums.squared_weight
     return weighted_count / result.sample_count / loss.compute_design_effect()
 
 

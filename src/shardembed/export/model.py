@@ -4,7 +4,7 @@ import contextlib
 import os
 import tempfile
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import cached_property, partial
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -26,7 +26,6 @@ from shardembed.export.mapped_tables import MappedTables
 from shardembed.export.reader import create_table_readers
 from shardembed.export.requests import CHUNK_ROW_COUNT, RequestDecoder, compute_predictions
 from shardembed.export.row_ids import decode_row_ids
-from shardembed.models.evaluation_result import LOSS_COLUMN_COUNT
 from shardembed.models.layout import DenseLayout
 from shardembed.models.sources import verify_sources
 from shardembed.models.vectors import index_engine_vectors
@@ -36,6 +35,7 @@ from shardembed.system.threads import map_lazily
 if TYPE_CHECKING:
     import torch
 
+    from shardembed.models.loss import LossFunction
     from shardembed.models.runner import DenseRunner
     from shardembed.models.user_code import ModelImports
 
@@ -141,14 +141,13 @@ class ExportedModel:
         return predictions[:, 0] if len(self.label_names) == 1 else predictions
 
     def predict_logits(
-        self, batch: SampleBatch, includes_loss: bool = False
+        self, batch: SampleBatch, functions: Sequence["LossFunction"] = ()
     ) -> NDArray[np.float32]:
         """Return [sample_count, label_count], in micro-batches of the size used in training.
 
-        `includes_loss` adds the loss columns of `predict_with_loss`, if the job has `model.loss`.
+        Each of `functions`, from `import_metric_functions`, adds a column.
         """
-        includes_loss &= self.job.model.loss is not None
-        predict = partial(self._predict_micro_batches, includes_loss=includes_loss)
+        predict = partial(self._predict_micro_batches, functions=functions)
         with self._lock:
             is_interleaved = self._dense_model.interleaves_predictions
         return predict_interleaved(self.job, batch, predict) if is_interleaved else predict(batch)
@@ -165,15 +164,15 @@ class ExportedModel:
             yield batch
 
     def _predict_micro_batches(
-        self, batch: SampleBatch, includes_loss: bool
+        self, batch: SampleBatch, functions: Sequence["LossFunction"]
     ) -> NDArray[np.float32]:
         from shardembed.models.random_draws import call_unless_random
 
-        predict = partial(self._run_micro_batches, batch, includes_loss)
+        predict = partial(self._run_micro_batches, batch, functions)
         with self._lock, self._activate_modules():
-            if not (includes_loss or self._dense_model.runner.uses_user_code):
+            if not (functions or self._dense_model.runner.uses_user_code):
                 return predict(is_seeded=False)
-            if self._has_predicted and not (includes_loss or self._draws_random_numbers):
+            if self._has_predicted and not (functions or self._draws_random_numbers):
                 if (logits := call_unless_random(partial(predict, is_seeded=False))) is not None:
                     return logits
                 self._draws_random_numbers = True
@@ -182,14 +181,18 @@ class ExportedModel:
             return logits
 
     def _run_micro_batches(
-        self, batch: SampleBatch, includes_loss: bool, is_seeded: bool
+        self, batch: SampleBatch, functions: Sequence["LossFunction"], is_seeded: bool
     ) -> NDArray[np.float32]:
-        from shardembed.models.objective import predict_with_loss
+        from shardembed.models.evaluation.metric_functions import predict_with_metrics
 
-        column_count = len(self.label_names) + LOSS_COLUMN_COUNT * includes_loss
+        column_count = len(self.label_names) + len(functions)
         logits = np.empty((batch.sample_count, column_count), np.float32)
         runner, size = self._dense_model.runner, self.job.training.micro_batch_size
-        predict = partial(predict_with_loss, runner) if includes_loss else runner.predict_logits
+        predict = (
+            partial(predict_with_metrics, runner, functions=functions)
+            if functions
+            else runner.predict_logits
+        )
         with isolate_torch_state(is_seeded):
             runner.seeds_predictions = is_seeded
             try:

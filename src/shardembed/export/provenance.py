@@ -39,7 +39,7 @@ class Provenance(Struct, frozen=True):
     # The parts of `training_hash`: all but the files, and FILE_HASH_BYTES for each training file.
     settings_hash: str | None = None
     file_hashes: bytes = b""
-    loss_values: bytes = b""  # See `LossProbe`. Empty before release 0.4.1.
+    loss_values: bytes = b""  # Only 0.4.1 recorded them. Its rollback markers hash them.
     # Whether the job has training files of its warm start's job, and whether it has its patterns.
     # None if the job began before release 0.4.1, and its warm start was unavailable at the resume.
     is_sliding_window: bool | None = False
@@ -151,7 +151,6 @@ def build_provenance(
     dense_layout: DenseLayout,
     listings: tuple[Listing, Listing],
     start_time: float,
-    loss_values: bytes,
     arithmetic: dict[str, str] | None = None,
 ) -> Provenance:
     """`listings` are those of training and evaluation, with content checksums.
@@ -168,7 +167,6 @@ def build_provenance(
         start_time,
         settings_hash=hash_document(definition),
         file_hashes=hash_files(listings[0]),
-        loss_values=loss_values,
         footer_hashes=hash_footers(listings[0]),
         samples_hash=train_hash,
     )

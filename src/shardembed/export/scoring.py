@@ -321,7 +321,8 @@ def evaluate_input(request: ScoringRequest, session: ScoringSession) -> Evaluati
         groups = GroupedScores(GroupReader(*listed), len(listed.job.data.label_names))
     results = score_input(request, session)
     first = next(results)
-    metrics = MetricAccumulator(first.label_names, first.raw_labels)
+    gate_metrics = [each for each in listed.job.export.gate_metrics if not each.function]
+    metrics = MetricAccumulator(first.label_names, first.raw_labels, gate_metrics)
     for rows in itertools.chain([first], results):
         scores = (rows.logits, rows.labels, rows.sample_weights)
         if groups:

@@ -8,9 +8,12 @@ from shardembed.models.determinism import (
     create_synthetic_input,
     get_synthetic_sample_count,
 )
+from shardembed.models.evaluation.metric_functions import (
+    check_metric_functions,
+    get_metric_functions,
+)
 from shardembed.models.evaluation_mode import create_serving_copy
 from shardembed.models.layout import ModelDescription
-from shardembed.models.loss_probe import probe_loss
 from shardembed.models.mixing import detect_sample_mixing, should_interleave_predictions
 from shardembed.models.runner import DenseRunner
 from shardembed.models.synthetic_lengths import call_with_accepted_inputs
@@ -22,6 +25,7 @@ def describe_model(runner: DenseRunner) -> ModelDescription:
     bound_values = runner.bound_values
     try:
         description = call_with_accepted_inputs(runner.job, runner.spec, lambda: run_checks(runner))
+        check_metric_functions(runner)
     finally:
         runner.bind_values(bound_values)
     apply_description(runner, description)
@@ -35,7 +39,6 @@ def run_checks(runner: DenseRunner) -> ModelDescription:
     order = runner.job.training.micro_batch_order
     mixes_samples = order != "auto" or detect_sample_mixing(runner)
     layout, constant_hashes = describe_code(runner)
-    loss_probe = probe_loss(runner)
     return ModelDescription(
         layout,
         fingerprint,
@@ -44,7 +47,6 @@ def run_checks(runner: DenseRunner) -> ModelDescription:
         constant_hashes,
         runner.spec.length_pattern,
         mixes_samples,
-        loss_probe,
         list_updated_names(runner),
     )
 
@@ -66,5 +68,6 @@ def apply_description(runner: DenseRunner, description: ModelDescription) -> Non
     """Give `runner` the findings of the checks, which another process may have run."""
     runner.spec.length_pattern = description.length_pattern
     runner.mixes_samples = description.mixes_samples
+    get_metric_functions(runner)  # Their files may be edited during training.
     if runner.overrides_eval:  # The files that the factory reads may change during training.
         create_serving_copy(runner)

@@ -1,5 +1,7 @@
 """Sums of floating-point values whose result depends on neither their order nor their scale."""
 
+from collections.abc import Iterator
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -12,8 +14,21 @@ MIN_EXPONENT = -264
 LIMB_COUNT = 28
 
 
+def split_into_limbs(
+    values: NDArray[np.float64],
+) -> Iterator[tuple[NDArray[np.int64], NDArray[np.int64]]]:
+    """Yield the index and the integer of one limb of each finite value, from the highest."""
+    limbs = (np.frexp(values)[1] - 1 - MIN_EXPONENT) // LIMB_BITS
+    limbs = np.maximum(limbs, LIMBS_PER_VALUE - 1)
+    remainders = np.ldexp(values, -MIN_EXPONENT - limbs * LIMB_BITS)
+    for offset in np.arange(LIMBS_PER_VALUE):
+        integers = remainders.astype(np.int64)
+        yield limbs - offset, integers
+        remainders = (remainders - integers) * 2.0**LIMB_BITS
+
+
 class ExactSums:
-    """An array of sums. Limbs that no value reaches take no physical memory."""
+    """An array of sums."""
 
     def __init__(self, sum_count: int) -> None:
         self._sum_count = sum_count
@@ -21,16 +36,10 @@ class ExactSums:
 
     def add_values(self, indices: NDArray[np.int64], values: NDArray[np.float64]) -> None:
         """Add each finite value to the sum at its index. `indices` is broadcast to `values`."""
-        limbs = (np.frexp(values)[1] - 1 - MIN_EXPONENT) // LIMB_BITS
-        limbs = np.maximum(limbs, LIMBS_PER_VALUE - 1)
-        remainders = np.ldexp(values, -MIN_EXPONENT - limbs * LIMB_BITS).reshape(-1)
-        # One-dimensional indices select NumPy's fast path.
-        offsets = (limbs.astype(np.int64) * self._sum_count + indices).reshape(-1)
-        for _ in range(LIMBS_PER_VALUE):
-            integers = remainders.astype(np.int64)
-            np.add.at(self._limbs, offsets, integers)
-            remainders = (remainders - integers) * 2.0**LIMB_BITS
-            offsets -= self._sum_count
+        for limbs, integers in split_into_limbs(values):
+            # One-dimensional indices select NumPy's fast path.
+            offsets = (limbs * self._sum_count + indices).reshape(-1)
+            np.add.at(self._limbs, offsets, integers.reshape(-1))
 
     def encode_state(self) -> bytes:
         """Return the nonzero limbs, for `merge_state`."""

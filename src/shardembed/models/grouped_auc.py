@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from shardembed.data.group_decoder import NO_GROUP
 from shardembed.data.groups import GroupReader
+from shardembed.models.evaluation.partitions import assign_partitions
 from shardembed.models.metrics import MetricAccumulator
 
 # Weights become integers up to this value in each group, so that their running sums are exact.
@@ -63,10 +64,20 @@ class GroupedScores:
         records["key"] = np.concatenate([np.zeros(0, np.int64), *self._keys])
         records = records[(records["key"] != NO_GROUP) & (records["weight"] > 0)]
         records = self._move_records(records, records["key"])
-        for index in range(len(metrics.label_names) if len(records) else 0):
-            scores, labels = records["logits"][:, index], records["labels"][:, index]
-            groups = compute_group_aucs(records["key"], scores, labels, records["weight"])
-            metrics.add_groups(index, *groups)
+        for (label, mask), accumulator in metrics.labels.items():
+            selected = records
+            if mask is not None:
+                selected = records[
+                    metrics.apply_mask(mask, records["labels"], records["weight"]) > 0
+                ]
+            if not len(selected):
+                continue
+            index = metrics.label_names.index(label)
+            scores, labels = selected["logits"][:, index], selected["labels"][:, index]
+            aucs, weights, keys = compute_group_aucs(
+                selected["key"], scores, labels, selected["weight"]
+            )
+            accumulator.group_errors.add_values(assign_partitions(keys), 1 - aucs, weights)
 
     def _move_records(self, records: NDArray[Any], targets: NDArray[np.int64]) -> NDArray[Any]:
         """Send each record to host `target % host_count`. Return those received, by position."""
@@ -83,8 +94,8 @@ def compute_group_aucs(
     scores: NDArray[np.float32],
     labels: NDArray[np.float32],
     sample_weights: NDArray[np.float32],
-) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-    """Return the AUC and the total weight of each group that has positive and negative samples."""
+) -> tuple[NDArray[np.float64], NDArray[np.float64], NDArray[np.int64]]:
+    """Return the AUC, the total weight and the key of each group that has both classes."""
     order = np.lexsort((scores, keys))
     keys, scores, weights = keys[order], scores[order], sample_weights[order].astype(np.float64)
     starts_group = np.append(True, keys[1:] != keys[:-1])
@@ -103,4 +114,5 @@ def compute_group_aucs(
     pairs = np.bincount(run_groups, positives) * np.bincount(run_groups, negatives)
     is_defined = pairs > 0
     group_weights = np.bincount(groups, weights).astype(np.float64)
-    return ordered_pairs[is_defined] / pairs[is_defined], group_weights[is_defined]
+    aucs = ordered_pairs[is_defined] / pairs[is_defined]
+    return aucs, group_weights[is_defined], keys[group_starts][is_defined]

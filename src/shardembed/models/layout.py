@@ -164,20 +164,6 @@ class DenseLayout(Struct, frozen=True, omit_defaults=True):
         return [tensor.name for tensor in self.tensors]
 
 
-class LossProbe(Struct, frozen=True):
-    reads_labels: bool = True  # A loss with in-batch negatives may ignore them.
-    # The float32 values of `model.loss` on fixed arguments. Empty if it does not accept them.
-    values: bytes = b""
-    # Whether the model returns more than the labels' outputs, such as a penalty on its weights.
-    has_additional_outputs: bool = False
-    # The labels of whose output the loss reads only differences, as a pairwise loss does.
-    offset_invariant_labels: tuple[str, ...] = ()
-
-    def differs_from(self, stored_values: bytes) -> bool:
-        values, stored = (np.frombuffer(each, np.float32) for each in (self.values, stored_values))
-        return bool(self.values and stored_values) and not has_same_logits(stored, values)
-
-
 class ModelDescription(Struct, frozen=True):
     layout: DenseLayout
     # Hosts with different fingerprints would compute different gradients.
@@ -191,7 +177,6 @@ class ModelDescription(Struct, frozen=True):
     length_pattern: LengthPattern = "independent"
     # Whether the other samples of a micro-batch may affect a sample's gradient.
     mixes_samples: bool = False
-    loss_probe: LossProbe = LossProbe()
     # The parameters of a factory that have a gradient other than zero on fixed samples.
     updated_names: tuple[str, ...] = ()
 

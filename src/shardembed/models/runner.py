@@ -25,7 +25,12 @@ from shardembed.models.compiled import (
 from shardembed.models.embedding_batch import EmbeddingBatch
 from shardembed.models.factory import build_module
 from shardembed.models.linear_operands import Operands
-from shardembed.models.loss import backpropagate_loss, compute_default_loss, extract_logits
+from shardembed.models.loss import (
+    LossFunction,
+    backpropagate_loss,
+    compute_default_loss,
+    extract_logits,
+)
 from shardembed.models.merged_passes import compute_parameter_gradient, run_merged_passes
 from shardembed.models.module_state import ModuleState, allocate_dense_values
 from shardembed.models.skipped_samples import (
@@ -67,6 +72,8 @@ class DenseRunner:
         self.loss_function = None
         if job.model.loss is not None:
             self.loss_function = import_function("model.loss", job.model.loss, job.base_directory)
+        # Those of `export.gate_metrics`, once an evaluation has imported them.
+        self.metric_functions: list[LossFunction] | None = None
         self.uses_autograd = self._compiled is None or self.loss_function is not None
         self.uses_user_code = bool(job.model.factory or job.model.loss)
         self.state = ModuleState(self.module, exact_names)

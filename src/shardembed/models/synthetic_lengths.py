@@ -83,7 +83,8 @@ def call_with_accepted_inputs(job: Job, spec: ModelSpec, function: Callable[[], 
     try:
         return call_with_accepted_lengths(spec, function)
     except (InvalidJobError, SystemExit) as error:
-        if job.model.loss is None or not is_model_exception(error):
+        reads_labels = job.model.loss or any(each.function for each in job.export.gate_metrics)
+        if not reads_labels or not is_model_exception(error):
             raise
         if not len(labels := read_training_labels(job)):
             raise

@@ -105,7 +105,7 @@ class ReferenceTrainer:
         dense_layout, self._is_interleaved = description.layout, description.is_interleaved
         self._interleaves_predictions = description.interleaves_predictions
         self.dense_layout = dense_layout
-        self.loss_probe, self.updated_names = description.loss_probe, description.updated_names
+        self.updated_names = description.updated_names
         self.layouts = build_table_layouts(job, dense_layout.row_count)
         self.tables = [SparseTable(index, item) for index, item in enumerate(self.layouts[:-1])]
         self.dense_values = self.runner.get_initial_values()
@@ -145,10 +145,12 @@ class ReferenceTrainer:
     def evaluate(
         self, batches: Iterable[SampleBatch], groups: GroupedScores | None = None
     ) -> EvaluationResult:
-        from shardembed.models.objective import predict_with_loss
+        from shardembed.models.evaluation.metric_functions import predict_with_metrics
 
-        predict = functools.partial(predict_with_loss, self.runner)
-        metrics = MetricAccumulator(self.job.data.label_names, self.dense_layout.raw_labels)
+        predict = functools.partial(predict_with_metrics, self.runner)
+        metrics = MetricAccumulator(
+            self.job.data.label_names, self.dense_layout.raw_labels, self.job.export.gate_metrics
+        )
         for batch in batches:
             outputs = self._predict_batch(predict, batch)
             positions = metrics.sample_count + np.arange(batch.sample_count)
@@ -343,9 +345,7 @@ def run_reference(
         trainer = ReferenceTrainer(job, step_count)
         job, layout, index = trainer.job, trainer.dense_layout, trainer.warm_start_index
         baseline = None
-        provenance = build_provenance(
-            job, layout, (train_listing, eval_listing), time.time(), trainer.loss_probe.values
-        )
+        provenance = build_provenance(job, layout, (train_listing, eval_listing), time.time())
         model = (job, layout, step_count, provenance)
         if index and (earlier := find_earlier_result(*model, index, output)):
             logger.warning(earlier.message)
@@ -358,12 +358,11 @@ def run_reference(
             baseline = build_baseline(
                 job,
                 layout,
-                trainer.loss_probe,
                 index,
                 trainer.evaluate(iterate_batches(limited_job, eval_listing, "eval"), groups),
                 eval_listing.fingerprint,
                 lambda: merge_shares(
-                    index, [run_share(ScoringShare(job, eval_listing, index.export_id))]
+                    job, index, [run_share(ScoringShare(job, eval_listing, index.export_id))]
                 ),
             )
         step_times = [time.monotonic()]

@@ -58,6 +58,8 @@ class Summary(Struct, frozen=True, kw_only=True):
     eval_unseen_id_count: int | UnsetType = UNSET
     eval_metrics: dict[str, LabelMetrics] | UnsetType = UNSET
     warm_start_metrics: dict[str, LabelMetrics] | UnsetType = UNSET
+    eval_functions: dict[str, float | None] | UnsetType = UNSET
+    warm_start_functions: dict[str, float | None] | UnsetType = UNSET
     committed_samples_per_second: float | UnsetType | None = UNSET
     step_seconds_p50: float | UnsetType | None = UNSET
     step_seconds_p99: float | UnsetType | None = UNSET
@@ -89,6 +91,8 @@ class Summary(Struct, frozen=True, kw_only=True):
             eval_unseen_id_count=evaluation.unseen_id_count if evaluation else 0,
             eval_metrics=evaluation.labels if evaluation else {},
             warm_start_metrics=baseline.labels if baseline else UNSET,
+            eval_functions=evaluation.functions if evaluation else UNSET,
+            warm_start_functions=baseline.functions if baseline else UNSET,
         )
 
     def add_host_totals(self, totals: Sequence[HostTotals]) -> Self:

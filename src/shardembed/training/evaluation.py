@@ -12,7 +12,6 @@ from shardembed.engine.task import Task
 from shardembed.exchange.graph import Dependencies, ExchangeGraph
 from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.requester import RequestBuilder
-from shardembed.models.evaluation_result import LOSS_COLUMN_COUNT
 from shardembed.system.arena import GrowingBuffer
 from shardembed.training.forward import ModelNodes, add_replies
 from shardembed.training.indexing import IndexNodes
@@ -31,7 +30,8 @@ class EvaluationGraph:
         vectors: GrowingBuffer,
         locations: RowLocationTable | None,
     ) -> None:
-        self._output_count = len(job.data.label_names) + LOSS_COLUMN_COUNT * bool(job.model.loss)
+        function_count = sum(bool(each.function) for each in job.export.gate_metrics)
+        self._output_count = len(job.data.label_names) + function_count
         size = job.training.micro_batch_size
         builder = RequestBuilder(graph.routing, size, vectors, graph.worker_count, 0, 0)
         self._index = index = IndexNodes(
@@ -54,7 +54,7 @@ class EvaluationGraph:
     def iterate_logits(
         self, engine: Engine, step_count: int
     ) -> Iterator[tuple[SampleBatch, NDArray[np.float32]]]:
-        """Yield this host's samples of each step, and their results of `predict_with_loss`.
+        """Yield this host's samples of each step, and their results of `predict_with_metrics`.
 
         Both last until the next step.
         """
@@ -71,9 +71,10 @@ class EvaluationGraph:
     def _predict_micro_batch(
         self, task: Task, index: int, batch: SampleBatch, vectors: NDArray[np.float32]
     ) -> None:
-        from shardembed.models.objective import predict_with_loss  # The agent does not load torch.
+        # The agent does not load torch.
+        from shardembed.models.evaluation.metric_functions import predict_with_metrics
 
         runner = task.context.runner
         start = index * runner.job.training.micro_batch_size
-        logits = predict_with_loss(runner, batch, vectors)
+        logits = predict_with_metrics(runner, batch, vectors)
         task.get_result(self._logits)[start : start + batch.sample_count] = logits

@@ -48,7 +48,10 @@ class Evaluator:
                 (loader.host_index, loader.host_count),
             )
             self._groups = GroupedScores(reader, len(label_names), *host, self._gather_values)
-        own_metrics, metrics = (MetricAccumulator(label_names, self._raw_labels) for _ in range(2))
+        own_metrics, metrics = (
+            MetricAccumulator(label_names, self._raw_labels, job.export.gate_metrics)
+            for _ in range(2)
+        )
         results = self._graph.iterate_logits(self._engine, schedule.step_count)
         for step, (batch, outputs) in enumerate(results):
             reach_fault_point("evaluation.scored", step=step, host_index=loader.host_index)

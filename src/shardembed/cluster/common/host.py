@@ -46,7 +46,7 @@ from shardembed.errors import AbortedError, PeerError
 from shardembed.export.writer import check_output
 from shardembed.faults import reach_fault_point
 from shardembed.jit.cache_locks import is_compiling
-from shardembed.models.layout import DenseLayout, LossProbe
+from shardembed.models.layout import DenseLayout
 from shardembed.outages import Result, retry_during_outage
 from shardembed.planner.cluster import HostDescription
 from shardembed.storage.plan import Plan
@@ -83,7 +83,6 @@ class PreparedJob:
     fingerprint: str
     # Also covers `warm_start.path`, which may differ between hosts.
     completed_fingerprint: str
-    loss_probe: LossProbe
 
     def sort_files(self, order: FileOrder) -> "PreparedJob":
         return replace(
@@ -194,7 +193,6 @@ class Host:
             identity=identity,
             fingerprint=identity.get_fingerprint(),
             completed_fingerprint=hash_value((identity.get_fingerprint(), job.warm_start)),
-            loss_probe=model.loss_probe,
         )
 
     def retry_storage(

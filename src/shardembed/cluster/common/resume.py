@@ -130,3 +130,4 @@ def check_commit(
     check_step_count(manifest, job, prepared.step_count)
     if baseline := cluster_state.baseline:
         baseline.check_listing(job, prepared.eval_listing.fingerprint)
+        baseline.check_gate_metrics(job)

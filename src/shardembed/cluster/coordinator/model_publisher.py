@@ -88,7 +88,6 @@ class ModelPublisher:
             prepared.dense_layout,
             listings,
             time.time(),
-            prepared.loss_probe.values,
             prepared.identity.arithmetic,
         )
         self.deadline = None
@@ -220,12 +219,13 @@ class ModelPublisher:
         return build_baseline(
             self._host.job,
             prepared.dense_layout,
-            prepared.loss_probe,
             index,
             self._run_command(Evaluate(progress, get_row_counts(index)), EvaluationPart)[0].result,
             prepared.eval_listing.fingerprint,
             lambda: merge_shares(
-                index, self._run_command(ScoreWarmStart(index.export_id), ShareResult)
+                self._host.job,
+                index,
+                self._run_command(ScoreWarmStart(index.export_id), ShareResult),
             ),
         )
 

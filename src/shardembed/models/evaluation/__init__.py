@@ -1,0 +1,1 @@
+"""The parts of an evaluation: histograms, partitioned sums and metric functions."""
