@@ -48,3 +48,14 @@ It took 18 ms. The guess was the decoder's analysis of the schema, but with a ca
 took 17 ms on a loaded machine. `pyarrow.table(table)` exports and imports every column, and was called
 twice. Removing one call and a slice gave 6.2 ms, and removing the other 2.0 ms (0.5 ms with 60
 tables). A dictionary of Python lists still takes 39 ms, which is its conversion to Arrow.
+
+## The types of kept columns
+
+pandas stores a nullable ID as a float, so one field can be an integer in one file and a float in the next.
+
+| Rule | Outcome |
+|---|---|
+| The type of the first file | Turned `"007"` into 7 |
+| Arrow's common type | IDs became floats, and those above 2^53 were refused |
+| The first candidate type that holds all values (0.4.1) | Read the input twice. Candidates were per column, so a struct with a mixed ID and a mixed price had none |
+| `--keep-type` for each such field, and an error for an inexact cast (chosen) | One pass. The output's schema no longer changes with a day's values |

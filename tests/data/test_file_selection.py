@@ -214,29 +214,12 @@ def test_transactional_hive_table_is_refused(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("other_path", "is_refused"),
-    [
-        ("base_2024002/part-0.parquet", False),
-        ("base_2024002/000000_0", True),
-        ("base_2024002/bucket_00000", True),
-        ("delta_2024002_2024002/part-0.parquet", True),
-    ],
-)
-def test_base_directories_are_a_table_only_with_a_sign_of_hive(tmp_path, other_path, is_refused):
-    paths = ("t/base_2024001/part-0.parquet", f"t/{other_path}")
-    write_files(tmp_path, {path: encode_items([index]) for index, path in enumerate(paths)})
-    if is_refused:
-        with pytest.raises(InvalidInputError, match="transactional Hive table"):
-            read_items(tmp_path, "t")
-    else:
-        assert read_items(tmp_path, "t") == [0, 1]
-
-
-@pytest.mark.parametrize(
     "names",
     [
         ("base_0000001", "base_0000002"),
         ("base_1000001", "base_1000002"),
+        ("base_2024001", "base_2024002"),
+        ("base_2024001", "delta_2024002_2024002"),
         ("base_2024001", "base_2024002_v0000123"),
     ],
 )
@@ -247,12 +230,15 @@ def test_hive_table_with_loaded_files_is_refused(tmp_path, names):
         read_items(tmp_path, "t")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=InvalidInputError, reason="The directories equal those of a Hive table"
-)
-def test_plain_directories_may_have_the_names_of_write_ids(tmp_path):
-    write_files(tmp_path, {f"t/base_000000{n}/a.parquet": encode_items([n]) for n in (1, 2)})
-    assert read_items(tmp_path, "t") == [1, 2]
+@pytest.mark.parametrize("prefix", ["base_000000", "base_202400"])
+def test_plain_directories_may_have_the_names_of_write_ids(tmp_path, prefix):
+    write_files(tmp_path, {f"t/{prefix}{n}/a.parquet": encode_items([n]) for n in (1, 2)})
+    with pytest.raises(InvalidInputError, match='add `directory_format = "plain"`'):
+        read_items(tmp_path, "t")
+    assert read_items(tmp_path, "t", directory_format="plain") == [1, 2]
+    write_files(tmp_path, {"t/_delta_log/0.json": b"{}"})
+    with pytest.raises(InvalidInputError, match="Delta Lake"):
+        read_items(tmp_path, "t", directory_format="plain")
 
 
 @pytest.mark.parametrize("train", ["mount", "mount/*/*.parquet", "mou*"])

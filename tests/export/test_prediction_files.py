@@ -14,6 +14,7 @@ from shardembed import load_model
 from shardembed.errors import ShardembedError
 from shardembed.export.atomic_output import open_atomic_output
 from shardembed.export.csv_escaping import escape_formulas
+from shardembed.export.kept_columns import build_kept_schema, cast_columns, parse_kept_types
 from shardembed.export.scoring import ScoringRequest, score_files
 from tests.support.exports import run_command, write_sharded_export
 from tests.support.jobs import create_job, write_job
@@ -143,18 +144,23 @@ def test_unused_column_of_a_data_frame_is_not_converted(tmp_path):
 
 def test_kept_numbers_of_differing_kinds_keep_their_text(tmp_path):
     write_sharded_export(tmp_path / "model", create_job(tmp_path))
-    # The values in two files, and their expected text.
+    # The values in two files, their expected text, and --keep-type.
     cases = {
-        "whole_float": ([20240301000123], [20240302000456.0], "20240301000123 20240302000456"),
-        "float_first": ([20240302000456.0], [7], "20240302000456 7"),
-        "fraction": ([7], [0.5], "7 0.5"),
-        "null_float": ([2**60 + 1], pa.array([None], "float64"), f"{2**60 + 1} "),
-        "unsigned": (pa.array([2**63 + 1], "uint64"), [7], f"{2**63 + 1} 7"),
-        "negative": (pa.array([2**63 + 1], "uint64"), [-7], f"{2**63 + 1} -7"),
-        "large": ([2**60 + 1], [0.5], f"{2**60 + 1} 0.5"),
-        "whole_decimal": ([2**60 + 1], [Decimal(7)], f"{2**60 + 1} 7"),
-        "decimal": ([2**60 + 1], [Decimal("0.25")], f"{2**60 + 1}.00 0.25"),
-        "finer_float": ([Decimal("0.5")], [0.125], "0.5 0.125"),
+        "whole_float": (
+            [20240301000123],
+            [20240302000456.0],
+            "20240301000123 20240302000456",
+            "int64",
+        ),
+        "float_first": ([20240302000456.0], [7], "20240302000456 7", "int64"),
+        "fraction": ([7], [0.5], "7 0.5", "float64"),
+        "null_float": ([2**60 + 1], pa.array([None], "float64"), f"{2**60 + 1} ", "int64"),
+        "unsigned": (pa.array([2**63 + 1], "uint64"), [7], f"{2**63 + 1} 7", "uint64"),
+        "negative": (pa.array([2**63 + 1], "uint64"), [-7], f"{2**63 + 1} -7", "string"),
+        "large": ([2**60 + 1], [0.5], f"{2**60 + 1} 0.5", "string"),
+        "whole_decimal": ([2**60 + 1], [Decimal(7)], f"{2**60 + 1} 7", "int64"),
+        "decimal": ([2**60 + 1], [Decimal("0.25")], f"{2**60 + 1} 0.25", "string"),
+        "finer_float": ([Decimal("0.5")], [0.125], "0.5 0.125", "float64"),
         "narrow_float": (pa.array([0.1], "float32"), [0.123456789], "0.1 0.123456789"),
         "text": (["007"], [20240302000456.0], "007 20240302000456"),
     }
@@ -164,6 +170,7 @@ def test_kept_numbers_of_differing_kinds_keep_their_text(tmp_path):
             samples = samples.append_column(name, pa.array(case[index]))
         pq.write_table(samples, tmp_path / f"requests-{index}.parquet")
     options = [f"--keep={name}" for name in cases]
+    options += [f"--keep-type={name}={each}" for name, case in cases.items() for each in case[3:]]
     result = run_command("predict", tmp_path / "model", tmp_path / "requests-*.parquet", *options)
     rows = list(csv.DictReader(io.StringIO(result.stdout)))
     assert {name: " ".join(row[name] for row in rows) for name in cases} == {
@@ -180,6 +187,7 @@ def test_kept_struct_fields_stay_integers_beside_whole_floats(tmp_path):
         "both": [{"a": large_id, "b": 7.0}, {"a": 7.0, "b": large_id}],
         "fraction": [{"id": 7}, {"id": 0.5}],
         "other_fraction": [{"id": large_id, "bid": 0.5}, {"id": 7.0, "bid": 2}],
+        "null_struct": [{"id": 7}, None],
         "nested": [[{"a": {"ids": [large_id]}}], [{"a": {"ids": [7.0]}}, None]],
     }
     for index in range(2):
@@ -188,6 +196,9 @@ def test_kept_struct_fields_stay_integers_beside_whole_floats(tmp_path):
             samples = samples.append_column(name, pa.array([values[index]]))
         pq.write_table(samples, tmp_path / f"requests-{index}.parquet")
     options = [f"--keep={name}" for name in expected] + ["--output", tmp_path / "scores.parquet"]
+    paths = "integer_first.id float_first.id both.a both.b other_fraction.id nested.a.ids"
+    options += [f"--keep-type={path}=int64" for path in paths.split()]
+    options += [f"--keep-type={path}=float64" for path in ("fraction.id", "other_fraction.bid")]
     run_command("predict", tmp_path / "model", tmp_path / "requests-*.parquet", *options)
     assert pq.read_table(tmp_path / "scores.parquet").select(list(expected)).to_pydict() == expected
 
@@ -204,13 +215,36 @@ def test_kept_uuid_beside_strings_becomes_its_text(tmp_path, value):
     assert keys.to_pylist() == [str(value), None, "a", "b"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Types are chosen per column")
 def test_kept_struct_has_an_integer_and_a_float_field_from_two_integer_fields(tmp_path):
     write_sharded_export(tmp_path / "model", create_job(tmp_path))
     expected = [{"id": 2**60 + 1, "price": 3}, {"id": 7.0, "price": 2.5}]
     for index, value in enumerate(expected):
         samples = pq.read_table(tmp_path / "eval")[:1].append_column("offer", pa.array([value]))
         pq.write_table(samples, tmp_path / f"requests-{index}.parquet")
-    options = ["--keep=offer", "--output", tmp_path / "scores.parquet"]
-    run_command("predict", tmp_path / "model", tmp_path / "requests-*.parquet", *options)
+    arguments = ["predict", tmp_path / "model", tmp_path / "requests-*.parquet", "--keep=offer"]
+    arguments += ["--output", tmp_path / "scores.parquet", "--keep-type=offer.price=float64"]
+    assert "--keep-type offer.id=int64" in run_command(*arguments, expected_status=2).stderr
+    run_command(*arguments, "--keep-type=offer.id=int64")
     assert pq.read_table(tmp_path / "scores.parquet")["offer"].to_pylist() == expected
+
+
+@pytest.mark.parametrize(
+    ("value", "option", "message"),
+    [
+        (0.5, "key=int64", "does not hold"),
+        (float("nan"), "key=int64", "does not hold"),
+        (2**60 + 1, "key=float64", "does not hold"),
+        (-1, "key=uint64", "does not hold"),
+        ("007", "key=int64", "007 would change"),
+        (Decimal(2**60 + 1), "key=float64", "would change"),
+        ([{"bid": 0.123456789}], "key.bid=float32", "would change"),
+        ({"id": 1}, "key=int64", "is a struct"),
+        (1, "other=int64", "neither a column of --keep"),
+        (1, "key=integer", "must be FIELD=TYPE"),
+    ],
+)
+def test_inexact_or_invalid_kept_type_is_refused(value, option, message):
+    table = pa.table({"key": [value]})
+    with pytest.raises(ShardembedError, match=message) as refusal:
+        cast_columns(table, build_kept_schema([table.schema], parse_kept_types([option])))
+    assert refusal.value.exit_status == 2

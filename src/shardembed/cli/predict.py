@@ -30,6 +30,15 @@ def run_predict(
             "--keep", metavar="COLUMN", help="Copy an input column to the output. Can be repeated."
         ),
     ] = None,
+    kept_types: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--keep-type",
+            metavar="FIELD=TYPE",
+            help="The output type of a kept column or struct field, such as offer.id=int64. "
+            "Required if the files have different kinds of numbers in it. Can be repeated.",
+        ),
+    ] = None,
     workers: WorkersOption = None,
     code_directory: CodeDirectoryOption = None,
     overrides: FormatOverridesOption = None,
@@ -48,6 +57,7 @@ def run_predict(
         paths,
         has_labels=False,
         kept_columns=kept_columns or (),
+        kept_types=kept_types or (),
         overrides=overrides or (),
         code_directory=code_directory,
         worker_count=workers,

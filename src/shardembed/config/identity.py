@@ -17,6 +17,7 @@ IGNORED_SETTINGS = frozenset(
         "base_directory",
         "commit",
         "data.check_quotes",
+        "data.directory_format",
         "data.eval",
         "data.id_notations",  # A resumed job takes it over. See `id_rules`.
         "data.max_invalid_rows",

@@ -24,6 +24,7 @@ MAX_EMBEDDING_DIM = 2**14
 # The keys of [data] that describe files. The others are part of the model.
 FORMAT_KEYS = (
     "format",
+    "directory_format",
     "delimiter",
     "header",
     "quoting",
@@ -53,6 +54,8 @@ class DataConfig(Section, frozen=True, kw_only=True):
     shuffle: bool = False
     shuffle_buffer_size: PositiveInt = 32768
     format: Literal["auto", "parquet", "csv", "tsv"] = "auto"
+    # "auto" refuses directories that are named like those of a transactional Hive table.
+    directory_format: Literal["auto", "plain"] = "auto"
     delimiter: str | None = None
     header: bool | None = None
     quoting: bool = True

@@ -106,7 +106,7 @@ class PatternMatcher:
         # A slash at the end of `directory` is part of S3 keys.
         self.root = directory[5:] if directory.startswith("s3://") else root.rstrip("/")
         self.reader = create_directory_reader(filesystem)
-        self.table_detector = TableDetector(self.reader)
+        self.table_detector = TableDetector(self.reader, job.data.directory_format == "plain")
         # The real path and the remaining components of each directory that is being searched.
         self.ancestors: list[tuple[str, list[str]]] = []
 

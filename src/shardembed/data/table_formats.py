@@ -22,15 +22,12 @@ LOG_FILE_PATTERNS = {
 DENIAL_PATTERN = re.compile(r"_DENIED|AccessDenied|\b403\b")
 # The log of a transactional Hive table is in the metastore. Its directories are named by write IDs.
 HIVE_DIRECTORY_PATTERN = re.compile(r"(base|(delete_)?delta_\d{7})_\d{7}(_\d{4})?(_v\d+)?")
-# A year and its day. As a write ID, it would be that of a table with 2 million transactions.
-DATED_DIRECTORY_PATTERN = re.compile(r"base_20\d\d[0-3]\d\d")
-# The names of the files that Hive and Impala write. Those of `LOAD DATA` can have any name.
-HIVE_FILE_PATTERN = re.compile(r"bucket_\d{5}|\d{6}_\d|[0-9a-f]+-[0-9a-f]+_\d+_data\.")
 
 
 class TableDetector:
-    def __init__(self, reader: DirectoryReader) -> None:
-        self._reader = reader
+    def __init__(self, reader: DirectoryReader, is_plain: bool) -> None:
+        """With `is_plain`, only a log identifies a table, and not the names of directories."""
+        self._reader, self._is_plain = reader, is_plain
         self._log_names: dict[str, set[str]] = {}
 
     def record_children(self, directory: str, children: list[DirectoryEntry]) -> None:
@@ -42,7 +39,8 @@ class TableDetector:
     def check_files(self, files: Sequence[DirectoryEntry], pattern: str) -> None:
         """Raise InvalidInputError if one of `files`, or its target, is below a table."""
         real_directories = {posixpath.dirname(file.real_path) for file in files}
-        check_hive_directories(real_directories, [file.real_path for file in files], pattern)
+        if not self._is_plain:
+            check_hive_directories(real_directories, pattern)
         directories = real_directories | {posixpath.dirname(file.path) for file in files}
         checked: set[str] = set()
         for directory in sorted(directories):
@@ -75,25 +73,15 @@ class TableDetector:
             raise
 
 
-def is_hive_file(path: str) -> bool:
-    """A plain directory can have a name such as `base_2024001`, but not the files of Hive."""
-    directory, name = posixpath.split(path)
-    directory_name = posixpath.basename(directory)
-    if DATED_DIRECTORY_PATTERN.fullmatch(directory_name):
-        return bool(HIVE_FILE_PATTERN.match(name))
-    return bool(HIVE_DIRECTORY_PATTERN.fullmatch(directory_name))
-
-
-def check_hive_directories(directories: set[str], paths: list[str], pattern: str) -> None:
+def check_hive_directories(directories: set[str], pattern: str) -> None:
     """A compaction copies rows to a new directory, and deletes the old ones only later."""
-    tables = {path.rsplit("/", 2)[0] for path in paths if is_hive_file(path)}
     versions: dict[str, str] = {}
     for parent, name in map(posixpath.split, sorted(directories)):
-        is_version = parent in tables and HIVE_DIRECTORY_PATTERN.fullmatch(name)
-        if is_version and versions.setdefault(parent, name) != name:
+        if HIVE_DIRECTORY_PATTERN.fullmatch(name) and versions.setdefault(parent, name) != name:
             raise InvalidInputError(
-                f"{pattern} matches both {versions[parent]} and {name} of the transactional Hive "
-                f"table in {parent}. The metastore is not read, so compacted, deleted and "
+                f"{pattern} matches both {versions[parent]} and {name} in {parent}, which may be a "
+                "transactional Hive table. The metastore is not read, so compacted, deleted and "
                 "uncommitted rows would be included. Write a snapshot of the table as plain "
-                "Parquet, or list its current directories by name."
+                "Parquet, or list its current directories by name. If it is not a Hive table, add "
+                '`directory_format = "plain"` to [data].'
             )

@@ -28,7 +28,7 @@ NON_SCORING_SETTINGS = (
 )
 # These only locate the fields, and a wrong value makes the input invalid. Every other one of
 # FORMAT_KEYS can give a feature other values.
-NON_SCORING_FORMAT_KEYS = ("format", "delimiter", "header", "check_quotes")
+NON_SCORING_FORMAT_KEYS = ("format", "directory_format", "delimiter", "header", "check_quotes")
 
 
 class RecordedEvaluation(Struct, frozen=True):

@@ -32,10 +32,9 @@ from shardembed.errors import InvalidInputError, InvalidJobError, ShardembedErro
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import ExportIndex
 from shardembed.export.kept_columns import (
-    CandidateTypes,
+    build_kept_schema,
     cast_columns,
-    list_candidate_types,
-    select_exact_types,
+    parse_kept_types,
 )
 from shardembed.export.model import ExportedModel, open_export
 from shardembed.models.environment import get_worker_environment
@@ -59,6 +58,7 @@ class ScoringRequest(NamedTuple):
     worker_count: int | None = None
     # None selects that of the export's job, and an empty name selects none.
     group_column: str | None = None
+    kept_types: Sequence[str] = ()  # Each is FIELD=TYPE.
 
 
 class ScoredRows(NamedTuple):
@@ -118,11 +118,6 @@ class Scorer:
     def read_kept_schema(self, file: InputFile) -> pa.Schema:
         rows = next(iter(self._reader.read_raw_rows(file, 0, 1)))
         return select_columns(rows, self._kept_names).schema
-
-    def filter_kept_types(self, candidates: CandidateTypes, task: ScoringTask) -> CandidateTypes:
-        for rows in self._reader.read_raw_rows(*task):
-            candidates = select_exact_types(select_columns(rows, self._kept_names), candidates)
-        return candidates
 
     def score_rows(self, task: ScoringTask) -> list[ScoredRows]:
         results = []
@@ -184,22 +179,12 @@ def read_kept_schema(file: InputFile) -> pa.Schema:
     return worker_scorer.read_kept_schema(file)
 
 
-def filter_kept_types(candidates: CandidateTypes, task: ScoringTask) -> CandidateTypes:
-    return worker_scorer.filter_kept_types(candidates, task)
-
-
-def find_kept_schema(executor: ProcessPoolExecutor, listing: Listing) -> pa.Schema:
-    """All rows are read only if a column has different kinds of numbers."""
-    files = (file for file in listing.files if file.row_count)
-    candidates = list_candidate_types(list(dict.fromkeys(executor.map(read_kept_schema, files))))
-    if any(len(types) > 1 for types in candidates.values()):
-        function = functools.partial(filter_kept_types, candidates)
-        for result in executor.map(function, create_tasks(listing, 1)):
-            candidates = {
-                name: [each for each in types if each in result[name]]
-                for name, types in candidates.items()
-            }
-    return pa.schema((name, types[0]) for name, types in candidates.items())
+def find_kept_schema(
+    executor: ProcessPoolExecutor, listing: Listing, kept_types: Sequence[str]
+) -> pa.Schema:
+    declared_types = parse_kept_types(kept_types)
+    schemas = executor.map(read_kept_schema, (file for file in listing.files if file.row_count))
+    return build_kept_schema(list(dict.fromkeys(schemas)), declared_types)
 
 
 def override_format(job: Job, overrides: Sequence[str]) -> Job:
@@ -298,7 +283,9 @@ def score_input(request: ScoringRequest, session: ScoringSession) -> Iterator[Sc
         results = map_bounded(executor, run_task, tasks, max_pending=3 * worker_count)
         unseen_id_count = 0
         try:
-            schema = find_kept_schema(executor, listing) if request.kept_columns else None
+            schema = None
+            if request.kept_columns or request.kept_types:
+                schema = find_kept_schema(executor, listing, request.kept_types)
             with contextlib.closing(results):
                 for rows in itertools.chain.from_iterable(results):
                     unseen_id_count += rows.unseen_id_count
