@@ -84,7 +84,7 @@ def test_hosts_score_the_export_like_the_reference(harness, nights):
     nights.run_night()
     corrupt = {"label": np.random.default_rng(0).permutation}
     harness.job_path = nights.write_job(corrupt, False, tables=[ITEM_TABLE, CITY_TABLE])
-    with pytest.raises(QualityGateError, match="log loss of label .label. rose") as expected:
+    with pytest.raises(QualityGateError, match="log loss of label 'label' rose") as expected:
         nights.run_job(harness.job_path)
     harness.faults.add_rule("fault", "worker.gradients", "kill", step=10)
     command = harness.start_train(3)

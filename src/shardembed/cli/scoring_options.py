@@ -22,6 +22,7 @@ FormatOverridesOption = Annotated[
     typer.Option(
         "--set",
         metavar="data.KEY=VALUE",
-        help="Describe input whose file format differs from that of training. Can be repeated.",
+        help="Describe input whose file format, labels or sample weight differ from those of "
+        "training. Can be repeated.",
     ),
 ]

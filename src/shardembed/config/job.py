@@ -124,6 +124,11 @@ class ModelConfig(Section, frozen=True, kw_only=True):
     cross_rank: PositiveInt = 64
 
     @property
+    def resolved_name(self) -> str:
+        """`factory`, or the name of the built-in model."""
+        return self.factory or self.name or "deepfm"
+
+    @property
     def is_compiled(self) -> bool:
         """Whether the model runs in kernels on the CPU, and not in PyTorch."""
         return self.factory is None and self.name in (None, "deepfm", "mlp")

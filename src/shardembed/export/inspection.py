@@ -46,7 +46,7 @@ def describe_export(url: str | os.PathLike[str]) -> dict[str, Any]:
         "sample_count": index.progress.sample_count,
         "model_digest": index.summary.get("model_digest"),
         "stop_reason": index.summary.get("stop_reason"),
-        "model": index.job.model.factory or index.job.model.name,
+        "model": index.job.model.resolved_name,
         "labels": index.job.data.label_names,
         "file_count": len(index.get_files()),
         "byte_count": sum(file.byte_count for file in index.get_files()),

@@ -17,8 +17,10 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from shardembed.config.identity import format_value
 from shardembed.config.job import FORMAT_KEYS, EvaluationConfig, Job
 from shardembed.config.loader import apply_override, expand_column_names, resolve_path
 from shardembed.config.validation import validate_data
@@ -30,7 +32,7 @@ from shardembed.data.ids import log_unseen_ids
 from shardembed.data.listing import Listing, get_patterns, list_dataset, list_files, sort_listing
 from shardembed.errors import InvalidInputError, InvalidJobError, ShardembedError
 from shardembed.export.directory import ExportDirectory
-from shardembed.export.index import ExportIndex
+from shardembed.export.index import ExportIndex, InvalidExportError
 from shardembed.export.kept_columns import (
     build_kept_schema,
     cast_columns,
@@ -45,6 +47,8 @@ from shardembed.system.threads import map_bounded
 
 # Fewer rows do not repay the start of a process, or decoding the beginning of an extent again.
 MIN_TASK_ROW_COUNT = 4096
+# The keys of [data] that select what `evaluate` measures. They do not change the model.
+TARGET_KEYS = ("label", "sample_weight")
 
 
 class ScoringRequest(NamedTuple):
@@ -105,6 +109,8 @@ class Scorer:
     ) -> None:
         """`job` has listed `patterns`. The job of `index` may have another `base_directory`."""
         self._path, self._index = path, index
+        self._label_names = job.data.label_names
+        self._label_indices = list(map(index.job.data.label_names.index, self._label_names))
         self._kept_names = list(dict.fromkeys(request.kept_columns))
         self._reader = InputReader(
             job, patterns, request.has_labels, self._kept_names, skips_unseen_ids=True
@@ -126,10 +132,10 @@ class Scorer:
             decoder = self._reader.decoder
             decoder.unseen_id_count = 0
             batch = decoder.decode(rows)
-            logits = self.model.predict_logits(batch)
+            logits = self.model.predict_logits(batch)[:, self._label_indices]
             results.append(
                 ScoredRows(
-                    self.model.label_names,
+                    self._label_names,
                     self.model.raw_labels,
                     logits,
                     batch.labels,
@@ -187,13 +193,15 @@ def find_kept_schema(
     return build_kept_schema(list(dict.fromkeys(schemas)), declared_types)
 
 
-def override_format(job: Job, overrides: Sequence[str]) -> Job:
+def override_data(job: Job, overrides: Sequence[str]) -> Job:
+    """Return the job that reads the input. It may have only some of the model's labels."""
+    keys, label_names = (*FORMAT_KEYS, *TARGET_KEYS), job.data.label_names
     document = msgspec.json.decode(msgspec.json.encode(job))
     for override in overrides:
-        if override.partition("=")[0].strip() not in [f"data.{key}" for key in FORMAT_KEYS]:
+        if override.partition("=")[0].strip() not in [f"data.{key}" for key in keys]:
             raise InvalidJobError(
                 f"--set {override!r}: only these keys of [data] can differ from training: "
-                + ", ".join(FORMAT_KEYS)
+                + ", ".join(keys)
             )
         apply_override(document, override)
     expand_column_names(document)
@@ -202,14 +210,31 @@ def override_format(job: Job, overrides: Sequence[str]) -> Job:
     except msgspec.ValidationError as error:
         raise InvalidJobError(f"--set: {error}") from None
     validate_data(job.data)
-    return job
+    if not set(job.data.label_names) <= set(label_names):
+        raise InvalidJobError(
+            f"--set data.label: the model has only the labels {list(label_names)}."
+        )
+    return replace(job, data=replace(job.data, sample_weight=job.data.sample_weight or None))
+
+
+def suggest_option(job: Job, message: str) -> str:
+    """Return how to evaluate without the missing column in `message`, if no score depends on it."""
+    options = {job.evaluation.group_column: "--group-column ''"}
+    options[job.data.sample_weight] = "--set 'data.sample_weight=\"\"'"
+    for name in job.data.label_names:
+        if others := [each for each in job.data.label_names if each != name]:
+            options[name] = f"--set 'data.label={format_value(others)}'"
+    for column, option in options.items():
+        if f"has no column {column!r}" in message and column not in job.get_column_names(False):
+            return f" To evaluate without it, add {option}"
+    return ""
 
 
 def list_input(request: ScoringRequest, index: ExportIndex) -> ScoringInput:
-    job = override_format(index.job, request.overrides)
+    job = override_data(index.job, request.overrides)
     if request.group_column is not None:
         evaluation = EvaluationConfig(group_column=request.group_column or None)
-        job = msgspec.structs.replace(job, evaluation=evaluation)
+        job = replace(job, evaluation=evaluation)
     if not request.paths:
         listing = sort_listing(list_dataset(job, "eval"), index.progress.file_order)
         if not listing.files:
@@ -261,7 +286,8 @@ def open_session(request: ScoringRequest) -> Iterator[ScoringSession]:
         directory, index = stack.enter_context(export)
         if index.export_id != listed_index.export_id:  # It was published during the listing.
             listed = list_input(request, index)
-        index = msgspec.structs.replace(index, job=override_format(index.job, request.overrides))
+        data = replace(listed.job.data, label=index.job.data.label)
+        index = replace(index, job=replace(index.job, data=data))
         yield ScoringSession(directory.path, index, listed, start_method)
 
 
@@ -298,8 +324,15 @@ def score_input(request: ScoringRequest, session: ScoringSession) -> Iterator[Sc
 
 
 def evaluate_files(request: ScoringRequest) -> EvaluationResult:
-    with open_session(request) as session:
-        return evaluate_input(request, session)
+    try:
+        with open_session(request) as session:
+            return evaluate_input(request, session)
+    except InvalidExportError:
+        raise
+    except InvalidInputError as error:
+        if hint := suggest_option(ExportDirectory(request.export_url).read_index().job, str(error)):
+            raise InvalidInputError(f"{error}{hint}") from error
+        raise
 
 
 def evaluate_input(request: ScoringRequest, session: ScoringSession) -> EvaluationResult:
@@ -308,7 +341,11 @@ def evaluate_input(request: ScoringRequest, session: ScoringSession) -> Evaluati
         groups = GroupedScores(GroupReader(*listed), len(listed.job.data.label_names))
     results = score_input(request, session)
     first = next(results)
-    gate_metrics = [each for each in listed.job.export.gate_metrics if not each.function]
+    gate_metrics = [
+        each
+        for each in listed.job.export.gate_metrics
+        if each.label and each.mask in (None, *first.label_names)
+    ]
     metrics = MetricAccumulator(first.label_names, first.raw_labels, gate_metrics)
     for rows in itertools.chain([first], results):
         scores = (rows.logits, rows.labels, rows.sample_weights)

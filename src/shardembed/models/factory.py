@@ -26,7 +26,7 @@ def build_module(job: Job, spec: ModelSpec) -> nn.Module:
         if job.model.factory is None:
             torch.default_generator.manual_seed(job.seed % 2**64)
             with report_model_errors("allocating the layers of [model]"):
-                return BUILTIN_MODELS[job.model.name or "deepfm"](spec, job.model)
+                return BUILTIN_MODELS[job.model.resolved_name](spec, job.model)
         factory = import_function("model.factory", job.model.factory, job.base_directory)
         return call_isolated_factory(functools.partial(call_factory, factory, job, spec))
 
