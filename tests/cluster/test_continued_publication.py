@@ -29,7 +29,11 @@ def test_continuation_has_a_deadline_of_its_own(harness):
     deadline = "--set=training.deadline=2020-01-01T06:00:00+00:00"
     harness.start_train(1, deadline).wait_for_exit()
     harness.state_directory = harness.directory / "longer"
-    options = ("--set=training.epochs=2", "--set=training.stop_at_deadline=true")
+    options = (
+        "--set=training.epochs=2",
+        "--set=training.stop_at_deadline=true",
+        "--set=training.deadline_reserve_seconds=5",
+    )
     command = harness.start_train(1, deadline, *options)
     command.wait_for_exit(2)
     assert "has passed, so the job would export" in command.stderr

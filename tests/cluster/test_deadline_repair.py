@@ -9,6 +9,7 @@ def test_rerun_after_the_deadline_repairs_an_incomplete_export(harness):
     options = (
         "--set=training.deadline=2020-01-01T06:00:00",
         "--set=training.stop_at_deadline=true",
+        "--set=training.deadline_reserve_seconds=5",
     )
     expected = harness.start_train(1, *options).get_summary()["model_digest"]
     for path in harness.output_directory.glob("*.weights.safetensors"):

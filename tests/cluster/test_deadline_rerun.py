@@ -12,7 +12,11 @@ def test_rerun_after_the_deadline_fills_a_new_url(harness):
     harness.faults.add_rule("deadline", "cluster.step", "reach_deadline", step=2, is_repeated=True)
     deadline = datetime.datetime.now(datetime.UTC) + datetime.timedelta(hours=1)
     text = deadline.isoformat(timespec="seconds")
-    options = ["--set=training.stop_at_deadline=true", f'--set=training.deadline="{text}"']
+    options = [
+        "--set=training.stop_at_deadline=true",
+        "--set=training.deadline_reserve_seconds=5",
+        f'--set=training.deadline="{text}"',
+    ]
     expected = harness.start_train(2, *options).get_summary()
     assert expected["stop_reason"] == "deadline"
     index = (harness.output_directory / "model.json").read_bytes()

@@ -1,73 +1,53 @@
-"""The time that `stop_at_deadline` reserves for the final evaluation."""
+"""`training.deadline_reserve_seconds` alone decides when `stop_at_deadline` ends training."""
 
+import datetime
+import time
 from types import SimpleNamespace
-from unittest.mock import MagicMock, patch
+from unittest.mock import MagicMock
 
 import pytest
 
-from shardembed.cluster.common.step_recorder import StepRecorder
 from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor
-from shardembed.config.progress import TrainingProgress
-from shardembed.training.hooks import StepReport
-
-MISJUDGES_STALLS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="isolated and periodic stalls begin alike"
-)
+from shardembed.config.job import TrainingConfig
+from shardembed.errors import InvalidJobError
+from tests.support.jobs import write_job
 
 
-@pytest.mark.parametrize(
-    ("step_durations", "is_due"),
-    [
-        ([0.01] * 40 + [45], False),
-        ([45], False),
-        ([45, 0.01, 0.01], False),
-        ([0.01] * 40 + [2] * 32, True),
-        ([2] * 3, True),
-        (([0.01] * 6 + [9]) * 5, True),
-        (([0.01] * 39 + [45]) * 2, True),
-        (([0.01] * 300 + [45]) * 2, False),
-        (([0.01] * 300 + [45]) * 3, False),
-        ([0.01] * 2000 + [45, 45], False),
-        ([0.01] * 5000 + [2] * 32, True),
-        ([0.01] * 5000 + ([0.01] * 6 + [9]) * 4, True),
-        ([0.01] * 5000 + ([45] + [0.01] * 39) * 3, True),
-        (([1500] + [0.01] * 1499) * 2, True),
-        pytest.param([0.01] * 40 + [45, 45], False, marks=MISJUDGES_STALLS),
-        pytest.param([0.01] * 5000 + [45] * 3, False, marks=MISJUDGES_STALLS),
-        pytest.param([0.01] * 5000 + ([45] + [0.01] * 39) * 2, True, marks=MISJUDGES_STALLS),
-    ],
-)
-def test_only_a_lasting_slowdown_ends_training_early(step_durations, is_due):
-    assert (estimate_reserve_seconds(step_durations, 500_000) >= 1800) == is_due
+def test_reserve_is_required(tmp_path):
+    with pytest.raises(InvalidJobError, match=r"Add `deadline_reserve_seconds = \d+` to"):
+        write_job(tmp_path, training={"deadline": "06:00", "stop_at_deadline": True})
 
 
-@pytest.mark.parametrize(
-    ("step_durations", "eval_sample_count", "expected_seconds"),
-    [
-        (([9.01] + [0.01] * 99) * 8, 51_200, 43),
-        (([9.01] + [0.01] * 99) * 8, 0, 5),
-        ([0.1] * 800, 51_200, 25),
-        ([0.1] * 800 + [45], 51_200, 25),
-    ],
-)
-def test_reserve_includes_the_initial_waits_for_row_groups(
-    step_durations, eval_sample_count, expected_seconds
-):
-    seconds = estimate_reserve_seconds(step_durations, eval_sample_count)
-    assert seconds == pytest.approx(expected_seconds, abs=0.5)
-
-
-def estimate_reserve_seconds(step_durations, eval_sample_count):
-    recorder = StepRecorder(MagicMock())
-    for seconds in step_durations:
-        recorder.record_step(StepReport(TrainingProgress(), 256, seconds, *[0] * 8))
-    heartbeat = SimpleNamespace(
-        samples_per_second=recorder.get_samples_per_second(),
-        sustained_samples_per_second=recorder.get_sustained_samples_per_second(),
-        periodic_wait_seconds=recorder.get_periodic_wait_seconds(),
+@pytest.mark.parametrize(("stops", "expected_seconds"), [(True, 1200), (False, float("inf"))])
+def test_stop_time_depends_on_no_measurement(stops, expected_seconds):
+    monitor = SimpleNamespace(state=MagicMock(), _host=SimpleNamespace(job=SimpleNamespace()))
+    monitor.state.deadline.time = time.time() + 1800
+    monitor._host.job.training = TrainingConfig(
+        stop_at_deadline=stops, deadline_reserve_seconds=600
     )
-    monitor = MagicMock()
-    monitor.state.deadline.time, monitor.driver.agent_ids = 0, ("a",)
-    monitor._host.get_prepared_job().eval_listing.sample_count = eval_sample_count
-    with patch(f"{GenerationMonitor.__module__}.time", SimpleNamespace(time=lambda: 0)):
-        return -GenerationMonitor._estimate_deadline_seconds(monitor, [heartbeat])
+    seconds = GenerationMonitor._get_deadline_seconds(monitor)
+    assert seconds == pytest.approx(expected_seconds, abs=60)
+
+
+@pytest.mark.parametrize(("remaining_seconds", "is_late"), [(3000, False), (-100, True)])
+def test_job_within_its_reserve_reports_the_time_that_it_needed(
+    harness, remaining_seconds, is_late
+):
+    deadline_time = time.time() + remaining_seconds
+    text = datetime.datetime.fromtimestamp(deadline_time, datetime.UTC).isoformat()
+    settings = (f'deadline="{text}"', "stop_at_deadline=true", "deadline_reserve_seconds=3600")
+    options = [f"--set=training.{setting}" for setting in settings]
+    harness.write_job(200)
+    harness.add_step_delay()
+    assert "has passed" in harness.start_train(1, *options).wait_for_exit(2).stderr
+    command = harness.start_train(1)
+    harness.wait_for_event("step_committed")
+    command.kill()
+    min_seconds = time.time() - deadline_time + 3600
+    summary = (command := harness.start_train(1, *options)).get_summary()
+    assert (summary["stop_reason"], summary["is_late"]) == ("deadline", is_late)
+    assert (
+        min_seconds < summary["deadline_reserve_used_seconds"] < time.time() - deadline_time + 3600
+    )
+    assert ("s after training.deadline" in command.stderr) == is_late
+    assert summary["model_digest"] in (harness.output_directory / "model.json").read_text()

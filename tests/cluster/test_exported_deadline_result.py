@@ -21,7 +21,11 @@ def nights(harness):
     nights = Nights(harness.directory, export={"max_log_loss_increase": "off"})
     nights.run_night(sample_count=256)
     deadline = datetime.datetime.now(datetime.UTC) + datetime.timedelta(days=1)
-    training = {"deadline": deadline.isoformat(timespec="seconds"), "stop_at_deadline": True}
+    training = {
+        "deadline": deadline.isoformat(timespec="seconds"),
+        "stop_at_deadline": True,
+        "deadline_reserve_seconds": 5,
+    }
     harness.job_path = nights.write_job(training=training)
     return nights
 

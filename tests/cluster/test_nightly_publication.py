@@ -96,7 +96,14 @@ def test_hosts_score_the_export_like_the_reference(harness, nights):
 def test_job_that_cannot_give_a_valid_model_is_refused_before_training(harness, nights):
     harness.job_path = nights.write_job()
     for overrides, message in (
-        ([f"training.deadline={PAST_DEADLINE}", "training.stop_at_deadline=true"], "has passed"),
+        (
+            [
+                f"training.deadline={PAST_DEADLINE}",
+                "training.stop_at_deadline=true",
+                "training.deadline_reserve_seconds=5",
+            ],
+            "has passed",
+        ),
         (["data.train=night-0-*.parquet"], "of data.eval is also in data.train"),
     ):
         options = [f"--set={override}" for override in overrides]
@@ -117,7 +124,11 @@ def test_resume_after_the_deadline_replaces_a_model_only_after_a_warm_start(
     harness.job_path = nights.write_job(sample_count=30000, optimizer=optimizer, **options)
     harness.add_step_barrier(2)
     interrupt_training(harness)
-    options = (f"--set=training.deadline={PAST_DEADLINE}", "--set=training.stop_at_deadline=true")
+    options = (
+        f"--set=training.deadline={PAST_DEADLINE}",
+        "--set=training.stop_at_deadline=true",
+        "--set=training.deadline_reserve_seconds=5",
+    )
     command = harness.start_train(2, *options)
     summary = command.get_summary(0 if is_warm_start else 3)
     assert summary["stop_reason"] == "deadline"

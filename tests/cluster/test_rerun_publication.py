@@ -11,6 +11,7 @@ from tests.support.nights import LOG_LOSS_GATE, Nights
 PAST_DEADLINE = (
     "--set=training.deadline=2020-01-01T06:00:00+00:00",
     "--set=training.stop_at_deadline=true",
+    "--set=training.deadline_reserve_seconds=5",
 )
 
 

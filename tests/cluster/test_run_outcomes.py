@@ -164,7 +164,11 @@ def test_late_agent_gets_the_result_of_a_deadline(harness, etcd):
     def get_options(hour_count):
         deadline = datetime.datetime.now(datetime.UTC) + datetime.timedelta(hours=hour_count)
         text = deadline.isoformat(timespec="seconds")
-        return ("--set=training.stop_at_deadline=true", f'--set=training.deadline="{text}"')
+        return (
+            "--set=training.stop_at_deadline=true",
+            "--set=training.deadline_reserve_seconds=5",
+            f'--set=training.deadline="{text}"',
+        )
 
     harness.write_job(300)
     harness.add_step_delay()

@@ -104,7 +104,11 @@ def test_deadline_publishes_the_model_during_an_input_outage(harness, etcd, has_
     harness.faults.add_rule("deadline", point, "reach_deadline", after_rule="step-0")
     deadline = datetime.datetime.now(datetime.UTC) + datetime.timedelta(hours=1)
     text = deadline.isoformat(timespec="seconds")
-    options = ["--set=training.stop_at_deadline=true", f'--set=training.deadline="{text}"']
+    options = [
+        "--set=training.stop_at_deadline=true",
+        "--set=training.deadline_reserve_seconds=5",
+        f'--set=training.deadline="{text}"',
+    ]
     agents = [harness.start_agent(name, etcd, 2, *OPTIONS, *options) for name in "ab"]
     if has_read_errors:
         for index in range(2):  # An error undoes a step that only one host has finished.

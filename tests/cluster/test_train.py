@@ -169,7 +169,10 @@ def test_deadline_exports_a_partial_model(harness):
     harness.wait_for_event("step_committed")
     command.kill()
     deadline = datetime.datetime.now(datetime.UTC).isoformat()
-    harness.write_job(200, training={"deadline": deadline, "stop_at_deadline": True})
+    harness.write_job(
+        200,
+        training={"deadline": deadline, "stop_at_deadline": True, "deadline_reserve_seconds": 5},
+    )
     summary = harness.start_train(2).get_summary()
     assert summary["stop_reason"] == "deadline"
     assert summary["committed_step"] < 200

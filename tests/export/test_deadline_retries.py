@@ -26,7 +26,11 @@ def nights(tmp_path):
     nights = Nights(
         tmp_path,
         model={"factory": "nightly_model:Model"},
-        training={"deadline": "2999-01-01T00:00:00", "stop_at_deadline": True},
+        training={
+            "deadline": "2999-01-01T00:00:00",
+            "stop_at_deadline": True,
+            "deadline_reserve_seconds": 5,
+        },
         export={"max_log_loss_increase": "off"},
     )
     (tmp_path / "nightly_model.py").write_text(SOURCE)

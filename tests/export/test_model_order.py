@@ -273,7 +273,13 @@ def test_rerun_replaces_the_model_of_an_earlier_job_that_ended_later(nights):
 
 @pytest.mark.parametrize("is_withdrawn", [False, True])
 def test_further_steps_before_the_same_deadline_do_not_publish_again(nights, is_withdrawn):
-    nights.run_night(training={"deadline": "2999-01-01T00:00:00", "stop_at_deadline": True})
+    nights.run_night(
+        training={
+            "deadline": "2999-01-01T00:00:00",
+            "stop_at_deadline": True,
+            "deadline_reserve_seconds": 5,
+        }
+    )
     candidate = build_candidate(read_index(nights.output_directory), model_digest="0" * 16)
     assert is_publishable(candidate, nights)
     if is_withdrawn:
@@ -285,7 +291,13 @@ def test_further_steps_before_the_same_deadline_do_not_publish_again(nights, is_
 
 
 def test_retry_that_ends_at_another_step_does_not_undo_a_rollback(nights):
-    nights.run_night(training={"deadline": "2999-01-01T00:00:00", "stop_at_deadline": True})
+    nights.run_night(
+        training={
+            "deadline": "2999-01-01T00:00:00",
+            "stop_at_deadline": True,
+            "deadline_reserve_seconds": 5,
+        }
+    )
     index = read_index(nights.output_directory)
     index = replace(index, provenance=replace(index.provenance, start_time=time.time()))
     retry = build_candidate(index, model_digest="0" * 16, stop_reason="deadline", committed_step=40)
@@ -299,7 +311,13 @@ def test_retry_that_ends_at_another_step_does_not_undo_a_rollback(nights):
 
 def test_second_result_under_one_deadline_replaces_the_first(nights):
     expected, output = nights.read_published_digest(), nights.output_directory
-    nights.run_night(training={"deadline": "2999-01-01T00:00:00", "stop_at_deadline": True})
+    nights.run_night(
+        training={
+            "deadline": "2999-01-01T00:00:00",
+            "stop_at_deadline": True,
+            "deadline_reserve_seconds": 5,
+        }
+    )
     index = read_index(output)
     run_reference(load_job(nights.write_job()), nights.directory / "descendant")
     descendant = build_candidate(read_index(nights.directory / "descendant"))

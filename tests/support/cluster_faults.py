@@ -14,6 +14,7 @@ import time
 import types
 from pathlib import Path
 
+from shardembed.config.deadline import get_stop_time
 from shardembed.errors import ReplicaMismatchError
 from shardembed.metadata.store import MetadataUnavailableError
 
@@ -163,9 +164,9 @@ def run_action(action, released_path, context):
 
         returning.RESTART_WAIT_FRACTION = 1e6
     elif action == "reach_deadline":
-        from shardembed.cluster.coordinator import deadline
+        from shardembed.cluster.coordinator import generation_monitor
 
-        deadline.FIXED_RESERVE_SECONDS = 1e6
+        generation_monitor.get_stop_time = lambda *arguments: get_stop_time(*arguments) - 1e6
     elif action == "pass_deadline":
         from shardembed.cluster.coordinator import model_publisher
 

@@ -1,6 +1,7 @@
 """The formats of `training.deadline`, and the time that it fixes."""
 
 import datetime
+import math
 import time
 
 from msgspec import Struct
@@ -16,12 +17,20 @@ class Deadline(Struct, frozen=True):
     time: float  # Unix seconds.
 
 
+def get_stop_time(training: TrainingConfig, deadline_time: float | None) -> float:
+    """Return the Unix time at which `training.stop_at_deadline` ends training, or infinity."""
+    if deadline_time is None or not training.stop_at_deadline:
+        return math.inf
+    return deadline_time - (training.deadline_reserve_seconds or 0)
+
+
 def check_deadline(training: TrainingConfig, deadline_time: float | None) -> None:
     """Raise InvalidJobError if a job that starts now would have to stop at once."""
-    if training.stop_at_deadline and deadline_time is not None and deadline_time <= time.time():
+    if get_stop_time(training, deadline_time) <= time.time():
         raise InvalidJobError(
-            f"training.deadline = {training.deadline!r} has passed, so the job would export a "
-            "model that it has hardly trained. Set a later deadline, or stop_at_deadline = false."
+            f"training.deadline = {training.deadline!r}, minus deadline_reserve_seconds, has "
+            "passed, so the job would export a model that it has hardly trained. Set a later "
+            "deadline, a smaller reserve, or stop_at_deadline = false."
         )
 
 

@@ -29,6 +29,7 @@ IGNORED_SETTINGS = frozenset(
         "plan",
         "tables",
         "training.deadline",
+        "training.deadline_reserve_seconds",
         "training.epochs",
         "training.max_steps",
         "training.stop_at_deadline",

@@ -108,6 +108,8 @@ class TrainingConfig(Section, frozen=True, kw_only=True):
     exchange_bits: Annotated[int, Meta(ge=4, le=23)] | None = None
     deadline: str | None = None
     stop_at_deadline: bool = False
+    # Training stops this long before `deadline`. It is required with `stop_at_deadline`.
+    deadline_reserve_seconds: NonNegativeFloat | None = None
 
 
 class ModelConfig(Section, frozen=True, kw_only=True):

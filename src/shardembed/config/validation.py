@@ -215,6 +215,12 @@ def validate_training(job: Job) -> None:
         training.deadline or not training.stop_at_deadline,
         "training.stop_at_deadline requires training.deadline.",
     )
+    require(
+        training.deadline_reserve_seconds is not None or not training.stop_at_deadline,
+        "training.stop_at_deadline requires training.deadline_reserve_seconds: the time for the "
+        "last commit, the evaluation and the export. Add `deadline_reserve_seconds = 600` to "
+        "[training], and adjust it to deadline_reserve_used_seconds in the summary.",
+    )
     parse_deadline(training.deadline, datetime.datetime.now())
     require(not (model.name and model.factory), "Set only one of model.name and model.factory.")
     require(model.factory or not model.kwargs, "model.kwargs requires model.factory.")

@@ -1,5 +1,6 @@
 """How a run of a job ended."""
 
+import math
 import secrets
 
 import msgspec
@@ -44,6 +45,18 @@ class Outcome(Struct, frozen=True, kw_only=True):
 
     def __post_init__(self) -> None:
         force_setattr(self, "message", redact_text(self.message))
+
+    def add_reserve_usage(self, used_seconds: float, reserve_seconds: float) -> "Outcome":
+        """Report the part of `training.deadline_reserve_seconds` that the finished job needed."""
+        assert self.summary
+        is_late, message = used_seconds > reserve_seconds, self.message
+        if is_late:
+            message += (
+                f" The job ended {used_seconds - reserve_seconds:.1f} s after training.deadline. "
+                f"It needed `deadline_reserve_seconds = {math.ceil(used_seconds)}` in [training]."
+            )
+        summary = replace(self.summary, deadline_reserve_used_seconds=used_seconds, is_late=is_late)
+        return replace(self, summary=summary, message=message.lstrip())
 
     @property
     def has_finished_training(self) -> bool:

@@ -51,6 +51,9 @@ class Summary(Struct, frozen=True, kw_only=True):
     model_digest: str | None = None
     stop_reason: StopReason
     is_withheld: bool | UnsetType = UNSET  # Omitted unless the exit status is 3.
+    # With `training.stop_at_deadline`: from the start of the reserve to the end of the job.
+    deadline_reserve_used_seconds: float | UnsetType = UNSET
+    is_late: bool | UnsetType = UNSET
     train_loss: float | None = None
     eval_auc: float | UnsetType | None = UNSET
     eval_log_loss: float | UnsetType | None = UNSET

@@ -219,8 +219,6 @@ class HeartbeatClient:
             has_unfinished_work=executor.handler.has_unfinished_work,
             has_live_state=executor.has_live_state,
             samples_per_second=recorder.get_samples_per_second(),
-            sustained_samples_per_second=recorder.get_sustained_samples_per_second(),
-            periodic_wait_seconds=recorder.get_periodic_wait_seconds(),
             lookups_per_step=recorder.get_lookups_per_step(),
             times=recorder.get_recent_times(),
             usage=executor.handler.measure_usage(),

@@ -103,8 +103,6 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     # Whether the host has finished steps that no commit has, and may still commit them.
     has_live_state: bool = False
     samples_per_second: float = 0.0
-    sustained_samples_per_second: float = 0.0
-    periodic_wait_seconds: float = 0.0
     lookups_per_step: float = 0.0  # Of this host's samples.
     times: StepTimes = StepTimes()
     usage: ResourceUsage = ResourceUsage()

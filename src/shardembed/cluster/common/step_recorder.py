@@ -1,6 +1,5 @@
 """One agent's measurements of its steps, across generations."""
 
-import heapq
 import time
 from array import array
 from collections import deque
@@ -22,54 +21,9 @@ from shardembed.telemetry.summary import HostTotals
 from shardembed.training.hooks import StepReport
 
 RECENT_STEP_COUNT = 32
-# A wait is periodic, like that for a row group, if it occurs this often within that many steps.
-MIN_PERIODIC_WAIT_COUNT = 3
-PERIODIC_WAIT_STEP_COUNT = 1024
 RECENT_EVALUATION_COUNT = 8
 # A step that exceeds the mean of the recent ones by this much is logged.
 SLOW_STEP_SECONDS = 1.0
-
-
-class StepTimeEstimator:
-    """The mean step time of one generation, with periodic waits and without isolated stalls."""
-
-    def __init__(self) -> None:
-        self._durations: deque[float] = deque(maxlen=PERIODIC_WAIT_STEP_COUNT)
-        self._step_count = 0
-        self._total_seconds = self._overall_mean_seconds = 0.0
-        self._longest_durations = [0.0, 0.0]  # A min-heap.
-
-    def record_duration(self, seconds: float) -> None:
-        """In the overall mean, the longest duration is clamped to the second longest."""
-        self._durations.append(seconds)
-        self._step_count += 1
-        self._total_seconds += seconds
-        heapq.heappushpop(self._longest_durations, seconds)
-        clamped_seconds = clamp_total(self._total_seconds, self._longest_durations)
-        self._overall_mean_seconds = clamped_seconds / self._step_count
-
-    def get_second_longest_seconds(self) -> float:
-        return min(self._longest_durations)
-
-    def estimate_step_seconds(self) -> float:
-        """Return the largest mean of all steps or of the last N, for N >= RECENT_STEP_COUNT.
-
-        Short windows detect a new slowdown, and long ones amortize a wait over its period.
-        """
-        mean_seconds, total_seconds = self._overall_mean_seconds, 0.0
-        longest_durations = [0.0] * MIN_PERIODIC_WAIT_COUNT
-        for step_count, seconds in enumerate(reversed(tuple(self._durations)), 1):
-            total_seconds += seconds
-            heapq.heappushpop(longest_durations, seconds)
-            if step_count >= RECENT_STEP_COUNT and total_seconds > mean_seconds * step_count:
-                clamped_seconds = clamp_total(total_seconds, longest_durations)
-                mean_seconds = max(mean_seconds, clamped_seconds / step_count)
-        return mean_seconds
-
-
-def clamp_total(total_seconds: float, longest_durations: list[float]) -> float:
-    """Return `total_seconds` with each of its `longest_durations` reduced to their minimum."""
-    return total_seconds - sum(longest_durations) + len(longest_durations) * min(longest_durations)
 
 
 class StepRecorder:
@@ -80,7 +34,6 @@ class StepRecorder:
         self.commit_history = CommitHistory()
         self._recent_reports: deque[StepReport] = deque(maxlen=RECENT_STEP_COUNT)
         self._step_durations = array("f")
-        self._step_time_estimator = StepTimeEstimator()
         self._start: tuple[float, int] | None = None
         self.evaluations: tuple[EvaluatedEvent, ...] = ()
         for event in events.read_events(EvaluatedEvent):
@@ -93,7 +46,6 @@ class StepRecorder:
     def begin_training(self, progress: TrainingProgress) -> None:
         self.progress = progress
         self._recent_reports.clear()
-        self._step_time_estimator = StepTimeEstimator()
 
     def record_step(self, report: StepReport) -> None:
         if self._start is None:
@@ -109,7 +61,6 @@ class StepRecorder:
         self.progress = report.progress
         self._recent_reports.append(report)
         self._step_durations.append(report.step_seconds)
-        self._step_time_estimator.record_duration(report.step_seconds)
         totals = self.totals
         totals.step_count += 1
         totals.sample_count += report.sample_count
@@ -139,16 +90,6 @@ class StepRecorder:
         reports = tuple(self._recent_reports)
         seconds = sum(report.step_seconds for report in reports)
         return sum(report.sample_count for report in reports) / seconds if seconds else 0.0
-
-    def get_sustained_samples_per_second(self) -> float:
-        """Return the rate for the reserve before a deadline, or 0 if it is still unknown."""
-        reports = tuple(self._recent_reports)
-        seconds = len(reports) * self._step_time_estimator.estimate_step_seconds()
-        return sum(report.sample_count for report in reports) / seconds if seconds else 0.0
-
-    def get_periodic_wait_seconds(self) -> float:
-        """Return the duration of a step that waits for a row group. One stall does not count."""
-        return self._step_time_estimator.get_second_longest_seconds()
 
     def get_lookups_per_step(self) -> float:
         reports = tuple(self._recent_reports)

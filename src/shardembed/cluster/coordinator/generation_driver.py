@@ -63,6 +63,7 @@ from shardembed.cluster.coordinator.unrelated_histories import (
     fetch_manifest,
     hash_origin,
 )
+from shardembed.config.deadline import get_stop_time
 from shardembed.config.id_rules import adopt_unrecorded_settings, list_unrecorded_settings
 from shardembed.config.progress import TrainingProgress
 from shardembed.config.redaction import redact_text
@@ -693,6 +694,10 @@ class GenerationDriver:
             self._begin_publication,
             lambda: self._update_state(activity_counter=self._state.activity_counter + 1),
         )
+        training, deadline = self._host.job.training, self._state.deadline
+        if deadline and training.stop_at_deadline:
+            seconds = max(0.0, time.time() - get_stop_time(training, deadline.time))
+            outcome = outcome.add_reserve_usage(seconds, training.deadline_reserve_seconds or 0)
         self._enter_phase("finished")
         return outcome
 

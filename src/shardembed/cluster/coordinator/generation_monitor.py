@@ -15,12 +15,12 @@ from shardembed.cluster.common.resume import WarmStartMismatchError, hash_warm_s
 from shardembed.cluster.coordinator.adopting_driver import AdoptingDriver
 from shardembed.cluster.coordinator.agent_registry import AgentRegistry
 from shardembed.cluster.coordinator.capacity import UndersizedHostsError, select_smallest_hosts
-from shardembed.cluster.coordinator.deadline import estimate_finish_seconds
 from shardembed.cluster.coordinator.generation_driver import GenerationDriver
 from shardembed.cluster.coordinator.generation_state import GenerationState
 from shardembed.cluster.coordinator.observation import GenerationView
 from shardembed.cluster.coordinator.planning import Planning
 from shardembed.cluster.coordinator.preloading import Preloader
+from shardembed.config.deadline import get_stop_time
 from shardembed.config.redaction import redact_text
 from shardembed.planner.search import InfeasiblePlanError
 from shardembed.system.threads import start_thread
@@ -122,7 +122,7 @@ class GenerationMonitor:
         if self.error:
             failures.append((None, self._classify_driver_error(self.error)))
         stalled_seconds = self._measure_stall(heartbeats)
-        deadline_seconds = self._estimate_deadline_seconds(heartbeats)
+        deadline_seconds = self._get_deadline_seconds()
         return GenerationView(
             agent_ids=self.driver.agent_ids,
             phase=self.state.phase,
@@ -152,7 +152,7 @@ class GenerationMonitor:
 
     def is_deadline_due(self) -> bool:
         """Also valid after the generation has ended."""
-        return self._estimate_deadline_seconds(self.get_heartbeats()) <= 0
+        return self._get_deadline_seconds() <= 0
 
     def get_inactive_seconds(self) -> float:
         return self._host.clock.get_time() - self._activity_time
@@ -221,22 +221,10 @@ class GenerationMonitor:
         progress_time = min(self._activity_time, self._commit_activity_time + interval_seconds)
         return now - max(progress_time, self._store_wait_time)
 
-    def _estimate_deadline_seconds(self, heartbeats: list[Heartbeat]) -> float:
+    def _get_deadline_seconds(self) -> float:
         """Return the time after which training must stop for `training.deadline`."""
-        host, deadline = self._host, self.state.deadline
-        if deadline is None or not host.job.training.stop_at_deadline:
-            return math.inf
-        prepared = host.get_prepared_job()
-        model_bytes = sum(
-            layout.row_count * layout.get_row_bytes(layout.width) for layout in prepared.layouts
-        )
-        finish_seconds = estimate_finish_seconds(
-            model_bytes / len(self.driver.agent_ids),
-            prepared.eval_listing.sample_count,
-            max((beat.sustained_samples_per_second for beat in heartbeats), default=0.0),
-            max((beat.periodic_wait_seconds for beat in heartbeats), default=0.0),
-        )
-        return deadline.time - finish_seconds - time.time()
+        deadline_time = self.state.deadline.time if self.state.deadline else None
+        return get_stop_time(self._host.job.training, deadline_time) - time.time()
 
 
 def get_step_seconds(heartbeats: Sequence[Heartbeat]) -> float:

@@ -24,7 +24,7 @@ from shardembed.cluster.common.messages import (
 )
 from shardembed.cluster.common.summary import build_summary
 from shardembed.cluster.coordinator.generation_state import GenerationState
-from shardembed.config.deadline import Deadline, check_deadline
+from shardembed.config.deadline import Deadline, check_deadline, get_stop_time
 from shardembed.config.id_rules import inherit_id_notations
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.overlap import check_held_out
@@ -127,8 +127,8 @@ class ModelPublisher:
             check_deadline(host.job.training, host.deadline_time)
         elif deadline and deadline.text == host.job.training.deadline:
             self.deadline, host.deadline_time, has_same_deadline = deadline, deadline.time, True
-        is_due = self.deadline is not None and self.deadline.time <= time.time()
-        is_expired = is_due and host.job.training.stop_at_deadline
+        deadline_time = self.deadline.time if self.deadline else None
+        is_expired = get_stop_time(host.job.training, deadline_time) <= time.time()
         stored = cluster_state.provenance or replace(  # A commit of a release before 0.4.0.
             self.provenance,
             start_time=head.time,
