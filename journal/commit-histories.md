@@ -1,39 +1,52 @@
-# Histories of commits
+# Runs and their commits
 
-Up to 0.4.0 the latest head was the one with the greatest `(sequence, generation)`. That holds within one chain of
-commits. A job gets a second chain if it starts, or resumes an old commit, while etcd is empty and its latest hosts
-are absent. The chain with more commits then won, at any step, and deleted the other's files.
+A head in etcd orders the commits of a job. The problem is what to do when etcd has lost it.
+
+- Up to 0.4.0, the head with the greatest `(sequence, generation)` won. A job that started on empty disks while its
+  hosts were absent got a second chain of commits, and the chain with more commits deleted the other, at any step.
+- 0.4.1 gave each chain a random ID, continued the one with more steps if its settings, input and warm start matched,
+  and moved the other's files to `commits/history-*`. That took 655 lines in four modules, and each fix needed another:
+  a [stale disk replaced a warm start](bug-stale-disk-replaces-warm-start.md), a hand-over
+  [archived needed pieces](bug-hand-over-archives-needed-pieces.md), and leaving hosts
+  [dropped archives](bug-leaving-host-drops-archived-pieces.md). Two losses and three wrong reports remained.
+
+All of them follow from one decision: agents began a job whenever etcd was empty, and then inferred which chain the user meant.
 
 ## Options
 
 | Option | Result |
 |---|---|
 | Order heads by step | A fenced run can write one unreported head with more steps than its successor has, and the successor deletes that head's files. The job would wait for them |
-| A random ID per chain | Needed, but old disks that start first continue a commit, so both chains have one ID. Heads of earlier releases have none |
-| Refuse to run with two chains | Safe, but one stale disk stops a healthy job |
-| An ID, and the highest reported step as a lower bound | Chosen |
+| Merge and archive (0.4.1) | See above |
+| Resume from the connected disks automatically | In an exhaustive model of 4 and 6 hosts, all three rules could choose a stale commit, even waiting for every host that any connected disk names |
+| End the job if two chains meet | Safe, but one stale disk stops a healthy job |
+| Create a run once, and refuse other disks unchanged, as Patroni does for another system ID | Chosen. It costs one command after etcd was lost with all agents, without `commit.url` |
 
 ## The rule
 
-`select_restored_head` is the only place that chooses the head of a generation. Before it,
-`exclude_unrelated_histories` removes the heads and reported steps of [other jobs](bug-stale-disk-replaces-warm-start.md).
+`replication/heads.py` has the relation between heads, and `select_run` applies it at the start of each generation.
+[The manual](../docs/commit-format.md#runs) states it. The reasons:
 
-1. The bound is the highest step that an agent, the metadata store or a head at `commit.url` shows as reported.
-2. Among the heads at or above it, sequences order those with one `history_id`, and steps order the IDs. If there is
-   no such head, the job waits and names the agent.
-3. A head is of another history if it has another ID, or a higher sequence with fewer steps. A host with such a head
-   moves its files to a subdirectory, logs that, and takes part like an empty one. That happens only after the chosen
-   commit has proved complete and resumable. Training is deterministic, so it has all steps of another history of the same job.
-4. Objects cannot be moved, so a URL with another history is refused.
+- **Ancestry, not only an ID.** A restored backup and old disks continue an old commit under the same run ID, and nothing
+  can notice that at the time. So each coordinator's series of commits has a nonce, like a PostgreSQL timeline.
+- **32 entries.** Every member receives each head twice. Older entries merge into one that matches any head of the run with
+  fewer commits and steps. Training is deterministic, so such a head has no step that the run lacks.
+- **One abandoned commit is accepted.** Disks store a head before it is reported. A host that was killed at that
+  moment would otherwise be refused after a loss of etcd, although it has nothing of value.
+- **`resume --from-commit` takes a new ID.** Otherwise a returning disk with a later, incomplete commit would replace the
+  chosen one, and spares that had seen it reported would block the job.
+- **Heads without an ID match only themselves.** 0.4.1 compared their start times, which only manifests have, and otherwise
+  clocks. Only `train`, whose directory holds one job, and `resume --from-commit` declare earlier ones to be ancestors.
 
-A [spare with more steps](bug-returning-spares-lose-longer-history.md) ends the running generation if its commit is complete.
+## What the record omits
 
-An agent's bound is the last step in its `events.jsonl`, but no more than its own head's step: in a copy of a running
-job's directory the events can be newer than the commit.
+The first design copied the record to each disk and to `commit.url`, and included the warm start's export ID. Heads
+already carry the run ID there, atomically with the commit, and manifests the deadline and the warm start. Before the
+first commit nothing is trained, so a restart may load a newer warm start, and only the deadline needs the record.
 
 ## Limits
 
-- Of two chains with one ID, the one with fewer commits and fewer steps counts as a predecessor, and is deleted.
-- The events are not fsynced. A power loss can lower the bound by the commits of the last seconds, which matters only
-  between two chains with one ID.
-- One returning host with more steps, but too few pieces, makes the job wait for the other hosts of its history.
+- An emptied etcd with only empty disks is a new job. The earlier disks are then refused, and the user chooses.
+- A disk's reported step is the last one in `events.jsonl`, which is not fsynced. After a power loss, one reported commit
+  of a diverged disk can count as abandoned.
+- A backup of etcd cannot know later commits on absent disks.

@@ -154,7 +154,7 @@ class Host:
         commits = self.gather(future.result(), HostCommit)
         if self.index == 0:
             dense_layout = DenseLayout((), 1, 1, 1)
-            self.head = self.coordinator.write_manifest(commits, self.job, dense_layout, b"")
+            self.head = self.coordinator.write_manifest(commits, self.job, dense_layout, b"", "run")
             self.coordinator.confirm_commit(self.head)
 
     def run(self) -> None:

@@ -1,7 +1,6 @@
 """Another history with the same job ID never stands in for the commit of the leaving hosts."""
 
 import pytest
-from msgspec.structs import replace
 
 from shardembed.checkpoint.inspection import verify_commit
 from shardembed.checkpoint.reader import open_commit
@@ -35,7 +34,7 @@ def test_spare_with_a_longer_history_releases_no_member(cluster, host_count, has
     if not has_stored_head:
         cluster.head = None
     view = hand_over_files(cluster, range(host_count), [9])
-    assert "another history" in (view.error_message or "") and not view.has_copied_all
+    assert "another run" in (view.error_message or "") and not view.has_copied_all
     check_other_history(cluster, other_head)
 
 
@@ -55,7 +54,7 @@ def test_leaving_host_with_a_longer_history_does_not_displace_the_commit(cluster
     cluster.train(fraction=1.0)
     other_head = add_other_history(cluster, 10)
     view = hand_over_files(cluster, [0, 9], [5])
-    assert "another history" in (view.error_message or "") and not view.has_copied_all
+    assert "another run" in (view.error_message or "") and not view.has_copied_all
     check_other_history(cluster, other_head)
     check_restore_without(cluster, [0, 9])
 
@@ -69,13 +68,3 @@ def test_incomplete_commit_is_copied_without_the_pieces_of_another_history(clust
     assert "cannot be restored" in view.error_message and not view.has_copied_all
     cluster.destroy_hosts(0, 1, 3, 4, 9)
     cluster.begin_generation([2, 5])
-
-
-def test_longer_history_of_the_only_leaving_host_is_handed_over(cluster):
-    cluster.begin_generation([0])
-    cluster.train()
-    cluster.head = replace(cluster.head, history_id="shorter", step=0)
-    cluster.hosts[5] = Host(cluster.job, cluster.layouts, cluster.directory / "host-5")
-    assert hand_over_files(cluster, [0], [5]).error_message is None
-    cluster.head = cluster.coordinator.head
-    check_restore_without(cluster, [0])

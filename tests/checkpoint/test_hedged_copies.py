@@ -8,8 +8,7 @@ from shardembed.checkpoint.redundancy import piece_copier
 from tests.checkpoint.test_early_copies import EarlyHandOverRun
 from tests.checkpoint.test_hand_over import check_restore_without
 from tests.checkpoint.test_hand_over_storage import TIMEOUT_SECONDS, HandOverRun, block_operations
-from tests.checkpoint.test_receiver_histories import check_commit
-from tests.support.checkpoints import inject_faults
+from tests.support.checkpoints import check_commit, inject_faults
 
 
 @pytest.fixture(autouse=True)

@@ -126,6 +126,8 @@ def test_status_omits_a_head_that_has_not_reached_the_url(harness, url):
 
 def test_url_of_another_run_with_the_same_id_is_refused(harness, other, url):
     harness.write_job(12, commit={"interval_steps": 12})
+    for job in (harness, other):
+        job.use_released_job_id()
     other.job_path, url_option = harness.job_path, f"--set=commit.url={url}"
     other.start_train(
         1, "--set=training.max_steps=4", "--set=commit.interval_steps=1"
@@ -148,7 +150,7 @@ def test_jobs_that_end_at_other_steps_keep_their_own_commits(harness, other, url
     assert [read_latest_head(url, job_id).step for job_id in expected_ids] == [8, 12]
     harness.start_command("verify", url, "--job-id", expected_ids[0]).wait_for_exit()
     chosen_ids = [
-        job_ids.choose_job_id(load_job(harness.job_path, overrides), str(url), url / "new", None)
+        job_ids.choose_job_id(load_job(harness.job_path, overrides), str(url))
         for overrides in (["training.max_steps=8"], [], ["training.max_steps=4"])
     ]
     assert chosen_ids[:2] == expected_ids and read_latest_head(url, chosen_ids[2]) is None
@@ -160,7 +162,7 @@ def test_copy_without_later_commits_is_resumed_only_by_its_own_job(harness, url)
 
     def choose_job_id(max_steps):
         job = load_job(harness.job_path, [f"training.max_steps={max_steps}"])
-        return job_ids.choose_job_id(job, str(url), url / "new", None)
+        return job_ids.choose_job_id(job, str(url))
 
     expected_ids = [read_job_id(harness.state_directory), choose_job_id(9), choose_job_id(10)]
     assert len(set(expected_ids)) == 3
@@ -175,7 +177,7 @@ def test_job_is_resumed_only_while_its_warm_start_or_result_is_at_the_path(harne
     job = load_job(harness.job_path, [f"warm_start.path={base}"])
 
     def is_resumed():
-        job_id = job_ids.choose_job_id(job, str(url), url / "new", None)
+        job_id = job_ids.choose_job_id(job, str(url))
         return job_id == read_job_id(harness.state_directory)
 
     assert is_resumed()
@@ -208,10 +210,10 @@ def test_head_without_files_of_an_earlier_release_blocks_no_job(harness, url):
         manifest=StoredFile(1, 0, 0, (Piece("manifest", "127.0.0.1:1"),)),
     )
     write_head(open_store(str(url)), head)
-    arguments = (load_job(harness.job_path), str(url), harness.state_directory, None)
+    arguments = (load_job(harness.job_path), str(url))
     assert job_ids.choose_job_id(*arguments).startswith("local-")
     # This release stores no head before its files, so these have been lost.
-    write_head(open_store(str(url)), replace(head, history_id="a"))
+    write_head(open_store(str(url)), replace(head, run_id="a"))
     with pytest.raises(InvalidInputError, match="manifest is missing"):
         job_ids.choose_job_id(*arguments)
 

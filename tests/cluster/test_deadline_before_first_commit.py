@@ -6,12 +6,8 @@ import pytest
 
 from tests.support.clusters import wait_until
 
-UNSTORED_DEADLINE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only commits store the time of the deadline"
-)
 
-
-@pytest.mark.parametrize("is_same_job", [pytest.param(True, marks=UNSTORED_DEADLINE), False])
+@pytest.mark.parametrize("is_same_job", [True, False])
 def test_restart_before_the_first_commit_keeps_the_deadline(harness, etcd, is_same_job):
     def read_deadline_time():
         path = harness.state_directory / "a" / "status.json"

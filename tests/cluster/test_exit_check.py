@@ -32,7 +32,6 @@ RETRY_STATE = RetryState("a worker crashed", None, frozenset("abcde"), 1, True)
 ENDS = {
     "stop": {"is_stop_requested": True},
     "wait timeout": {"idle_seconds": 5000},
-    "repeated fault": {"repeated_fault_count": 10, "retry_state": RETRY_STATE},
     "outcome": {"has_outcome": True},
 }
 

@@ -20,7 +20,7 @@ def url(harness, tmp_path):
 
 def choose_job_id(harness, url, *overrides):
     job = load_job(harness.job_path, list(overrides))
-    return job_ids.choose_job_id(job, str(url), url / "new", None)
+    return job_ids.choose_job_id(job, str(url))
 
 
 def delete_files(url, pattern):

@@ -30,9 +30,9 @@ def test_gated_job_does_not_continue_a_job_without_evaluation_data(harness, tmp_
     directory = tmp_path / "state"
     harness.start_command("train", harness.job_path, "--state-dir", directory).wait_for_exit()
     job_id = read_job_id(directory)
-    assert choose_job_id(load_job(harness.job_path), url, tmp_path / "new", None) == job_id
-    assert choose_job_id(ungated_job, url, tmp_path / "new", None) == job_id
-    assert choose_job_id(gated_job, url, tmp_path / "new", None) != job_id
+    assert choose_job_id(load_job(harness.job_path), url) == job_id
+    assert choose_job_id(ungated_job, url) == job_id
+    assert choose_job_id(gated_job, url) != job_id
 
 
 def test_gated_job_does_not_copy_a_shorter_job_that_got_evaluation_data_late(harness, tmp_path):

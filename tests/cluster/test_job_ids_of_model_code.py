@@ -56,7 +56,7 @@ def source_path(harness):
 
 def choose_new_job_id(harness, *overrides):
     job = load_job(harness.job_path, list(overrides))
-    return choose_job_id(job, job.commit.url, harness.directory / "new", None)
+    return choose_job_id(job, job.commit.url)
 
 
 def test_job_with_other_code_trains_under_its_own_id(harness, source_path, tmp_path):

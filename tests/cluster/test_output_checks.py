@@ -69,10 +69,8 @@ def test_check_finds_the_failed_attempt_or_a_later_one(tmp_path):
         checks.check_location()
 
 
-@pytest.mark.parametrize(("is_shared", "expected_kind"), [(True, "fatal"), (False, "unavailable")])
-def test_full_disk_below_a_bare_mount_point_does_not_end_the_job(
-    tmp_path, is_shared, expected_kind
-):
+@pytest.mark.parametrize("is_shared", [True, False])
+def test_full_disk_below_a_bare_mount_point_does_not_end_the_job(tmp_path, is_shared):
     if is_shared:
         fail_attempt(tmp_path, 3)
     with (
@@ -81,7 +79,8 @@ def test_full_disk_below_a_bare_mount_point_does_not_end_the_job(
         translate_write_errors(str(tmp_path)),
     ):
         raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
-    assert classify_error(raised.value, ()).kind == expected_kind
+    failure = classify_error(raised.value, ())
+    assert (failure.kind, failure.is_output_full) == ("unavailable", is_shared)
 
 
 @pytest.mark.parametrize("unmounted_name", ["a", "c"], ids=["coordinator", "member"])

@@ -115,6 +115,7 @@ def test_last_commit_before_an_exit_avoids_a_full_disk(harness, method):
     harness.write_job(300, commit={"interval_seconds": 600})
     harness.faults.add_rule("step 3", "cluster.step", "delay", step=3, host_index=0)
     harness.add_step_delay()
+    harness.use_released_job_id()
     path = f"host-3/commits/{get_job_tag(LOCAL_JOB_ID)}-c000001-"
     harness.faults.add_rule("full", "commit.write", "fill_disk", path=path, is_repeated=True)
     command = harness.start_train(4)

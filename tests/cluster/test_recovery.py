@@ -9,9 +9,8 @@ import signal
 import psutil
 import pytest
 
-from shardembed.cluster.agent.state_directory import LOCAL_JOB_ID
 from shardembed.cluster.common.job_metadata import JobMetadata
-from shardembed.launcher.local_cluster import METADATA_FILE_NAME
+from shardembed.launcher.local_cluster import METADATA_FILE_NAME, read_job_id
 from shardembed.metadata.embedded import EmbeddedStore
 from tests.support.clusters import wait_until
 
@@ -104,7 +103,7 @@ def test_pause_of_the_whole_cluster_is_not_a_fault(harness):
     harness.wait_for_event("step_committed", step=4)
     os.killpg(command.process.pid, signal.SIGSTOP)
     with contextlib.closing(EmbeddedStore(harness.state_directory / METADATA_FILE_NAME)) as store:
-        metadata = JobMetadata(store, LOCAL_JOB_ID)
+        metadata = JobMetadata(store, read_job_id(harness.state_directory))
         wait_until(lambda: not metadata.list_members(), "the expiry of all leases")
     os.killpg(command.process.pid, signal.SIGCONT)
     harness.faults.release("delay")

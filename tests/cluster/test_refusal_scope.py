@@ -2,57 +2,17 @@
 
 import contextlib
 import shutil
-from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
 
-from shardembed.checkpoint.format.records import CommitHead
-from shardembed.cluster.common.job_metadata import JobMetadata, JobState
+from shardembed.cluster.common.job_metadata import JobMetadata
 from shardembed.cluster.common.late_agents import keeps_stored_outcome, recall_failure
 from shardembed.cluster.common.resume import hash_warm_start
-from shardembed.cluster.coordinator.rules.action import decide_action
-from shardembed.cluster.coordinator.state import CoordinatorState, StoreSnapshot
 from shardembed.config.job import WarmStartConfig
 from shardembed.metadata.etcd import EtcdStore
 from shardembed.telemetry.outcome import Outcome
-from shardembed.telemetry.status import read_latest_status
-from tests.cluster.test_decisions import POLICY
-from tests.cluster.test_member_choice import UNAVAILABLE, build_heartbeat, build_registry
 from tests.support.clusters import JOB_ID, wait_until
-
-
-def observe_two_jobs(history_id, stored_history_id):
-    """The hosts a to c have one job and heads of `history_id`. Five with another job have none."""
-    registry, _ = build_registry("")
-    for name in "abc":
-        fields = {"has_commit": True, "history_id": history_id}
-        registry.record_heartbeat(build_heartbeat(name, fingerprint="first", **fields), 0.0)
-    for name in "defgh":
-        registry.record_heartbeat(build_heartbeat(name, fingerprint="second"), 0.0)
-    fields = dict.fromkeys(CommitHead.__struct_fields__, 3) | {"history_id": stored_history_id}
-    state = CoordinatorState(registry, 0.0, 0.0)
-    job_state = JobState(None, None, CommitHead(**fields), None, {"stop": 0})
-    state.snapshot = StoreSnapshot(job_state, frozenset("abcdefgh"))
-    return state.observe_cluster("a", 0.0)
-
-
-@pytest.mark.parametrize(
-    ("history_id", "stored_history_id", "refused_names"),
-    [("old", "new", "abc"), ("", "new", "abc"), ("new", "new", "defgh"), ("", "", "defgh")],
-)
-def test_only_heads_of_the_stored_history_outrank_more_hosts(
-    history_id, stored_history_id, refused_names
-):
-    decision = decide_action(observe_two_jobs(history_id, stored_history_id), POLICY)
-    assert decision.agent_ids == tuple(refused_names)
-
-
-def test_hosts_of_another_history_that_failed_to_restore_do_not_define_the_job():
-    observation = observe_two_jobs("old", "new")
-    agents = tuple(replace(a, has_trained=a.name in "abc") for a in observation.agents)
-    observation = replace(observation, agents=agents, retry_state=UNAVAILABLE)
-    assert decide_action(observation, POLICY).agent_ids == tuple("abc")
 
 
 @pytest.mark.parametrize(
@@ -124,49 +84,14 @@ def test_refused_warm_start_ends_the_hosts_at_all_mount_paths(harness, etcd):
         assert "in the last commit it is unset" in agent.wait_for_exit(2).stderr
 
 
-def test_refusal_ends_an_agent_without_workers_only_if_it_has_the_same_settings(harness, etcd):
-    interrupt_after_commit(harness, etcd)
-    server = harness.start_agent("server", etcd, 1, "--workers=0")
-    refused_server = harness.start_agent("refused", etcd, 1, "--workers=0", "--set=seed=9")
-    with contextlib.closing(EtcdStore(etcd.urls)) as store:
-        wait_until(lambda: len(JobMetadata(store, JOB_ID).list_members()) == 2, "2 agents")
-    harness.start_agent("a", etcd, 1, "--set=seed=9").wait_for_exit(2)
-    assert "seed" in refused_server.wait_for_exit(2).stderr
-    harness.faults.release("delay")
-    for agent in (harness.start_agent("a", etcd, 1), server):
-        harness.check_result(agent)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it does not list the input")
-def test_refusal_of_other_input_does_not_end_a_new_agent_without_workers(harness, etcd):
+def test_refusal_does_not_end_an_agent_without_workers(harness, etcd):
     interrupt_after_commit(harness, etcd)
     server = harness.start_agent("server", etcd, 1, "--workers=0")
     with contextlib.closing(EtcdStore(etcd.urls)) as store:
         wait_until(JobMetadata(store, JOB_ID).list_members, "the agent without workers")
     path = min((harness.job_path.parent / "train").glob("*.parquet"))
-    harness.start_agent("a", etcd, 1, f"--set=data.train={path}").wait_for_exit(2)
-    harness.faults.release("delay")
-    for agent in (harness.start_agent("a", etcd, 1), server):
-        harness.check_result(agent)
-
-
-def test_refusal_does_not_end_an_agent_without_workers_that_has_seen_training(harness, etcd):
-    harness.write_job(400)
-    harness.add_step_delay()
-    agent = harness.start_agent("a", etcd, 1)
-    server = harness.start_agent("server", etcd, 1, "--workers=0")
-    harness.wait_for_event("agent_started", host="server")
-
-    def has_reported_commit():
-        status = read_latest_status([harness.state_directory / "server"])
-        return status and status.phase == "training" and status.committed_step
-
-    wait_until(has_reported_commit, "a commit in the status of the agent without workers")
-    agent.kill()
-    path = min((harness.job_path.parent / "train").glob("*.parquet"))
-    added_path = shutil.copy(path, path.with_name("added.parquet"))
-    assert "added.parquet" in harness.start_agent("a", etcd, 1).wait_for_exit(2).stderr
-    added_path.unlink()
+    for setting in (f"data.train={path}", "seed=9"):
+        harness.start_agent("a", etcd, 1, f"--set={setting}").wait_for_exit(2)
     harness.faults.release("delay")
     for agent in (harness.start_agent("a", etcd, 1), server):
         harness.check_result(agent)

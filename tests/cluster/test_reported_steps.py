@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import shutil
 import signal
 
 import pytest
@@ -11,13 +10,8 @@ from shardembed.cluster.common.job_metadata import JobMetadata
 from shardembed.launcher.control import fetch_status
 from shardembed.metadata.etcd import EtcdStore
 from shardembed.telemetry.status import read_latest_status
-from tests.support.checkpoints import read_latest_head
 from tests.support.clusters import JOB_ID, TOKEN, wait_until
-
-
-def delete_records(etcd):
-    with contextlib.closing(EtcdStore(etcd.urls)) as store:
-        store.transact({}, {}, list(store.list_prefix(JobMetadata(store, JOB_ID).prefix)))
+from tests.support.job_control import delete_records, resume_from_disk
 
 
 def read_committed_step(harness, name):
@@ -62,36 +56,11 @@ def test_late_spare_waits_for_the_members_after_etcd_is_emptied(harness, etcd, i
     )
     assert len(harness.read_events("training_started")) == 1
     harness.faults.release("barrier")
-    harness.check_result(harness.start_agent("a", etcd, *options))
+    member = harness.start_agent("a", etcd, *options)
+    if is_restarted:  # No running agent has the run.
+        resume_from_disk(harness, etcd)
+    harness.check_result(member)
     harness.check_result(spare)
-
-
-@pytest.mark.parametrize("has_common_commit", [False, True])
-def test_returning_host_keeps_its_steps_against_a_run_with_more_commits(
-    harness, etcd, has_common_commit
-):
-    harness.write_job(24, commit={"interval_steps": 20})
-    if has_common_commit:
-        harness.start_agent("old", etcd, 1, "--set=training.max_steps=1").wait_for_exit()
-        shutil.copytree(*(harness.state_directory / name / "commits" for name in ("old", "new")))
-    harness.start_agent("old", etcd, 1, "--set=training.max_steps=20").wait_for_exit()
-    delete_records(etcd)
-    options = ("--set=training.max_steps=8", "--set=commit.interval_steps=1")
-    harness.start_agent("new", etcd, 1, *options).wait_for_exit()
-    old_head, new_head = (read_latest_head(harness.state_directory / n) for n in ("old", "new"))
-    assert old_head.sequence < new_head.sequence
-    # The first generation has both hosts.
-    harness.faults.add_rule("start", "cluster.control_loop", "block", is_repeated=True)
-    agents = [harness.start_agent(name, etcd, 2) for name in ("old", "new")]
-    with contextlib.closing(EtcdStore(etcd.urls)) as store:
-        wait_until(lambda: len(JobMetadata(store, JOB_ID).list_members()) == 2, "both agents")
-    harness.faults.release("start")
-    for agent in agents:
-        harness.check_result(agent)
-    assert harness.read_events("training_started", host="old")[-1]["step"] >= 20
-    (event,) = harness.read_events("history_archived")
-    assert (event["host"], read_latest_head(event["path"])) == ("new", new_head)
-    harness.start_command("verify", event["path"]).wait_for_exit()
 
 
 def test_resumed_job_logs_no_commit_that_needs_the_old_machine(harness, etcd):

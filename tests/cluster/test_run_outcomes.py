@@ -18,6 +18,7 @@ from shardembed.metadata.embedded import EmbeddedStore
 from shardembed.metadata.etcd import EtcdStore
 from shardembed.telemetry.outcome import Outcome
 from tests.support.clusters import JOB_ID, wait_until
+from tests.support.job_control import start_control_command
 
 MEMBER = MemberRecord("a", "127.0.0.1:1", "disk", "agent")
 
@@ -32,10 +33,6 @@ def metadata(tmp_path):
 
 def raise_generation(metadata, *member_addresses):
     metadata.raise_generation(MEMBER, 1, 1, True, False, threading.Event(), member_addresses)
-
-
-def start_control_command(harness, etcd, *arguments):
-    return harness.start_command(*arguments, "--etcd", etcd.urls[0], "--job-id", JOB_ID)
 
 
 def fetch_phase(harness, etcd):

@@ -1,6 +1,4 @@
-"""Hosts whose faults add up at one step are left out before that ends the job."""
-
-import pytest
+"""Hosts with repeated faults are left out. Only the wait timeout ends the job."""
 
 from shardembed.cluster.common.messages import Failure
 from shardembed.cluster.coordinator.decisions import End
@@ -25,7 +23,6 @@ def test_two_failing_hosts_do_not_end_the_job(harness, etcd):
     harness.check_result(healthy)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="faults of all hosts share one limit")
 def test_ten_hosts_with_one_fault_each_do_not_end_the_job():
     history, agent_ids = FailureHistory(), "abcdefghijklmn"
     for agent_id in agent_ids[4:]:
@@ -38,3 +35,12 @@ def test_ten_hosts_with_one_fault_each_do_not_end_the_job():
         retry_state=history.get_retry_state(60.0),
     )
     assert not isinstance(decide_action(observation, POLICY), End)
+
+
+def test_fault_on_every_host_ends_the_job_at_the_wait_timeout(harness):
+    harness.write_job(12)
+    harness.faults.add_rule(
+        "fault", "cluster.command", "fail_io", command="Train", is_repeated=True
+    )
+    message = " ".join(harness.start_train(2, "--wait-timeout=20").wait_for_exit(75).stderr.split())
+    assert "Input/output error" in message.partition("Gave up after 20 s")[2]

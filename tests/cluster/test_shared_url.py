@@ -60,6 +60,7 @@ def test_commits_with_the_id_local_are_resumed_and_never_mixed(harness, other, t
     harness.write_job(12)
     other.write_job(12, seed=5)
     for job in (harness, other):
+        job.use_released_job_id()
         job.start_train(1, "--set", "training.max_steps=4").wait_for_exit()
         assert read_job_id(job.state_directory) == "local"
     # The first release stored the ID only in the directories of the hosts.
@@ -67,13 +68,12 @@ def test_commits_with_the_id_local_are_resumed_and_never_mixed(harness, other, t
     url_option = f"--set=commit.url={url}"
     harness.start_train(1, url_option, "--set", "training.max_steps=8").wait_for_exit()
     assert harness.read_events("training_started")[-1]["step"] == 4
-    assert "other settings or input" in other.start_train(1, url_option).wait_for_exit(2).stderr
+    assert "of another run" in other.start_train(1, url_option).wait_for_exit(2).stderr
     shutil.rmtree(harness.state_directory)
     harness.check_result(harness.start_train(1, url_option))
     assert harness.read_events("training_started")[0]["step"] == 8
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both jobs have the ID local")
 def test_two_jobs_that_began_without_a_url_can_share_one(harness, other, tmp_path):
     harness.write_job(8)
     other.write_job(8, seed=5)

@@ -5,6 +5,7 @@ from unittest.mock import Mock
 import pytest
 
 from shardembed.cluster.agent.supervisor import Supervisor
+from shardembed.config.run_record import RunRecord
 from shardembed.telemetry.status import JobStatus
 from tests.cluster.test_reported_steps import delete_records
 
@@ -34,7 +35,6 @@ def test_signal_before_the_restore_reports_the_last_commit(harness, etcd, comman
     assert [summary[key] for key in COMMIT_KEYS] == [expected[key] for key in COMMIT_KEYS]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a generation reads commit.url")
 def test_signal_before_the_restore_reports_a_commit_that_only_the_url_has(harness, etcd):
     harness.write_job(8, commit={"url": str(harness.directory / "commits")})
     harness.start_agent("a", etcd, 1, "--set=training.max_steps=4").wait_for_exit()
@@ -48,7 +48,7 @@ def test_signal_before_the_restore_reports_a_commit_that_only_the_url_has(harnes
 def build_head(step):
     if step is None:
         return None
-    return Mock(step=step, sample_count=32 * step, model_digest=f"digest-{step}")
+    return Mock(run_id="run", step=step, sample_count=32 * step, model_digest=f"digest-{step}")
 
 
 @pytest.mark.parametrize(
@@ -64,10 +64,16 @@ def build_head(step):
     ids=["new_job", "new_host", "restarted_host", "unread_store", "spare", "member"],
 )
 def test_summary_has_the_latest_known_commit(confirmed_step, initial_step, status_step, expected):
-    supervisor = Mock(_initial_head=build_head(initial_step), _directory_head=None)
+    supervisor = Mock(_initial_head=build_head(initial_step))
+    supervisor._host.checkpointer.run = RunRecord(run_id="run")
+    supervisor._find_reported_commit = lambda: Supervisor._find_reported_commit(supervisor)
     supervisor._host.checkpointer.confirmed_head = build_head(confirmed_step)
-    supervisor.get_status.return_value = JobStatus(
-        job_id="job", time=0, committed_step=status_step, model_digest=f"digest-{status_step}"
+    supervisor.get_status.return_value = supervisor._status = JobStatus(
+        job_id="job",
+        run_id="run",
+        time=0,
+        committed_step=status_step,
+        model_digest=f"digest-{status_step}",
     )
     summary = Supervisor._build_signal_outcome(supervisor).summary
     assert tuple(getattr(summary, key) for key in COMMIT_KEYS) == expected

@@ -6,12 +6,8 @@ import pytest
 
 from tests.support.clusters import JOB_ID
 
-MISSING_RECORD = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="etcd has no record of a start-up failure"
-)
 
-
-@pytest.mark.parametrize("uses_etcd", [False, pytest.param(True, marks=MISSING_RECORD)])
+@pytest.mark.parametrize("uses_etcd", [False, True])
 def test_status_shows_a_startup_failure(harness, etcd, uses_etcd):
     harness.write_job(4)
     harness.start_agent("a", etcd, 1, "--set", "data.train=absent").wait_for_exit(2)

@@ -19,7 +19,7 @@ def test_stop_fails_after_the_swap_of_the_index(harness, etcd, names):
     options = ("--etcd", etcd.urls[0], "--job-id", JOB_ID)
     assert "begun to publish" in harness.start_command("stop", *options).wait_for_exit(1).stderr
     for agent in agents:
-        agent.wait_for_exit(-signal.SIGKILL if agent.process.pid == killed_pid else 75)
+        agent.wait_for_exit(-signal.SIGKILL if agent.process.pid == killed_pid else 0)
 
 
 def test_replaced_coordinator_reports_no_commit_after_a_stop(harness, etcd):

@@ -6,16 +6,15 @@ import threading
 
 import msgspec
 import pytest
-from msgspec.structs import replace
 
-from shardembed.cluster.agent.commit_reports import is_same_run, read_status_commit
+from shardembed.cluster.agent.commit_reports import read_status_commit
 from shardembed.cluster.common.job_metadata import JobMetadata, MemberRecord
 from shardembed.cluster.common.summary import build_summary
 from shardembed.errors import RecoverableError, ShardembedError
 from shardembed.launcher.control import fetch_status, stop_job
 from shardembed.metadata.etcd import EtcdStore
 from shardembed.telemetry.outcome import Outcome
-from tests.checkpoint.test_histories import build_head
+from tests.checkpoint.test_runs import build_released_head
 from tests.cluster import test_run_outcomes
 from tests.cluster.test_reported_steps import delete_records, read_committed_step
 from tests.cluster.test_run_outcomes import (
@@ -24,9 +23,10 @@ from tests.cluster.test_run_outcomes import (
     raise_generation,
     start_control_command,
 )
-from tests.cluster.test_runs_without_history_id import delete_history_ids
+from tests.cluster.test_runs_without_id import delete_run_ids
 from tests.support.checkpoints import read_latest_head
 from tests.support.clusters import JOB_ID, TOKEN, wait_until
+from tests.support.job_control import resume_from_disk
 
 metadata = test_run_outcomes.metadata
 
@@ -95,13 +95,8 @@ def test_agent_of_another_job_at_a_member_address_does_not_delay_a_stop(metadata
     assert stop_job(metadata.store, JOB_ID, 0, requires_agents=False) is None
 
 
-@pytest.mark.xfail(strict=True, raises=RecoverableError, reason="any open port counts as a member")
-def test_unrelated_listener_at_a_member_address_does_not_delay_a_stop(metadata, member_port):
-    assert stop_job(metadata.store, JOB_ID, 0, requires_agents=False) is None
-
-
-@pytest.mark.parametrize(("end", "has_backup"), [("stop", True), ("stop", False), ("signal", True)])
-def test_end_before_a_generation_keeps_the_reported_commit(harness, etcd, store, end, has_backup):
+@pytest.mark.parametrize("end", ["stop", "signal"])
+def test_end_before_a_generation_keeps_the_reported_commit(harness, etcd, store, end):
     harness.write_job(16)
     for step in (6, 10):
         harness.add_step_barrier(step, f"step-{step}")
@@ -112,8 +107,7 @@ def test_end_before_a_generation_keeps_the_reported_commit(harness, etcd, store,
     digest = harness.wait_for_event("step_committed", step=8)["model_digest"]
     agent.kill()
     delete_records(etcd)
-    if has_backup:
-        store.transact({}, {key: e.value for key, e in entries.items() if key.endswith("head")})
+    store.transact({}, {key: e.value for key, e in entries.items() if key.endswith("head")})
     # The coordinator has no record of the commit, and a generation needs a third agent.
     agents = [harness.start_agent("b", etcd, 3)]
     harness.wait_for_event("coordinator_elected", host="b")
@@ -174,14 +168,12 @@ def test_stop_does_not_adopt_the_step_of_another_run(harness, etcd, store, is_me
     for agent in agents:
         agent.wait_for_exit(75)
     assert read_status_commit(harness.state_directory / "b").step == 4
-    if is_member_present:
-        assert "Step 4 is committed" in stop.stderr
-        assert agents[0].get_summary(75)["committed_step"] == 4
-        assert fetch_status(store, JOB_ID, TOKEN).committed_step == 4
+    assert "No step is committed according to etcd" in " ".join(stop.stderr.split())
+    steps = {disk.name: disk.step for disk in fetch_status(store, JOB_ID, TOKEN).disks}
+    assert steps == ({"a": 4, "c": 16} if is_member_present else {"c": 16})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`stop` reads only etcd")
-def test_stop_without_agents_reports_the_step_after_the_backup(harness, etcd, store):
+def test_stop_without_agents_reports_the_step_of_a_backup_as_a_lower_bound(harness, etcd, store):
     harness.write_job(16)
     for step in (6, 10):
         harness.add_step_barrier(step, f"step-{step}")
@@ -193,96 +185,39 @@ def test_stop_without_agents_reports_the_step_after_the_backup(harness, etcd, st
     agent.kill()
     delete_records(etcd)
     store.transact({}, {key: entry.value for key, entry in entries.items()})
-    assert stop_job(store, JOB_ID, 60, requires_agents=False) == 8
+    stop = start_control_command(harness, etcd, "stop").wait_for_exit()
+    assert "min_committed_step = 4" in " ".join(stop.stderr.split())
+    assert fetch_status(store, JOB_ID, TOKEN).min_committed_step == 4
 
 
-COMPARES_NO_INPUT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only a generation compares the input"
-)
-
-
-@pytest.mark.parametrize(
-    ("difference", "expected_step"),
-    [("seed", None), ("arithmetic", 4), pytest.param("input", None, marks=COMPARES_NO_INPUT)],
-)
-def test_stop_ignores_a_disk_with_other_settings(harness, etcd, store, difference, expected_step):
+def test_stop_reports_no_step_of_a_disk_if_etcd_has_no_run(harness, etcd, store):
     harness.write_job(4)
     harness.start_agent("a", etcd, 1).wait_for_exit()
     delete_records(etcd)
-    settings = {"seed": ["seed=77"], "arithmetic": ["training.portable_arithmetic=true"]}
-    if difference == "input":
-        max(harness.job_path.parent.glob("train/*.parquet")).unlink()
-    agent = harness.start_agent("a", etcd, 2, *(f"--set={s}" for s in settings.get(difference, ())))
+    max(harness.job_path.parent.glob("train/*.parquet")).unlink()
+    agent = harness.start_agent("a", etcd, 2)
     wait_until(lambda: harness.read_events("coordinator_elected")[1:], "the second election")
     wait_until(lambda: fetch_status(store, JOB_ID, TOKEN).hosts, "a heartbeat")
-    assert stop_job(store, JOB_ID, 60, requires_agents=False) == expected_step
-    assert agent.get_summary(75)["committed_step"] == expected_step
+    assert stop_job(store, JOB_ID, 60, requires_agents=False) is None
+    assert agent.get_summary(75)["committed_step"] is None
     assert read_committed_step(harness, "a") == 4
+    commit_id = read_latest_head(harness.state_directory).commit_id
+    assert commit_id in start_control_command(harness, etcd, "status").wait_for_exit().stdout
 
 
-@pytest.mark.parametrize("is_backup_upgraded", [False, True])
-def test_stop_of_a_job_without_a_history_id_reports_a_later_step_than_the_backup(
-    harness, etcd, store, is_backup_upgraded
-):
-    harness.write_job(8)
-    harness.start_agent("a", etcd, 1, "--set=training.max_steps=4").wait_for_exit()
-    head = replace(read_latest_head(harness.state_directory), history_id="")
-    delete_history_ids(harness)
-    backup = head if is_backup_upgraded else read_latest_head(harness.state_directory)
+def test_later_head_without_a_run_id_is_listed_and_not_matched_with_a_backup(harness, etcd, store):
+    harness.write_job(12)
+    harness.start_agent("a", etcd, 1, "--set=training.max_steps=8").wait_for_exit()
+    delete_run_ids(harness)
     delete_records(etcd)
-    harness.start_agent("a", etcd, 1).wait_for_exit()
-    delete_records(etcd)
-    key = JobMetadata(store, JOB_ID).state_prefix + "head"
-    store.transact({}, {key: msgspec.json.encode(backup)})
-    harness.start_agent("a", etcd, 2)
-    wait_until(lambda: harness.read_events("coordinator_elected")[2:], "the third election")
-    wait_until(lambda: fetch_status(store, JOB_ID, TOKEN).hosts, "a heartbeat")
-    assert stop_job(store, JOB_ID, 60, requires_agents=False) == 8
-
-
-NO_START_TIME = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the manifest has the start time in 0.4.0"
-)
-
-
-@pytest.mark.parametrize("has_manifest", [True, pytest.param(False, marks=NO_START_TIME)])
-def test_stop_reports_the_step_of_a_released_head_on_a_host_that_joined_after_the_backup(
-    harness, etcd, store, has_manifest
-):
-    harness.write_job(8)
-    harness.start_agent("a", etcd, 1).wait_for_exit()
-    delete_history_ids(harness)
-    delete_records(etcd)
-    # The event log of the host has no commit of step 3.
-    backup = replace(read_latest_head(harness.state_directory), sequence=1, step=3)
-    if not has_manifest:
-        for path in harness.state_directory.rglob("*-manifest-*"):
-            path.unlink()
-    key = JobMetadata(store, JOB_ID).state_prefix + "head"
-    store.transact({}, {key: msgspec.json.encode(backup)})
-    harness.start_agent("a", etcd, 2)
-    wait_until(lambda: harness.read_events("coordinator_elected")[1:], "the second election")
-    wait_until(lambda: fetch_status(store, JOB_ID, TOKEN).hosts, "a heartbeat")
-    assert stop_job(store, JOB_ID, 60, requires_agents=False) == 8
-
-
-@pytest.mark.parametrize(
-    ("start_time", "stored_start_time", "logged_digests", "expected"),
-    [
-        (10, 10, {}, True),
-        (15, 10, {}, False),
-        (None, None, {4: "job"}, True),
-        (15, None, {4: "other"}, False),
-        (10, None, {}, True),
-        (25, None, {}, False),
-        (None, None, {}, False),
-    ],
-)
-def test_heads_without_a_history_id_need_evidence_of_one_run(
-    start_time, stored_start_time, logged_digests, expected
-):
-    stored = replace(
-        build_head("", 1, 4), time=20, start_time=stored_start_time, model_digest="job"
+    backup = build_released_head("", sequence=1, step=3)
+    store.transact(
+        {}, {JobMetadata(store, JOB_ID).state_prefix + "head": msgspec.json.encode(backup)}
     )
-    head = replace(build_head("", 2, 8), time=30, start_time=start_time)
-    assert is_same_run(head, stored, logged_digests) == expected
+    harness.start_agent("a", etcd, 1).wait_for_exit(2)
+    stop = start_control_command(harness, etcd, "stop").wait_for_exit()
+    assert "min_committed_step = 3" in " ".join(stop.stderr.split())
+    assert [disk.step for disk in fetch_status(store, JOB_ID, TOKEN).disks] == [8]
+    resume_from_disk(harness, etcd)
+    harness.check_result(harness.start_agent("a", etcd, 1))
+    assert harness.read_events("training_started")[-1]["step"] == 8

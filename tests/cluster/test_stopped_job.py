@@ -11,7 +11,7 @@ import pytest
 
 from shardembed.cluster.agent import stopped_job
 from shardembed.cluster.agent.stopped_job import DeferredRefusal
-from shardembed.cluster.common.job_metadata import JobMetadata, JobState, MemberRecord
+from shardembed.cluster.common.job_metadata import AgentRecord, JobMetadata, JobState, MemberRecord
 from shardembed.cluster.common.messages import Heartbeat
 from shardembed.cluster.common.settings import Timeouts
 from shardembed.cluster.coordinator.absent_holders import AbsentHolders
@@ -47,10 +47,8 @@ def raise_generation(metadata, addresses):
     return metadata.raise_generation(MEMBER, *arguments)[0]
 
 
-def register_expired_agent(metadata, name, address):
-    lease = metadata.store.grant_lease(600)
-    metadata.register_member(MemberRecord(name, address, name, name), lease)
-    metadata.store.revoke_lease(lease)
+def register_expired_agent(metadata, name, address, has_commit_files=True):
+    metadata.store_agent_record(AgentRecord(name, address, name, name, has_commit_files))
 
 
 @pytest.mark.parametrize("role", ["first member", "second member", "spare"])
@@ -72,25 +70,25 @@ def test_agent_without_a_lease_defers_the_refusal_while_its_port_is_open(metadat
     assert refusal.convert_outcome(Outcome(exit_status=75)).exit_status == 4
 
 
-def build_refusal_with_silent_agent(metadata, monkeypatch, member_addresses):
+def build_refusal_with_silent_agent(metadata, monkeypatch, member_addresses, has_commit_files=True):
     """The machine of the recorded agent at silent:1 answers no probe."""
     monkeypatch.setattr(stopped_job, "probe_ports", lambda addresses, _: [None] * len(addresses))
     raise_generation(metadata, member_addresses)
-    register_expired_agent(metadata, "silent", "silent:1")
+    register_expired_agent(metadata, "silent", "silent:1", has_commit_files)
     metadata.request_stop()
     host = SimpleNamespace(member=MEMBER, settings=SimpleNamespace(job_id="j"), timeouts=Timeouts())
     return DeferredRefusal(host, metadata)
 
 
-def test_member_that_may_be_cut_off_defers_the_refusal(metadata, monkeypatch):
-    refusal = build_refusal_with_silent_agent(metadata, monkeypatch, ["silent:1"])
+@pytest.mark.parametrize("member_address", ["silent:1", MEMBER.address])
+def test_silent_agent_with_files_defers_the_refusal(metadata, monkeypatch, member_address):
+    refusal = build_refusal_with_silent_agent(metadata, monkeypatch, [member_address])
     refusal.admit_agent(metadata.read_state())
     assert refusal.convert_outcome(Outcome(exit_status=75)).exit_status == 4
 
 
-@pytest.mark.xfail(strict=True, reason="an agent's record does not show whether it has any file")
 def test_vanished_spare_without_files_does_not_defer_the_refusal(metadata, monkeypatch):
-    refusal = build_refusal_with_silent_agent(metadata, monkeypatch, [MEMBER.address])
+    refusal = build_refusal_with_silent_agent(metadata, monkeypatch, [MEMBER.address], False)
     with pytest.raises(JobStoppedError):
         refusal.admit_agent(metadata.read_state())
 
@@ -109,6 +107,8 @@ def test_record_of_an_expired_agent_lasts_until_a_later_generation_commits(metad
         metadata.publish_record(generation, "reported_head", cluster.head, threading.Event())
 
     metadata.register_member(MEMBER, metadata.store.grant_lease(600))
+    record = AgentRecord("a", "a:1", "a", "restarted")
+    metadata.store_agent_record(record)
     register_expired_agent(metadata, "paused", "paused:1")
     snapshots = []
     with CheckpointCluster(tmp_path) as cluster:
@@ -117,7 +117,7 @@ def test_record_of_an_expired_agent_lasts_until_a_later_generation_commits(metad
             wait_until(lambda: len(snapshots) > 1, "two snapshots")
             assert len(metadata.list_recorded_agents()) == 2
             commit_generation()
-            wait_until(lambda: list(metadata.list_recorded_agents()) == [MEMBER], "the deletion")
+            wait_until(lambda: metadata.list_recorded_agents() == [record], "the deletion")
 
 
 @pytest.mark.parametrize(("connected_count", "is_restorable"), [(1, False), (3, True)])

@@ -10,6 +10,7 @@ import pytest
 
 from shardembed.checkpoint.reader import open_commit
 from shardembed.export.directory import ExportDirectory
+from tests.support.checkpoints import read_latest_head
 from tests.support.clusters import JobHarness, wait_until
 from tests.support.etcd import start_etcd
 
@@ -26,6 +27,14 @@ def test_standby_stores_the_unrecorded_settings(tmp_path):
         options += ("--set=training.epochs=50", "--set=commit.interval_steps=4")
         harness.add_step_delay()
         agents = [harness.start_agent(f"host-{index}", etcd, 5, *options) for index in range(5)]
+        harness.wait_for_event("waiting", lambda event: "--from-commit" in event["reason"])
+        options = (
+            "--job-id",
+            "local",
+            "--from-commit",
+            read_latest_head(harness.state_directory).commit_id,
+        )
+        harness.start_command("resume", "--etcd", etcd.urls[0], *options).wait_for_exit()
         harness.wait_for_event("generation_adopted")
         harness.faults.release("delay")
         wait_until(lambda: all(agent.process.poll() is not None for agent in agents), "the exits")

@@ -28,7 +28,7 @@ import shardembed
 from shardembed.config.loader import load_job
 from shardembed.export.serving.serving_model import ServingModel
 from shardembed.reference.trainer import run_reference
-from tests.cluster.test_runs_without_history_id import delete_history_ids
+from tests.cluster.test_runs_without_id import delete_run_ids
 from tests.support.clusters import JobHarness
 
 COMMITTED_DIGESTS = {
@@ -212,12 +212,13 @@ def test_released_job_moves_to_a_url_and_replaces_no_other_run_there(release, ve
     url = release.directory / "url"
     with contextlib.closing(JobHarness(release.directory / "other")) as other:
         other.job_path = release.job_path
+        other.use_released_job_id()
         options = ("--set=training.max_steps=5", "--set=commit.interval_steps=1")
         other.start_train(1, *options).wait_for_exit()
-        delete_history_ids(other)
+        delete_run_ids(other)
         other.start_train(1, *options, f"--set=commit.url={url}").wait_for_exit()
     refusal = release.start_train(1, f"--set=commit.url={url}").wait_for_exit(2).stderr
-    assert ("another last step" if version == "0.3.0" else "of another run") in refusal
+    assert "of another run" in refusal
     for step_count in (4, 6):
         options = (f"--set=commit.url={url}-own", f"--set=training.max_steps={step_count}")
         summary = release.start_train(1, *options).get_summary()

@@ -151,12 +151,14 @@ class FaultInjector:
         host.send_signal(signal.SIGCONT)
         self.testbed.wait_for_commit()
 
-    def restart_all_hosts(self):
+    def restart_all_hosts(self, is_etcd_emptied=False):
         """Resume on a random host count that lacks at most two disks, then add the others."""
         testbed, start_time = self.testbed, time.time()
         missing_count = self.rng.randint(0, min(2, len(testbed.hosts) - REDUNDANT_HOST_COUNT))
         missing = self.rng.sample(testbed.hosts, missing_count)
         testbed.start_agents([host for host in testbed.hosts if host not in missing])
+        if is_etcd_emptied and self.get_commit_url() is None:
+            testbed.resume_from_latest_commit(len(testbed.hosts) - missing_count)
         testbed.wait_for_recovery(start_time)
         testbed.start_agents(missing)
 

@@ -230,4 +230,6 @@ class LocationScenarios(DirectedScenarios):
                 lambda: testbed.record.list_events("coordinator_elected", fault_time), "an election"
             )
             testbed.start_agents(new_hosts)
+            if self.get_commit_url() is None:
+                testbed.resume_from_latest_commit(len(hosts))
         testbed.wait_for_members(testbed.hosts, fault_time)

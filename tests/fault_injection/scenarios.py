@@ -493,7 +493,7 @@ class Scenarios(FaultInjector):
             for member in testbed.etcd_members:
                 shutil.rmtree(member.directory / "data")
             testbed.start_etcd_members(testbed.etcd_members)
-        self.restart_all_hosts()
+        self.restart_all_hosts(is_etcd_emptied)
 
     @register_scenario(0)
     def lose_three_hosts(self):

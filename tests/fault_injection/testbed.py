@@ -242,6 +242,24 @@ class Testbed:
         command = ["etcdctl", f"--endpoints={member.url}", "get", "--print-value-only", key]
         return json.loads(run_command(*member.network_prefix, *command))["step"]
 
+    def resume_from_latest_commit(self, agent_count):
+        """What an operator does after etcd was emptied while no agent ran, without `commit.url`."""
+        member, prefix = self.get_etcd_leader(), "/shardembed/fault-injection/agents/"
+
+        def have_all_agents_started():
+            command = ["etcdctl", f"--endpoints={member.url}", "get", "--keys-only", "--prefix"]
+            keys = run_command(*member.network_prefix, *command, prefix).split()
+            return len(keys) == agent_count
+
+        def run_job_command(*arguments):
+            command = [*member.network_prefix, sys.executable, "-m", "shardembed", *arguments]
+            return run_command(*command, "--etcd", member.url, "--job-id", "fault-injection")
+
+        self.wait_until(have_all_agents_started, "the records of all disks")
+        disks = json.loads(run_job_command("status", "--json"))["disks"]
+        disk = max(disks, key=lambda disk: (disk["step"], disk["commit_time"]))
+        run_job_command("resume", "--from-commit", disk["commit_id"])
+
     def list_workers(self, host):
         """Return the worker processes that `host` has reported and that are alive."""
         pids = {event["pid"] for event in self.record.list_events("worker_started", host=host.name)}

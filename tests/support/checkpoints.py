@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import secrets
 import shutil
 from pathlib import Path
 
@@ -10,7 +11,8 @@ import numpy as np
 from shardembed import faults
 from shardembed.checkpoint.coordinator import CommitCoordinator
 from shardembed.checkpoint.host import HostCheckpointer
-from shardembed.checkpoint.reader import find_head, find_stores
+from shardembed.checkpoint.inspection import verify_commit
+from shardembed.checkpoint.reader import find_head, find_stores, open_commit
 from shardembed.checkpoint.redundancy.retention import get_head_name
 from shardembed.config.job import (
     CommitConfig,
@@ -176,7 +178,7 @@ class CheckpointCluster:
         self.head = None
         self.generation = 0
         self.fence = None
-        self.cluster_state, self.origin_hash = b"attachment", ""
+        self.cluster_state, self.run_id = b"attachment", secrets.token_hex(8)
         self.step = 0
         self.model = Model(self.layouts)
         self.committed_model = self.model.copy()
@@ -275,8 +277,9 @@ class CheckpointCluster:
     def swap_head(self):
         """Wait for the snapshot's files, write the manifest and pass the commit point."""
         self.host_commits = [future.result() for future in self.futures]
+        self.run_id = self.head.run_id if self.head else self.run_id
         self.head = self.coordinator.write_manifest(
-            self.host_commits, self.job, DENSE_LAYOUT, self.cluster_state, self.origin_hash
+            self.host_commits, self.job, DENSE_LAYOUT, self.cluster_state, self.run_id
         )
         self.committed_model = self.models[self.head] = self.snapshot_model
         assert self.head.model_digest == self.committed_model.get_digest()
@@ -307,3 +310,12 @@ def flip_byte(path, offset):
 
 def read_latest_head(location, job_id=None):
     return find_head(find_stores(location), job_id)
+
+
+def check_commit(directories, head):
+    with open_commit(list(map(str, directories))) as commit:
+        assert (commit.head, verify_commit(commit)["model_digest"]) == (head, head.model_digest)
+
+
+def read_files(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import psutil
 
+from shardembed.cluster.agent.state_directory import LOCAL_JOB_ID, load_disk_id
 from shardembed.config.loader import load_job
 from tests.support.cluster_faults import FaultRules
 from tests.support.jobs import write_job
@@ -106,6 +107,11 @@ class JobHarness:
         self.job_path.symlink_to("/proc/self/mem")
         yield
         saved_path.replace(self.job_path)
+
+    def use_released_job_id(self):
+        """Before release 0.5.0, all `train` jobs that began without `commit.url` had one ID."""
+        self.state_directory.mkdir(parents=True)
+        load_disk_id(self.state_directory, LOCAL_JOB_ID)
 
     def start_command(self, *arguments, environment=None, command_prefix=()):
         environment = (

@@ -57,8 +57,8 @@ class PieceIndex:
 def build_piece_index(
     inventories: Iterable[Inventory], shared_sizes: Mapping[str, int]
 ) -> PieceIndex:
-    """Index the pieces that the agents serve, also from archives, and those at `commit.url`."""
-    listings = {each.address: each.archived_files | each.files for each in inventories}
+    """Index the pieces of the agents and those at `commit.url`."""
+    listings = {each.address: each.files for each in inventories}
     return PieceIndex([*listings.items(), (SHARED_ADDRESS, shared_sizes)])
 
 

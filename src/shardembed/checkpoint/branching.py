@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import secrets
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -22,7 +23,6 @@ from shardembed.checkpoint.format.records import (
     StoredFile,
     encode_record,
 )
-from shardembed.checkpoint.histories import create_history_id, get_origin_hash
 from shardembed.checkpoint.reader import StoredCommit, check_readable
 from shardembed.checkpoint.redundancy.retention import select_job_files, write_head
 from shardembed.checkpoint.redundancy.stripes import MAX_TRANSFER_BYTES
@@ -89,5 +89,7 @@ def write_copy(commit: StoredCommit, store: ManagedFileStore, job_id: str, job: 
     names = {file.pieces[-1].name for file in (manifest, *(each.file for each in segments))}
     if deleted_names := names - store.list_files().keys():
         raise FileNotFoundError(f"{min(deleted_names)} was deleted during the copy")
-    history_id = create_history_id(get_origin_hash(commit.head))
-    write_head(store, replace(commit.head, job_id=job_id, manifest=manifest, history_id=history_id))
+    run_id = secrets.token_hex(8)
+    write_head(
+        store, replace(commit.head, job_id=job_id, manifest=manifest, run_id=run_id, ancestry=())
+    )

@@ -1,6 +1,7 @@
 """The coordinator's side of commits and restores, for one generation."""
 
 import contextlib
+import secrets
 import time
 from collections.abc import Callable, Sequence
 
@@ -32,7 +33,6 @@ from shardembed.checkpoint.format.records import (
     encode_record,
     get_next_sequence,
 )
-from shardembed.checkpoint.histories import create_history_id, is_other_history
 from shardembed.checkpoint.host import HEAD_METHOD, START_METHOD, VIEW_METHOD, HostCheckpointer
 from shardembed.checkpoint.reader import check_readable, read_manifest
 from shardembed.checkpoint.redundancy.remote import WRITE_TIMEOUT_SECONDS, DiskResult
@@ -47,11 +47,11 @@ from shardembed.checkpoint.shared_location import check_mount, find_mount, list_
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_job
 from shardembed.errors import PeerError
-from shardembed.export.provenance import decode_provenance
 from shardembed.faults import reach_fault_point
 from shardembed.models.layout import DenseLayout
 from shardembed.numerics.digest import format_digest
 from shardembed.redundancy.groups import assign_groups
+from shardembed.replication.heads import extend_ancestry, is_conflicting
 from shardembed.storage.plan import Plan
 from shardembed.storage.slots import has_relocation
 from shardembed.system.cancellation import Cancellation
@@ -90,12 +90,13 @@ class CommitCoordinator:
         self.is_redundant = False
         self._checkpointer = checkpointer
         self._fence = fence
+        self._nonce = secrets.token_hex(8)  # In the ancestry of its commits.
         self._on_stored = on_stored
         # False while `commit.url` lacks a file of `head`, which only the next commit puts there.
         self._is_head_stored = False
         self._logged_step = max((each.logged_step for each in inventories), default=-1)
         inventories = [
-            replace(each, files={}) if is_other_history(each.head, head) else each
+            replace(each, files={}) if is_conflicting(each.head, head) else each
             for each in inventories
         ]
         self._cancellation = cancellation or Cancellation()
@@ -137,15 +138,12 @@ class CommitCoordinator:
         self._set_members(generation, plan, member_addresses)
         if self.manifest:
             self.manifest = self._repair.drop_surplus_copies(self.manifest)
-        piece_names = frozenset(piece.name for file in self.list_files() for piece in file.pieces)
         failures = self._call_agents(
             START_METHOD,
             lambda address: GenerationStart(
                 instance_id=self._inventories[address].instance_id,
                 generation=generation,
                 head=self.head,
-                is_unrelated=self._inventories[address].is_unrelated,
-                unarchived_files=piece_names & set(self._inventories[address].archived_files),
             ),
         )
         if self._shared_store:
@@ -199,8 +197,7 @@ class CommitCoordinator:
         job: Job,
         dense_layout: DenseLayout,
         cluster_state: bytes,
-        origin_hash: str = "",
-        settings_hash: str = "",
+        run_id: str,
     ) -> CommitHead:
         """Store the manifest of the members' `commits`. Return the head to compare and swap."""
         sequence, progress = get_next_sequence(self.head), commits[0].progress
@@ -228,7 +225,6 @@ class CommitCoordinator:
             failure_domains=self._domains,
         )
         self._check_shared_segments(segments)
-        provenance = decode_provenance(cluster_state)
         head = CommitHead(
             job_id=self._checkpointer.job_id,
             sequence=sequence,
@@ -239,11 +235,10 @@ class CommitCoordinator:
             time=time.time(),
             manifest=self._write_manifest_file(sequence, encode_record(manifest)),
             host_count=len(self._members),
-            history_id=self.head.history_id if self.head else create_history_id(origin_hash),
+            run_id=run_id,
+            ancestry=extend_ancestry(self.head, self._nonce),
             shared_mount=find_mount(self._shared_store),
             commit_url=manifest.job.commit.url,
-            start_time=provenance.start_time if provenance else None,
-            settings_hash=settings_hash,
         )
         self._proposal = head, manifest, assignments
         return head

@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.checkpoint.committer import HostCommitter
+from shardembed.checkpoint.directory import CommitDirectory
 from shardembed.checkpoint.early_segments import CommitRequest, EarlySegment
 from shardembed.checkpoint.errors import (
     CommitUnavailableError,
@@ -30,13 +31,6 @@ from shardembed.checkpoint.format.records import (
     Inventory,
     Segment,
     get_next_sequence,
-    select_latest_head,
-)
-from shardembed.checkpoint.histories import (
-    ArchiveRequest,
-    ArchivingDirectory,
-    archive_history,
-    is_other_history,
 )
 from shardembed.checkpoint.kernel_loading import load_checkpoint_kernels
 from shardembed.checkpoint.local_snapshots import (
@@ -83,10 +77,17 @@ from shardembed.checkpoint.snapshot.buffer_sizes import get_resident_bytes
 from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.config.job import CommitConfig
 from shardembed.config.progress import TrainingProgress
+from shardembed.config.run_record import RunRecord
 from shardembed.config.tables import DENSE_TABLE_NAME
 from shardembed.errors import AbortedError, PeerError
 from shardembed.export.rows import RowChunk
 from shardembed.redundancy.groups import RedundancyGroup
+from shardembed.replication.heads import (
+    build_run_record,
+    is_conflicting,
+    is_location_usable,
+    select_latest_head,
+)
 from shardembed.storage.commit_sizes import (
     MIN_SNAPSHOT_BYTES,
     get_snapshot_budget,
@@ -108,7 +109,6 @@ from shardembed.transport.server import Server
 START_METHOD = "checkpoint.start"
 HEAD_METHOD = "checkpoint.head"
 VIEW_METHOD = "checkpoint.view"
-ARCHIVE_METHOD = "checkpoint.archive"
 
 
 class HostCheckpointer:
@@ -133,12 +133,13 @@ class HostCheckpointer:
         self.job_id = job_id
         self.job_tag = get_job_tag(job_id)
         self.confirmed_head: CommitHead | None = None
-        self.reported_step = self.logged_step = -1  # See `Inventory`.
-        self.head_step = -1  # Of the latest head on this disk, known without a read.
-        # Gets the head of another history, and the directory that now has its files.
-        self.on_archived: Callable[[CommitHead, Path], object] = lambda head, path: None
+        # See `Inventory`.
+        self.run: RunRecord | None = None
+        self.reported_run_id = ""
+        self.reported_step = self.logged_step = -1
+        self.before_accepting_files: Callable[[], None] = lambda: None
         self.cancellation = Cancellation()
-        self._directory = ArchivingDirectory(Path(state_directory) / COMMIT_DIRECTORY_NAME)
+        self._directory = CommitDirectory(Path(state_directory) / COMMIT_DIRECTORY_NAME)
         shared_store = open_store(config.url) if config.url else None
         if shared_store:
             check_separate_location(shared_store, Path(state_directory))
@@ -167,7 +168,6 @@ class HostCheckpointer:
             self.job_tag, self.locations, self.maintainer, self._count_activity
         )
         register_method(server, COPY_METHOD, CopyRequest, self._handle_copy)
-        register_method(server, ARCHIVE_METHOD, ArchiveRequest, self._handle_archive)
         register_method(server, INVENTORY_METHOD, type(None), lambda _: self.get_inventory())
         register_bulk_method(server, FILE_METHOD, FileRequest, self._service.handle_request)
         register_method(server, START_METHOD, GenerationStart, self._handle_start)
@@ -214,7 +214,6 @@ class HostCheckpointer:
         try:
             sizes = self._directory.list_files()
             head = select_latest_head(read_heads(self._directory, sizes, self.job_tag))
-            self.head_step = head.step if head else -1
         except OSError as error:
             read_error = f"{self.locations.address}: {error}"
         names = select_job_files(sizes, self.job_tag)
@@ -229,8 +228,15 @@ class HostCheckpointer:
             failure_domain=self._failure_domain,
             reported_step=max(self.reported_step, self.logged_step),
             logged_step=self.logged_step,
-            archived_files=self._directory.list_archived_files(self.job_tag),
+            reported_run_id=self.reported_run_id,
+            run=self.run,
         )
+
+    def join_run(self, run: RunRecord) -> None:
+        """The reported steps of another run are no lower bound for `run`."""
+        if run.run_id != self.reported_run_id:
+            self.reported_step, self.reported_run_id = -1, run.run_id
+        self.run = run
 
     def replace_shared_store(self, store: ManagedFileStore) -> "HostCheckpointer":
         """Return a copy for reads of commits, which reads `commit.url` through `store`."""
@@ -606,6 +612,10 @@ class HostCheckpointer:
             self._sent_bytes += sent_bytes
 
     def _handle_start(self, start: GenerationStart) -> DiskResult:
+        own_head = self.get_inventory().head
+        if is_conflicting(own_head, start.head):
+            raise PeerError(f"{self.locations.address} has the commits of another run")
+        self.before_accepting_files()
         with self._lock:
             if start.instance_id != self._instance_id:
                 raise PeerError(f"the agent at {self.locations.address} has been restarted")
@@ -614,49 +624,20 @@ class HostCheckpointer:
             self._generation, self._view = start.generation, None
         self._service.set_generation(start.generation)
         self._all_to_all.set_generation(start.generation)
-        own_head = self.get_inventory().head
-        if own_head and (start.is_unrelated or is_other_history(own_head, start.head)):
-            self._archive_history(own_head)
-            # The steps of another job are no lower bound for this one.
-            step = start.head.step if start.head else -1
-            self.reported_step = min(self.reported_step, step)
-            self.logged_step = -1
         with contextlib.suppress(OSError):  # The next confirmed commit deletes them too.
             sequence = get_next_sequence(start.head)
             delete_abandoned_files(self._directory, self.job_tag, sequence, start.generation)
         had_head = start.head == own_head  # Then a full disk is no obstacle.
         result = self._store_head(start.head)
-        self._directory.link_archived_files(start.unarchived_files)
         return DiskResult() if had_head else result
 
-    def _archive_history(self, head: CommitHead) -> None:
-        """Make this host like one with an empty disk, but keep the files of `head`."""
-        self.maintainer.wait_for_deletions()  # They would take later files for obsolete ones.
-        self.maintainer.set_referenced_files({}, True)
-        self.discard_rows()
-        self.confirmed_head, self.head_step = None, -1
-        try:
-            self.on_archived(head, archive_history(self._directory, head))
-        except OSError as error:
-            raise PeerError(f"cannot move the commit files of another history: {error}") from error
-
-    def _handle_archive(self, request: ArchiveRequest) -> DiskResult:
-        # The history of a generation that has included this host is not an abandoned one.
-        if self._generation < 0 and self.get_inventory().head == request.head:
-            self._archive_history(request.head)
-            if request.is_unrelated:
-                self.reported_step = self.logged_step = -1
-        return DiskResult()
-
     def _handle_copy(self, request: CopyRequest) -> CopyResult:
-        own_head, head = self.get_inventory().head, request.head
-        if own_head and head and is_other_history(own_head, head):
-            # No generation may start before a hand-over ends, so it cannot be left to archive.
-            # The history of a generation that has included this host is not an abandoned one.
-            if own_head.step > head.step or self._generation >= 0:
-                message = f"{self.locations.address} has the commits of another history of this job"
+        if head := request.head:
+            run = self.run or build_run_record(head)
+            if not is_location_usable(self.get_inventory().head, self.logged_step, run, head):
+                message = f"{self.locations.address} has the commits of another run"
                 return CopyResult(error_message=message)
-            self._archive_history(own_head)
+        self.before_accepting_files()
         return self.piece_copier.handle_request(request)
 
     def _handle_head(self, head: CommitHead) -> DiskResult:
@@ -667,7 +648,6 @@ class HostCheckpointer:
         if head:
             try:
                 write_head(self._directory, head)
-                self.head_step = head.step
             except OSError as error:
                 return DiskResult(f"{self.locations.address}: {error}")
         return DiskResult()

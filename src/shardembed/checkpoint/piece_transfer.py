@@ -3,15 +3,14 @@
 import contextlib
 import time
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from typing import Any
 
 from msgspec.structs import replace
 
 from shardembed.checkpoint.assignment import PieceIndex
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, CommitHead, Inventory, StoredFile
-from shardembed.checkpoint.histories import ArchiveRequest, is_other_history
-from shardembed.checkpoint.host import ARCHIVE_METHOD, HostCheckpointer
+from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.checkpoint.redundancy.copy_planning import CopyPlanner, get_piece_key
 from shardembed.checkpoint.redundancy.piece_copier import (
     COPY_METHOD,
@@ -20,9 +19,9 @@ from shardembed.checkpoint.redundancy.piece_copier import (
     CopyResult,
     PieceCopy,
 )
-from shardembed.checkpoint.redundancy.remote import WRITE_TIMEOUT_SECONDS, DiskResult
 from shardembed.errors import PeerError
 from shardembed.faults import reach_fault_point
+from shardembed.replication.heads import is_conflicting
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import map_in_threads, start_thread
 from shardembed.transport.methods import call_method
@@ -62,7 +61,6 @@ class PieceTransfer:
         # Why each of these leaving addresses cannot be read.
         self._source_errors: dict[str, str] = {}
         self._busy_addresses: list[str] = []
-        self._omission_reasons: list[str] = []
         self._blocked_addresses: Collection[str] = ()
         self._slow_addresses: Collection[str] = ()
         self._overdue_addresses: set[str] = set()  # The slow ones that `_send_requests` has found.
@@ -99,29 +97,6 @@ class PieceTransfer:
         replies = map_in_threads(fetch_inventory, addresses, THREAD_COUNT, self._cancellation)
         self.inventories = {inventory.address: inventory for inventory in filter(None, replies)}
 
-    def archive_histories(self, heads: Mapping[str, CommitHead], is_unrelated: bool) -> None:
-        """Make the agents, by address, archive their `heads`. `inventories` show the result."""
-
-        def archive_history(address: str) -> None:
-            request = ArchiveRequest(heads[address], is_unrelated)
-            try:
-                self._call_agent(
-                    address, ARCHIVE_METHOD, request, DiskResult, WRITE_TIMEOUT_SECONDS
-                )
-            except PeerError as error:
-                self.receiver_errors.setdefault(address, str(error))
-
-        if heads:
-            map_in_threads(archive_history, heads, THREAD_COUNT, self._cancellation)
-            self.collect_inventories()
-
-    def omit_agent(self, address: str, reason: str) -> None:
-        """From now on, the agent is neither a source nor a receiver."""
-        self.remaining_addresses = [each for each in self.remaining_addresses if each != address]
-        self._leaving_addresses.discard(address)
-        self._omission_reasons.append(reason)
-        del self.inventories[address]
-
     def retain_files(self, sequence: int) -> None:
         """Make `inventories` show only what the remaining hosts keep until a later commit."""
         self._send_requests(dict.fromkeys(self._receivers, CopyRequest([], [], None, sequence)))
@@ -140,7 +115,7 @@ class PieceTransfer:
         The copies precede the checks, since the notice may end. See `CopyPlanner.protect_files`.
         """
         while True:
-            planner = self._create_planner(head, is_urgent=not tolerates_loss, files=files)
+            planner = self._create_planner(head, is_urgent=not tolerates_loss)
             is_readable = planner.protect_files(files, tolerates_loss)
             if self._send_copies(planner, head, sequence, is_urgent=not tolerates_loss):
                 continue
@@ -200,7 +175,7 @@ class PieceTransfer:
 
     def describe_errors(self) -> str:
         errors = [*self.receiver_errors.values(), *self._source_errors.values()]
-        return "; ".join([*errors, *self._omission_reasons]) or "pieces are corrupt"
+        return "; ".join(errors) or "pieces are corrupt"
 
     def stop_receivers(self) -> None:
         """End the copies that are still running after a cancellation."""
@@ -222,29 +197,13 @@ class PieceTransfer:
         is_blocked = address in blocked and address in self.remaining_addresses
         return is_blocked and any(each not in blocked for each in self._receivers)
 
-    def _create_planner(
-        self, head: CommitHead | None, is_urgent: bool = False, files: Sequence[StoredFile] = ()
-    ) -> CopyPlanner:
-        """The pieces of `files` in the archives of leaving hosts are sources too."""
+    def _create_planner(self, head: CommitHead | None, is_urgent: bool = False) -> CopyPlanner:
         slow_addresses = self._overdue_addresses.union(self._slow_addresses)
         fast_receivers = [a for a in self._receivers if a not in slow_addresses]
         receivers = fast_receivers if is_urgent and fast_receivers else self._receivers
         listings = self._list_intact_pieces(head)
-        for piece in self._list_archived_sources(files):
-            listings.setdefault(piece.source_address, {}).setdefault(piece.name, piece.size)
         domains = {address: each.failure_domain for address, each in self.inventories.items()}
         return CopyPlanner(listings, self._leaving_addresses, receivers, domains)
-
-    def _list_archived_sources(self, files: Sequence[StoredFile]) -> set[PieceCopy]:
-        pieces = {
-            PieceCopy(name, size, address)
-            for address, inventory in self.inventories.items()
-            if inventory.archived_files
-            and address in self._leaving_addresses
-            and address not in self._source_errors
-            for name, size in inventory.archived_files.items() & list_piece_keys(files)
-        }
-        return pieces - self._unreadable_copies
 
     def _send_copies(
         self, planner: CopyPlanner, head: CommitHead | None, sequence: int, is_urgent: bool = False
@@ -345,7 +304,7 @@ class PieceTransfer:
         return list(pieces - self._verified_copies - self._unreadable_copies)
 
     def _list_intact_pieces(self, head: CommitHead | None) -> dict[str, dict[str, int]]:
-        """Omit other histories: on a receiver, their sequences would make `head` look outdated."""
+        """Omit other runs: on a receiver, their sequences would make `head` look outdated."""
         listings = {
             address: {
                 name: size
@@ -353,7 +312,7 @@ class PieceTransfer:
                 if PieceCopy(name, size, address) not in self._unreadable_copies
             }
             for address, inventory in self.inventories.items()
-            if address not in self._source_errors and not is_other_history(inventory.head, head)
+            if address not in self._source_errors and not is_conflicting(inventory.head, head)
         }
         return listings | {SHARED_ADDRESS: self._checkpointer.list_shared_files()}
 

@@ -19,9 +19,7 @@ from shardembed.checkpoint.format.records import (
     Manifest,
     StoredFile,
     decode_record,
-    select_latest_head,
 )
-from shardembed.checkpoint.histories import has_other_start, is_other_history
 from shardembed.checkpoint.object_store import open_store
 from shardembed.checkpoint.open_files import retain_open_files
 from shardembed.checkpoint.redundancy.file_reader import FileReader
@@ -36,6 +34,8 @@ from shardembed.checkpoint.redundancy.retention import (
 from shardembed.checkpoint.redundancy.tolerance import describe_missing_pieces, is_readable
 from shardembed.config.tables import TableLayout, build_table_layouts
 from shardembed.errors import InvalidInputError
+from shardembed.export.provenance import decode_provenance
+from shardembed.replication.heads import is_conflicting, is_ordered, select_latest_head
 from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME, IDENTITY_FILE_NAME
 
 ALL_SEQUENCES = 2**62
@@ -207,13 +207,17 @@ def find_latest_commit(stores: Sequence[ManagedFileStore], job_id: str | None) -
 
 
 def is_other_run(stores: Sequence[ManagedFileStore], other: CommitHead, head: CommitHead) -> bool:
-    """Like `is_other_history`, but use the manifests in `stores` if neither head has an ID."""
-    return is_other_history(other, head) or has_other_start(
-        other, head, lambda each: StoredCommit(stores, each).manifest
-    )
+    """Like `is_conflicting`. Without a `run_id`, the manifests may have the start of each run."""
+    start_times = set()
+    for each in () if (other.run_id and head.run_id) or other == head else (other, head):
+        with contextlib.suppress(CommitUnavailableError):
+            if provenance := decode_provenance(StoredCommit(stores, each).manifest.cluster_state):
+                start_times.add(provenance.start_time)
+    has_order = is_ordered(other, head) or is_ordered(head, other)
+    return is_conflicting(other, head) or not has_order or len(start_times) > 1
 
 
-def check_single_history(stores: Sequence[ManagedFileStore], head: CommitHead) -> None:
+def check_single_run(stores: Sequence[ManagedFileStore], head: CommitHead) -> None:
     """Raise InvalidInputError if a store has the commit of a run that `head` does not continue."""
     heads = {}
     for store in stores:
@@ -295,7 +299,7 @@ def open_commit(locations: Sequence[str], job_id: str | None = None) -> Iterator
     with contextlib.ExitStack() as stack:
         with contextlib.ExitStack() as search_stack:
             stores = pin_stores(sources, stack, search_stack)
-            check_single_history(stores, find_commit())
+            check_single_run(stores, find_commit())
             head = find_commit()
             if url := find_commit_url(stores, head):
                 url_source = open_store(url)

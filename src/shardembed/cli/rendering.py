@@ -2,7 +2,7 @@
 
 import datetime
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from types import TracebackType
 from typing import Self
 
@@ -14,7 +14,7 @@ from rich.text import Text
 
 from shardembed.cli.console import error_console
 from shardembed.models.evaluation_result import METRIC_TITLES, LabelMetrics
-from shardembed.telemetry.status import HostStatus, JobStatus
+from shardembed.telemetry.status import DiskStatus, HostStatus, JobStatus
 
 PLAIN_LINE_INTERVAL_SECONDS = 10
 MAX_HOST_ROW_COUNT = 32
@@ -156,6 +156,17 @@ def render_metrics(key_title: str, results: Mapping[int, Mapping[str, LabelMetri
     return table
 
 
+def render_disks(disks: Sequence[DiskStatus]) -> Table:
+    table = Table(
+        "Disk of", Column("Commit", no_wrap=True), "Step", "Last exit", box=None, pad_edge=False
+    )
+    for disk in disks:
+        last_exit = "" if disk.exit_status is None else f"{disk.exit_status}: {disk.exit_reason}"
+        step = "" if disk.step is None else f"{disk.step:,}"
+        table.add_row(Text(disk.name), disk.commit_id, step, Text(last_exit))
+    return table
+
+
 def render_status(status: JobStatus) -> RenderableType:
     summary = Table.grid(
         Column(style="bold", no_wrap=True), Column(overflow="fold"), padding=(0, 2)
@@ -167,6 +178,8 @@ def render_status(status: JobStatus) -> RenderableType:
         parts += ["", render_metrics("Step", evaluations)]
     if status.hosts:
         parts += ["", render_hosts(status.hosts, status.slow_hosts)]
+    if status.disks:
+        parts += ["", render_disks(status.disks)]
     return Group(*parts)
 
 

@@ -41,11 +41,18 @@ def run_stop(
     from shardembed.launcher import control
 
     check_job_location(state_directory, etcd, job_id)
+    is_confirmed = True
     if state_directory:
         step = control.stop_local_job(state_directory, timeout)
     else:
         assert etcd and job_id
         store = open_etcd(etcd, etcd_ca, etcd_certificate, etcd_key, etcd_user)
         step = control.stop_job(store, job_id, timeout, requires_agents=False)
+        is_confirmed = control.is_stop_confirmed(store, job_id)
     position = "No step is committed" if step is None else f"Step {step} is committed"
+    if not is_confirmed:
+        position += (
+            f" according to etcd (min_committed_step = {step or 0}). No coordinator has confirmed "
+            "it, and after a loss or restore of etcd the hosts can have a later step"
+        )
     error_console.print(f"The job has stopped. {position}.")

@@ -2,12 +2,18 @@
 
 import contextlib
 import time
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 import msgspec
 
 from shardembed.cluster.agent.state_directory import describe_full_disk, describe_read_only_disk
-from shardembed.cluster.common.job_metadata import JobMetadata, JobState
+from shardembed.cluster.common.job_metadata import (
+    AgentRecord,
+    JobMetadata,
+    JobState,
+    check_unpublished,
+)
 from shardembed.cluster.common.rpc import call_control_method
 from shardembed.cluster.coordinator.port_probes import (
     SILENT_AGENT_SECONDS,
@@ -20,7 +26,13 @@ from shardembed.launcher.stop_request import stop_launcher
 from shardembed.metadata.embedded import EmbeddedStore
 from shardembed.metadata.store import MetadataStore
 from shardembed.telemetry.outcome import RESUME_ADVICE, Outcome
-from shardembed.telemetry.status import STATUS_FILE_NAME, JobStatus, Phase, read_latest_status
+from shardembed.telemetry.status import (
+    STATUS_FILE_NAME,
+    DiskStatus,
+    JobStatus,
+    Phase,
+    read_latest_status,
+)
 from shardembed.transport.rpc import RpcClient
 
 STALE_STATUS_SECONDS = 15.0
@@ -76,23 +88,59 @@ def read_directory_status(state_directory: Path) -> JobStatus:
 
 def read_existing_state(metadata: JobMetadata) -> JobState:
     state = metadata.read_state()
-    if not any(state.revisions.values()):
+    if not (any(state.revisions.values()) or metadata.list_agent_records()):
         raise InvalidJobError(f"etcd has no job with --job-id {metadata.job_id!r}.")
     return state
 
 
+def describe_disks(records: Iterable[AgentRecord]) -> tuple[DiskStatus, ...]:
+    return tuple(
+        DiskStatus(
+            name=each.name,
+            commit_id=each.head.commit_id if each.head else None,
+            step=each.head.step if each.head else None,
+            commit_time=each.head.time if each.head else None,
+            exit_status=each.exit_status,
+            exit_reason=each.exit_reason,
+        )
+        for each in sorted(records, key=lambda each: each.name)
+        if each.head or each.has_failed
+    )
+
+
+def find_last_failure(records: Mapping[AgentRecord, int], state: JobState) -> AgentRecord | None:
+    """Return the last agent to exit, if it has failed and the job has no final outcome."""
+    if state.outcome and state.outcome.phase != "stopped":
+        return None
+    last = max(records, key=records.__getitem__, default=None)
+    have_all_exited = all(each.exit_status is not None for each in records)
+    return last if last and last.has_failed and have_all_exited else None
+
+
 def fetch_status(store: MetadataStore, job_id: str, token: str | None) -> JobStatus:
-    """Ask the coordinator. Without one, describe the job from its records."""
     metadata = JobMetadata(store, job_id)
+    records = metadata.list_agent_records()
+    status = fetch_job_status(metadata, records, token)
+    return msgspec.structs.replace(status, disks=describe_disks(records))
+
+
+def fetch_job_status(
+    metadata: JobMetadata, records: Mapping[AgentRecord, int], token: str | None
+) -> JobStatus:
+    """Ask the coordinator. Without one, describe the job from its records."""
+    job_id = metadata.job_id
     reasons = metadata.list_startup_waits()
     state = metadata.read_state() if reasons else read_existing_state(metadata)
     phase: Phase = "waiting"
     waiting_for = reasons[0] if reasons else "agents"
     if state.outcome and not reasons:
         phase, waiting_for = state.outcome.phase, state.outcome.message
+    if not reasons and (agent := find_last_failure(records, state)):
+        phase, waiting_for = "failed", f"{agent.name}: {agent.exit_reason}"
     if state.is_stop_requested and phase != "finished":
         phase, waiting_for = "stopped", f"The job was stopped. {RESUME_ADVICE}"
-    if coordinator := state.coordinator:
+    exited_ids = {each.agent_id for each in records if each.exit_status is not None}
+    if (coordinator := state.coordinator) and coordinator.agent_id not in exited_ids:
         try:
             with contextlib.closing(RpcClient(job_id, token)) as client:
                 address = coordinator.address
@@ -107,7 +155,9 @@ def fetch_status(store: MetadataStore, job_id: str, token: str | None) -> JobSta
             phase = "waiting"
             waiting_for = f"unknown, because the coordinator does not answer: {error}"
     status = build_stored_status(job_id, state)
-    return msgspec.structs.replace(status, phase=phase, waiting_for=waiting_for)
+    return msgspec.structs.replace(
+        status, phase=phase, waiting_for=waiting_for, min_committed_step=status.committed_step
+    )
 
 
 def build_stored_status(job_id: str, state: JobState) -> JobStatus:
@@ -115,6 +165,7 @@ def build_stored_status(job_id: str, state: JobState) -> JobStatus:
     head = state.reported_head
     status = JobStatus(
         job_id=job_id,
+        run_id=state.run.run_id if state.run else "",
         time=time.time(),
         generation=state.generation.number if state.generation else 0,
         step=head.step if head else 0,
@@ -126,25 +177,11 @@ def build_stored_status(job_id: str, state: JobState) -> JobStatus:
     if state.outcome and state.outcome.phase == "stopped" and (summary := state.outcome.summary):
         step, digest = summary.committed_step, summary.model_digest
         return status.keep_latest_commit(
-            JobStatus(job_id=job_id, time=0, committed_step=step, model_digest=digest)
+            msgspec.structs.replace(
+                status, committed_step=step, commit_time=None, model_digest=digest
+            )
         )
     return status
-
-
-def check_unpublished(state: JobState) -> None:
-    """Raise an error if the run has ended between the start of a swap and the job's outcome."""
-    head, exported = state.head, state.exported_head
-    if head and exported and head.model_digest == exported.model_digest:
-        raise ShardembedError(
-            f"The job has stopped, but had begun to publish its model {head.model_digest} of step "
-            f"{head.step} before the stop took effect. `shardembed rollback --list` shows whether "
-            "the output has it."
-        )
-
-
-def get_stopped_step(job_id: str, state: JobState) -> int | None:
-    check_unpublished(state)
-    return build_stored_status(job_id, state).committed_step
 
 
 def stop_job(
@@ -166,7 +203,7 @@ def stop_job(
     metadata.request_stop()
     # With a mistyped ID, the intended job still trains. `stop` and `resume` write these records.
     record_names = {name for name, revision in state.revisions.items() if revision}
-    if record_names <= {"stop", "superseded"} and not has_agents:
+    if record_names <= {"stop", "superseded"} and not (has_agents or metadata.list_agent_records()):
         raise ShardembedError(
             f"The job {job_id!r} has no running agent, and etcd has no earlier run of it. Check "
             "--job-id. The stop is stored: agents with this ID exit with status 4 until "
@@ -186,13 +223,13 @@ def stop_job(
             if is_new or not metadata.list_startup_waits():  # Those agents will read the request.
                 check_stopped(state.outcome, is_new)
             if not are_members_cut_off(metadata, unconfirmed_addresses):
-                return get_stopped_step(job_id, state)
+                return build_stored_status(job_id, state).committed_step
         is_running = True if members else is_generation_running(state)
         now = time.monotonic()
         contact_time = now if is_running else contact_time
         is_overdue = now - start_time >= timeout or now - contact_time >= SILENT_AGENT_SECONDS
         if is_running is False and (is_overdue or not is_agent_listening(metadata)):
-            return get_stopped_step(job_id, state)
+            return build_stored_status(job_id, state).committed_step
         if is_overdue:
             if members:
                 raise ShardembedError(f"The job {job_id!r} has not stopped after {timeout:g} s.")
@@ -264,3 +301,29 @@ def resume_job(store: MetadataStore, job_id: str) -> bool:
     if is_stopped := read_existing_state(metadata).is_stop_requested:
         metadata.clear_stop_request()
     return is_stopped
+
+
+def is_stop_confirmed(store: MetadataStore, job_id: str) -> bool:
+    """Return whether a coordinator of the job's run has answered the stop request."""
+    state = JobMetadata(store, job_id).read_state()
+    return state.run is not None and state.revisions["outcome"] > state.revisions["stop"]
+
+
+def resume_from_commit(store: MetadataStore, job_id: str, commit_id: str) -> int:
+    """Continue the commit of a disk in a new run, and return its step."""
+    metadata = JobMetadata(store, job_id)
+    while True:
+        state = read_existing_state(metadata)
+        heads = [state.head, *(each.head for each in metadata.list_agent_records())]
+        head = next((each for each in heads if each and each.commit_id == commit_id), None)
+        if head is None:
+            raise InvalidJobError(
+                f"No agent of the job {job_id!r} has reported the commit {commit_id!r}. Start an "
+                "agent with its state directory. `shardembed status` then lists it."
+            )
+        if state.run and metadata.list_members():
+            raise InvalidJobError(
+                f"The job {job_id!r} has a run with running agents. Run `shardembed stop` first."
+            )
+        if metadata.replace_run(state, head):
+            return head.step

@@ -3,7 +3,6 @@
 import contextlib
 import os
 import re
-import secrets
 import socket
 import threading
 import time
@@ -15,7 +14,7 @@ from shardembed.checkpoint.errors import CommitUnavailableError
 from shardembed.checkpoint.fencing import RunToken, acquire_run_token
 from shardembed.checkpoint.files import ManagedFileStore
 from shardembed.checkpoint.format.names import HEAD_LABEL, get_job_tag
-from shardembed.checkpoint.format.records import CommitHead, Manifest, select_latest_head
+from shardembed.checkpoint.format.records import CommitHead, Manifest
 from shardembed.checkpoint.object_store import open_store
 from shardembed.checkpoint.reader import (
     ALL_SEQUENCES,
@@ -26,7 +25,7 @@ from shardembed.checkpoint.reader import (
     list_store,
 )
 from shardembed.checkpoint.redundancy.retention import list_committed_job_tags, select_job_files
-from shardembed.cluster.agent.state_directory import LOCAL_JOB_ID
+from shardembed.cluster.agent.state_directory import create_local_job_id
 from shardembed.cluster.common.cluster_state import decode_cluster_state
 from shardembed.cluster.common.identity import hash_value
 from shardembed.cluster.common.resume import (
@@ -48,6 +47,7 @@ from shardembed.export.lineage import read_published_index
 from shardembed.export.quality_gate import describe_inactive_gate
 from shardembed.models.layout import PROBE_KEY, ModelDescription
 from shardembed.outages import is_outage
+from shardembed.replication.heads import select_latest_head
 from shardembed.system.arena import Arena
 from shardembed.workers.pool import WorkerPool
 
@@ -77,7 +77,7 @@ def list_shared_heads(store: ManagedFileStore) -> dict[str, CommitHead]:
     return {
         job_id: head
         for job_id, head in heads.items()
-        if head.history_id or get_job_tag(job_id) in job_tags
+        if head.run_id or get_job_tag(job_id) in job_tags
     }
 
 
@@ -240,77 +240,32 @@ def read_intact_commits(
     return commits
 
 
-def describe_conflict(
-    job: Job, stores: Sequence[ManagedFileStore], head: CommitHead, own_head: CommitHead | None
-) -> str | None:
-    """Return why a state directory with `own_head` must not replace `head` at `commit.url`."""
-    is_obsolete = select_latest_head([head, own_head]) != head
-    try:
-        manifest = StoredCommit(stores, head).manifest
-    except CommitUnavailableError as error:
-        if is_outage(error) or not is_obsolete:
-            raise
-        return None
-    if difference := find_difference(job, manifest):
-        return f"other settings or input. Restore those, or use another commit.url. {difference}"
-    if is_obsolete or head == own_head or has_same_end(job, manifest):
-        return None
-    if own_head and has_run_identity(stores, own_head):
-        return None
-    return (
-        "a job with another last step. Use another commit.url, or a new state directory to "
-        "continue a copy of that job's commit."
-    )
+def list_committed_job_ids(location: str | Path) -> list[str]:
+    """Commit files name their job too, in case the identity files are lost."""
+    return list(list_latest_heads(find_stores(location)))
 
 
-def has_run_identity(stores: Sequence[ManagedFileStore], head: CommitHead) -> bool:
-    """Return False for a commit before 0.4.0, whose run `select_restored_head` cannot identify."""
-    commits = () if head.history_id else read_intact_commits(stores, [head]).values()
-    return all(decode_cluster_state(commit.manifest).provenance for commit in commits)
-
-
-def choose_job_id(
-    job: Job,
-    url: str,
-    state_directory: Path,
-    stored_job_id: str | None,
-    cores: Sequence[int] = (),
-    stored_head: CommitHead | None = None,
-) -> str:
+def choose_job_id(job: Job, url: str, cores: Sequence[int] = ()) -> str:
     """A new state directory continues the commits of the same settings, input and code.
 
-    `cores` are those of a pinned host. `stored_head` is that of the directory's metadata store.
+    `cores` are those of a pinned host.
     """
-    local_stores, shared_store = find_stores(state_directory), open_store(url)
-    stores = [*local_stores, shared_store]
-    # Commit files name their job too, in case the identity files are lost.
-    job_id = stored_job_id or next(iter(list_latest_heads(local_stores)), None)
-    if job_id not in (None, LOCAL_JOB_ID):
-        return job_id
-    with contextlib.closing(CommitPin([shared_store], ALL_SEQUENCES)):  # Other jobs may be running.
-        names = list_store(shared_store)  # Before the heads, which another job may be writing.
-        heads = list_shared_heads(shared_store)
-        if job_id is None:
-            commits = read_intact_commits(stores, heads.values())
-            commit = find_resumable_commit(job, commits.values(), cores)
-            if commit and has_same_end(job, commit.manifest):
-                return commit.head.job_id
-            # Only its manifest shows whether a job is the one to resume.
-            if lost_ids := heads.keys() - commits.keys():
-                job_tag, defect = get_job_tag(min(lost_ids)), "manifest is missing or unreadable"
-                raise build_incomplete_job_error(shared_store, job_tag, defect)
-            check_heads_exist(shared_store, names)
-            job_id = f"{LOCAL_JOB_ID}-{secrets.token_hex(6)}"
-            if commit:
-                copy_commit(commit, shared_store, job_id, job)
-        elif job_id in heads:
-            own_heads = [stored_head, list_latest_heads(local_stores).get(job_id)]
-            own_head = select_latest_head(own_heads)
-            if conflict := describe_conflict(job, stores, heads[job_id], own_head):
-                raise InvalidJobError(
-                    f"commit.url {url} has commits with the ID {job_id!r} of {state_directory}, "
-                    f"but of {conflict}"
-                )
+    store = open_store(url)
+    with contextlib.closing(CommitPin([store], ALL_SEQUENCES)):  # Other jobs may be running.
+        names = list_store(store)  # Before the heads, which another job may be writing.
+        heads = list_shared_heads(store)
+        commits = read_intact_commits([store], heads.values())
+        commit = find_resumable_commit(job, commits.values(), cores)
+        if commit and has_same_end(job, commit.manifest):
+            return commit.head.job_id
+        # Only its manifest shows whether a job is the one to resume.
+        if lost_ids := heads.keys() - commits.keys():
+            job_tag, defect = get_job_tag(min(lost_ids)), "manifest is missing or unreadable"
+            raise build_incomplete_job_error(store, job_tag, defect)
+        check_heads_exist(store, names)
+        job_id = create_local_job_id()
+        if commit:
+            copy_commit(commit, store, job_id, job)
     return job_id
 
 

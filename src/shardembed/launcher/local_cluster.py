@@ -12,12 +12,12 @@ from pathlib import Path
 
 from msgspec import Struct, structs
 
-from shardembed.checkpoint.format.records import CommitHead
 from shardembed.cluster.agent.signals import catch_stop_signals
 from shardembed.cluster.agent.startup_status import report_startup_waits, serve_startup_metrics
 from shardembed.cluster.agent.state_directory import (
     LOCAL_JOB_ID,
     check_directory_kind,
+    create_local_job_id,
     describe_full_disk,
     describe_read_only_disk,
     load_disk_id,
@@ -75,10 +75,19 @@ def read_job_id(state_directory: Path) -> str | None:
     return None
 
 
-def read_stored_head(state_directory: Path) -> CommitHead | None:
-    """Return the head of LOCAL_JOB_ID in the metadata store, which outlives the hosts' disks."""
+def check_shared_job_id(url: str, state_directory: Path) -> None:
+    """Without a commit of its own, a job of an earlier release would continue any with its ID."""
+    from shardembed.launcher.job_ids import list_committed_job_ids
+
     with contextlib.closing(EmbeddedStore(state_directory / METADATA_FILE_NAME)) as store:
-        return JobMetadata(store, LOCAL_JOB_ID).read_state().head
+        run = JobMetadata(store, LOCAL_JOB_ID).read_state().run
+    if not (
+        run or list_committed_job_ids(state_directory)
+    ) and LOCAL_JOB_ID in list_committed_job_ids(url):
+        raise InvalidJobError(
+            f"{state_directory} has no commit, and commit.url {url} has a job with its ID "
+            f"{LOCAL_JOB_ID!r}. Use a new state directory."
+        )
 
 
 def acquire_job_id(
@@ -86,16 +95,20 @@ def acquire_job_id(
 ) -> tuple[str, tuple[int, str] | None]:
     """Return the job ID, reserved until `stack` closes, and the run's token at `commit.url`."""
     job_id, run_token = read_job_id(state_directory), None
-    if job.commit.url:
+    if job_id is None and list_host_directories(state_directory):
+        from shardembed.launcher.job_ids import list_committed_job_ids
+
+        job_id = min(list_committed_job_ids(state_directory), default=None)
+    if url := job.commit.url:
         from shardembed.launcher.job_ids import JobLease, choose_job_id
 
-        head = read_stored_head(state_directory) if job_id == LOCAL_JOB_ID else None
-        job_id = choose_job_id(job, job.commit.url, state_directory, job_id, cores, head)
-        run_token = stack.enter_context(
-            JobLease(job.commit.url, job_id, state_directory).acquire_lease()
-        )
-    load_disk_id(state_directory, job_id or LOCAL_JOB_ID)
-    return job_id or LOCAL_JOB_ID, run_token
+        if job_id == LOCAL_JOB_ID:
+            check_shared_job_id(url, state_directory)
+        job_id = job_id or choose_job_id(job, url, cores)
+        run_token = stack.enter_context(JobLease(url, job_id, state_directory).acquire_lease())
+    job_id = job_id or create_local_job_id()
+    load_disk_id(state_directory, job_id)
+    return job_id, run_token
 
 
 def assign_cores(cluster: LocalCluster) -> list[tuple[int, ...]]:
@@ -327,7 +340,7 @@ def run_local_cluster(
 
         retry_arguments = (cluster.timeouts.wait_seconds, report_wait, stop_requested)
         directory = cluster.state_directory
-        initial_job_id = "" if job.commit.url else LOCAL_JOB_ID  # The URL decides it.
+        initial_job_id = read_job_id(directory) or ""
         try:
             with (
                 serve_startup_metrics(cluster.metrics_address, initial_job_id),

@@ -157,6 +157,8 @@ class RowSkippedEvent(Event, frozen=True):
 
 
 class HistoryArchivedEvent(Event, frozen=True):
+    """Only in the logs of release 0.4.1."""
+
     step: int
     path: str
 

@@ -71,8 +71,7 @@ class Outcome(Struct, frozen=True, kw_only=True):
     def applies_to(self, fingerprints: tuple[str, ...] | None) -> bool:
         """`fingerprints` are an agent's, with and without its `[warm_start]`.
 
-        They are None while it starts. An agent without workers has the `job_file_fingerprint` of
-        its `Host`, and none once it has seen the job train.
+        They are None while it starts. An agent without workers has none: it only serves files.
         """
         refused = set(self.refused_fingerprints)
         return not refused or not refused.isdisjoint(fingerprints or ())

@@ -54,8 +54,20 @@ class HostStatus(Struct, frozen=True, kw_only=True):
     failure_domain: str | None = None
 
 
+class DiskStatus(Struct, frozen=True, kw_only=True):
+    """A state directory whose agent has failed, or whose commit the job's run does not continue."""
+
+    name: str  # Of its latest agent.
+    commit_id: str | None
+    step: int | None
+    commit_time: float | None
+    exit_status: int | None
+    exit_reason: str
+
+
 class JobStatus(Struct, frozen=True, kw_only=True):
     job_id: str
+    run_id: str = ""  # Empty until the job has a run.
     # Unix seconds at which the coordinator produced this record.
     time: float
     phase: Phase = "waiting"
@@ -86,19 +98,25 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     stragglers: tuple[Straggler, ...] = ()
     # All hosts on the coordinator. Other agents have only the hosts with the longest own time.
     hosts: tuple[HostStatus, ...] = ()
+    # Only `status --etcd` sets these. Without a coordinator, `committed_step` is a lower bound.
+    disks: tuple[DiskStatus, ...] = ()
+    min_committed_step: int | None = None
 
     @property
     def has_ended(self) -> bool:
         return self.phase in ("finished", "stopped", "failed")
 
     def keep_latest_commit(self, other: "JobStatus") -> "JobStatus":
-        """Return this status with the commit of `other`, if that one is later."""
+        """Return this status with the commit of `other`, if that is a later one of its run."""
+        if self.run_id not in ("", other.run_id):
+            return self
         if other.committed_step is None or (
             self.committed_step is not None and self.committed_step >= other.committed_step
         ):
             return self
         return msgspec.structs.replace(
             self,
+            run_id=other.run_id,
             step=max(self.step, other.committed_step),
             committed_step=other.committed_step,
             commit_time=other.commit_time,

@@ -4,14 +4,17 @@ from collections.abc import Iterable, Sequence
 from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
+import xxhash
 from msgspec import Meta, Struct, field
 
 from shardembed.checkpoint.errors import CorruptFileError
 from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress, migrate_progress
+from shardembed.config.run_record import RunRecord
 from shardembed.config.stored_job import migrate_job
 from shardembed.models.layout import DenseLayout
 from shardembed.redundancy.groups import RedundancyGroup
+from shardembed.replication.heads import Ancestry
 from shardembed.storage.plan import Plan
 
 Count = Annotated[int, Meta(ge=0)]
@@ -131,16 +134,20 @@ class CommitHead(Struct, frozen=True, kw_only=True):
     time: float
     manifest: StoredFile
     host_count: Count = 0  # The members that made the commit. 0 before release 0.4.0.
-    # From `create_history_id` for a job's first commit, and inherited. Empty before release 0.4.1.
-    history_id: str = ""
+    run_id: str = field(default="", name="history_id")  # Empty if the run began before 0.4.1.
+    ancestry: Ancestry = ()  # It ends with this commit. Empty before release 0.5.0.
     # If `commit.url` is a directory: its path, and the mount point that it had on the coordinator.
     shared_mount: tuple[str, str] | None = None
     # `commit.url` as in the manifest, which may be only there. None before release 0.4.1.
     commit_url: str | None = None
-    # `Provenance.start_time`, for a run without a `history_id`. None before release 0.4.1.
+    # Only release 0.4.1 has set these two.
     start_time: float | None = None
-    # From `hash_fixed_settings`, for reports before a generation. Empty before release 0.4.1.
     settings_hash: str = ""
+
+    @property
+    def commit_id(self) -> str:
+        """The name of a manifest is unique, in every release."""
+        return xxhash.xxh3_64_hexdigest(self.manifest.name.encode())[:12]
 
 
 class Inventory(Struct, frozen=True, kw_only=True):
@@ -157,10 +164,8 @@ class Inventory(Struct, frozen=True, kw_only=True):
     # The highest step that the agent has seen reported, and that it has logged itself, or -1.
     reported_step: int = -1
     logged_step: int = -1
-    # Set by the coordinator, which has then removed the head and files: they are another job's.
-    is_unrelated: bool = False
-    # The sizes of the pieces that `archive_history` has moved. The agent serves reads of them.
-    archived_files: dict[str, int] = {}
+    reported_run_id: str = ""  # The run of `reported_step`.
+    run: RunRecord | None = None  # The one that the agent's process has read or received.
 
 
 class HostCommit(Struct, frozen=True, kw_only=True):
@@ -181,9 +186,6 @@ class GenerationStart(Struct, frozen=True, kw_only=True):
     instance_id: str
     generation: int
     head: CommitHead | None
-    is_unrelated: bool = False  # See `Inventory`. The agent must archive its files.
-    # The names in `Inventory.archived_files` that `head` references.
-    unarchived_files: frozenset[str] = frozenset()
 
 
 class HostView(Struct, frozen=True, kw_only=True):
@@ -216,16 +218,15 @@ def get_next_sequence(head: CommitHead | None) -> int:
     return head.sequence + 1 if head else 0
 
 
-def select_latest_head(heads: Iterable[CommitHead | None]) -> CommitHead | None:
-    """Sequences order only the heads of one history. Of several, the highest step counts."""
-    histories: dict[str, list[CommitHead]] = {}
-    for head in filter(None, heads):
-        histories.setdefault(head.history_id, []).append(head)
-    latest_heads = (
-        max(history, key=lambda head: (head.sequence, head.generation))
-        for history in histories.values()
-    )
-    return max(latest_heads, key=lambda head: head.step, default=None)
+def collect_reported_steps(
+    inventories: Iterable[Inventory], shared_head: CommitHead | None
+) -> dict[CommitHead, int]:
+    """Return, by head, the highest step that one of its locations has reported."""
+    steps = {shared_head: shared_head.step} if shared_head else {}
+    for inventory in inventories:
+        if inventory.head:
+            steps[inventory.head] = max(steps.get(inventory.head, -1), inventory.logged_step)
+    return steps
 
 
 def encode_record(record: object) -> bytes:

@@ -4,13 +4,13 @@ import threading
 from collections.abc import Callable
 
 from shardembed.checkpoint.coordinator import CommitCoordinator
-from shardembed.checkpoint.format.records import get_next_sequence, select_latest_head
+from shardembed.checkpoint.format.records import get_next_sequence
 from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.checkpoint.redundancy.retention import get_proven_sequence, select_job_files
 from shardembed.cluster.agent.heartbeat_client import HeartbeatClient
 from shardembed.cluster.common.host import Host
-from shardembed.cluster.coordinator.unrelated_histories import read_related_shared_head
 from shardembed.errors import RESUMABLE_EXIT_STATUS, ShardembedError
+from shardembed.replication.heads import is_ancestor
 from shardembed.telemetry.outcome import Outcome
 
 POLL_SECONDS = 2.0
@@ -22,14 +22,14 @@ def is_head_at_url(checkpointer: HostCheckpointer) -> bool:
     """Return whether `commit.url` alone restores a commit that is as new as any on this disk."""
     inventory = checkpointer.get_inventory()
     try:
-        head = read_related_shared_head(checkpointer, inventory.head, [inventory])
+        head = checkpointer.read_shared_head()
         CommitCoordinator(checkpointer, head, [])  # It raises an error if a file is missing.
     except ShardembedError:
         return False
     names = select_job_files(inventory.files, checkpointer.job_tag).values()
     return (
         head is not None
-        and select_latest_head([head, inventory.head]) == head
+        and (inventory.head is None or is_ancestor(inventory.head, head))
         and get_proven_sequence(names) < get_next_sequence(head)
     )
 

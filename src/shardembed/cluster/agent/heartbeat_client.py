@@ -56,7 +56,6 @@ class HeartbeatClient:
         self._heartbeat_due = threading.Event()
         head = host.checkpointer.get_inventory().head
         self._has_head = membership.has_head = head is not None
-        self._history_id = head.history_id if head else ""
         self._checks: HostChecks | None = None
         watch_seconds = host.timeouts.get_watch_interval(host.settings.min_host_count)
         self.location_watcher = LocationWatcher(host.checkpointer.job_tag, watch_seconds)
@@ -167,8 +166,6 @@ class HeartbeatClient:
             sequence=next(self._sequences),
             has_head=self._has_head,
             has_commit=self._membership.has_head,
-            history_id=self._history_id,
-            head_step=host.checkpointer.head_step,
             reported_commit=self._find_reported_commit(),
             disk_blocked_seconds=max(0.0, host.clock.get_time() - host.status_write_time),
             can_read_store=self._membership.can_read_store,
@@ -295,14 +292,16 @@ class HeartbeatClient:
         self.contact_time = self._host.clock.get_time()
         self._record_peers(heartbeat_response)
         checkpointer, step = self._host.checkpointer, heartbeat_response.status.committed_step
+        if heartbeat_response.run:
+            checkpointer.join_run(heartbeat_response.run)
         checkpointer.reported_step = max(checkpointer.reported_step, -1 if step is None else step)
         self._membership.report_heartbeat(is_answered=True, has_lease=heartbeat_response.has_lease)
         standby_ids, agent_id = heartbeat_response.standby_ids, self._host.member.agent_id
         self._membership.is_standby = agent_id in standby_ids
         self._membership.defers_to_standby = bool(standby_ids) and agent_id not in standby_ids
         self._membership.defers_to_minority = heartbeat_response.defers_to_minority
-        if head := checkpointer.confirmed_head:
-            self._history_id, self._membership.has_head = head.history_id, True
+        if checkpointer.confirmed_head:
+            self._membership.has_head = True
         if prepared := self._host.prepared:
             self._checks = self._checks or HostChecks(self._host, prepared)
             is_member = self.executor is not None and not self.executor.is_aborted

@@ -46,7 +46,7 @@ class OutputChecks:
 
 @contextlib.contextmanager
 def attribute_full_output(url: str, generation_number: int) -> Iterator[None]:
-    """A full output ends the job, unless only the disk below this host's mount point is full."""
+    """Distinguish a full output from a full disk below this host's mount point."""
     try:
         yield
     except OutputFullError as error:

@@ -18,7 +18,7 @@ from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME, IDENTITY_F
 from shardembed.system.durability import fsync_file
 from shardembed.telemetry.events import EVENT_FILE_NAME
 
-# The ID of a `train` job that begins without `commit.url`.
+# The prefix of the IDs of `train` jobs. Before release 0.5.0, the ID of all without `commit.url`.
 LOCAL_JOB_ID = "local"
 LOCK_FILE_NAME = "lock"
 # The processes of a run that was just killed may still be exiting.
@@ -29,6 +29,10 @@ LOCK_POLL_SECONDS = 0.05
 class DiskIdentity(Struct, frozen=True):
     job_id: str
     disk_id: str
+
+
+def create_local_job_id() -> str:
+    return f"{LOCAL_JOB_ID}-{secrets.token_hex(6)}"
 
 
 def create_private_directory(directory: Path) -> None:
@@ -96,7 +100,8 @@ def check_directory_kind(directory: Path, is_of_agent: bool) -> None:
     if is_of_agent and any(directory.glob(f"host-0/{COMMIT_DIRECTORY_NAME}/*")):
         raise InvalidJobError(
             f"{directory} has the state directories of several hosts, as that of `train` "
-            f"does. Give each agent one of them, such as {directory / 'host-0'}."
+            f"does. Give each agent one of them, such as {directory / 'host-0'}, and then run "
+            "`shardembed resume --from-commit`."
         )
     has_agent_commits = any(directory.glob(f"{COMMIT_DIRECTORY_NAME}/*-head"))
     if not is_of_agent and has_agent_commits and (directory / EVENT_FILE_NAME).exists():

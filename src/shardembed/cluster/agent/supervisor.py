@@ -4,21 +4,14 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, wait
-from pathlib import Path
 from typing import Any
 
 import msgspec
 
 from shardembed.checkpoint.format.records import CommitHead
+from shardembed.cluster.agent.agent_recorder import AgentRecorder
 from shardembed.cluster.agent.cached_files import register_check_methods
-from shardembed.cluster.agent.commit_reports import (
-    is_same_run,
-    load_reported_commit,
-    load_start_time,
-    read_logged_commits,
-    report_archive,
-    select_job_commit,
-)
+from shardembed.cluster.agent.commit_reports import load_reported_commit
 from shardembed.cluster.agent.departure import Departure
 from shardembed.cluster.agent.heartbeat_client import HeartbeatClient
 from shardembed.cluster.agent.open_step import STEP_COUNT_METHOD
@@ -49,16 +42,19 @@ from shardembed.cluster.common.messages import (
     ResultHeader,
 )
 from shardembed.cluster.common.resume import hash_warm_start
+from shardembed.cluster.common.runs import REFUSAL_METHOD, find_disk_refusal
 from shardembed.cluster.common.summary import (
     ReportedCommit,
     apply_latest_commit,
     build_summary,
+    get_reported_commit,
 )
 from shardembed.cluster.coordinator.control_loop import Coordinator
 from shardembed.cluster.coordinator.planning import Planning
-from shardembed.errors import RESUMABLE_EXIT_STATUS, PeerError
+from shardembed.errors import RESUMABLE_EXIT_STATUS, InvalidJobError, PeerError
 from shardembed.faults import reach_fault_point
 from shardembed.metadata.store import MetadataUnavailableError
+from shardembed.replication.heads import build_run_record, is_ancestor, is_head_of_run
 from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import ProgressEvent
 from shardembed.telemetry.outcome import Outcome, build_error_outcome
@@ -90,6 +86,7 @@ class Supervisor:
         self._ended = threading.Event()
         self._planning = Planning(host)
         self._coordinator: Coordinator | None = None
+        self._recorder = AgentRecorder(host, metadata)
         self._membership = Membership(
             metadata,
             host.member,
@@ -100,14 +97,15 @@ class Supervisor:
             lambda: host.prepared is not None and not self._heartbeat_client.has_storage_error,
             self._set_coordinator,
             self._set_outcome,
+            self._recorder.store_record,
         )
-        self._membership.fingerprints = None if launcher else (host.job_file_fingerprint,)
+        self._membership.fingerprints = None if launcher else ()
         self._heartbeat_client = HeartbeatClient(
             host,
             self._membership,
             self._set_outcome,
             self._reporter.describe_blocked_disk,
-            self._build_heartbeat_commit,
+            self._find_reported_commit,
         )
         self._departure = Departure(host, self._heartbeat_client, leave_requested)
         self._membership.is_outcome_refuted = self._departure.is_outcome_refuted
@@ -116,12 +114,9 @@ class Supervisor:
         self._watchdog: Watchdog | None = None
         self._checks: dict[str, Future[None]] = {}
         commit = load_reported_commit(host)
-        head = host.checkpointer.get_inventory().head
-        self._directory_head = load_start_time(head, host.directory)  # At the start.
-        self._logged_digests = {e.step: e.model_digest for e in read_logged_commits(host.events)}
-        host.checkpointer.on_archived = self._handle_archive
         self._status = JobStatus(
             job_id=host.settings.job_id,
+            run_id=host.checkpointer.reported_run_id,
             time=0,
             committed_step=commit.step if commit else None,
             commit_time=commit.time if commit else None,
@@ -134,6 +129,7 @@ class Supervisor:
         control_rpc.register_method("result", tuple[ResultHeader, bytes], self._handle_result)
         control_rpc.register_method("status", type(None), lambda _: self._serve_status())
         control_rpc.register_method(STEP_COUNT_METHOD, type(None), lambda _: self._count_steps())
+        control_rpc.register_method(REFUSAL_METHOD, str, self._refuse_disk)
         register_check_methods(host)
 
     def run(self) -> Outcome:
@@ -159,10 +155,12 @@ class Supervisor:
         wait([reports])
         outcome = self._outcome
         if outcome.summary and outcome.phase == "stopped":  # It may precede the first heartbeat.
-            summary = apply_latest_commit(outcome.summary, [self._find_reported_commit()])
+            summary = apply_latest_commit(outcome.summary, [self._find_reported_commit()], None)
             outcome = msgspec.structs.replace(outcome, summary=summary)
         self._reporter.publish_status(self._build_final_status(outcome))
-        return self._refusal.convert_outcome(outcome)
+        outcome = self._refusal.convert_outcome(outcome)
+        self._recorder.record_exit(outcome)
+        return outcome
 
     def get_status(self) -> JobStatus:
         self._status = status = self._build_status().keep_latest_commit(self._status)
@@ -258,6 +256,9 @@ class Supervisor:
         self._metadata.superseded_nonces = load_nonces(host.directory)
         state = self._read_initial_state()
         self._previous_outcome, self._initial_head = state.outcome, state.reported_head
+        if not self._join_run(state):
+            return
+        start_thread("shared-head", self._read_shared_head, state)
         # The end of a stopped job waits for the files of leaving hosts, so these still join it.
         is_refusable = not (host.settings.local_agent_count or self._leave_requested.is_set())
         if state.is_stop_requested and is_refusable:
@@ -282,6 +283,32 @@ class Supervisor:
                 host.retry_storage(lambda: self._heartbeat_client.location_watcher.start(store))
             host.prepared = prepared
             self._heartbeat_client.request_heartbeat()
+
+    def _join_run(self, state: JobState) -> bool:
+        """Return False if the stored run refuses this disk. Each generation checks it again."""
+        checkpointer, run = self._host.checkpointer, state.run
+        if run is None:
+            return True
+        # The coordinator of `train` compares all disks at once.
+        if not self._host.settings.local_agent_count and (
+            refusal := find_disk_refusal(checkpointer.get_inventory(), run, state.head)
+        ):
+            self._refuse_disk(refusal)
+            return False
+        checkpointer.join_run(run)
+        return True
+
+    def _refuse_disk(self, refusal: str) -> None:
+        """A signal does not delay this exit, because the run needs no file of the disk."""
+        self._recorder.refused_head = self._host.checkpointer.get_inventory().head
+        error = InvalidJobError(f"The state directory {self._host.directory} {refusal}")
+        self._end_agent(build_error_outcome(error, is_job_ended=False))
+
+    def _read_shared_head(self, state: JobState) -> None:
+        """For a summary before the first generation, which reports an unreadable URL itself."""
+        head = self._host.checkpointer.read_shared_head()
+        if head and (state.run is None or (state.head and is_ancestor(state.head, head))):
+            self._initial_head = head
 
     def _find_final_outcome(self, state: JobState, fingerprint: str | None) -> Outcome | None:
         """Return the stored outcome if the job is unchanged and has nothing left to publish."""
@@ -353,8 +380,6 @@ class Supervisor:
         status = self.get_status()
         if status.phase == "training":
             self._previous_outcome = None
-            if self._launcher is None:  # A later refusal is that of hosts that started later.
-                self._membership.fingerprints = ()
         if status.hosts and self.is_healthy():
             self._host.control_rpc.router.intermediaries = [each.address for each in status.hosts]
         if outcome := self._departure.find_outcome(now, self._build_signal_outcome):
@@ -402,40 +427,26 @@ class Supervisor:
         if is_stuck or self._reporter.is_disk_blocked:
             coordinator.end_term()
 
-    def _handle_archive(self, head: CommitHead, path: Path) -> None:
-        """The status keeps its highest committed step, which was that of the archived history."""
-        report_archive(self._host.events, head, path)
-        self._status = JobStatus(job_id=self._status.job_id, time=self._status.time)
-        self._directory_head = None
-
     def _find_reported_commit(self) -> ReportedCommit | None:
-        """Return the commit in the status, unless it is of another history than the job's."""
-        own_head, job_head = self._directory_head, self._initial_head
-        if own_head and job_head and own_head.history_id != job_head.history_id:
+        """Return the latest commit of the job's run. The disk alone does not identify that run."""
+        run, head = self._host.checkpointer.run, self._initial_head
+        if (run := run or (build_run_record(head) if head else None)) is None:
             return None
-        return select_job_commit(self._status, own_head, self._host)
-
-    def _build_heartbeat_commit(self) -> ReportedCommit | None:
-        """Return the reported commit, or the store's head unless both are of one run."""
-        head = self._directory_head or self._host.checkpointer.confirmed_head
-        stored = self._initial_head
-        if stored and not (head and is_same_run(head, stored, self._logged_digests)):
-            return ReportedCommit(stored.step, stored.model_digest, stored.history_id, stored.time)
-        commit = select_job_commit(self._status, head, self._host)
-        if commit and head:
-            return commit._replace(history_id=head.history_id, head_time=head.time)
-        return commit
+        commit = get_reported_commit(self._status)
+        commits = [commit] if commit and commit.run_id == run.run_id else []
+        if head and is_head_of_run(head, run):
+            commits.append(ReportedCommit(head.step, head.model_digest, run.run_id))
+        return max(commits, key=lambda each: each.step, default=None)
 
     def _build_signal_outcome(self) -> Outcome:
         """A host has no `confirmed_head` before its first generation, and a spare's may be old."""
         head = self._host.checkpointer.confirmed_head or self._initial_head
         status = self.get_status()
         summary = build_summary(head, "signal", status.recovery_count)
-        commit = select_job_commit(status, self._directory_head, self._host)
         return Outcome(
             exit_status=RESUMABLE_EXIT_STATUS,
             message="This host received a signal.",
-            summary=apply_latest_commit(summary, [commit]),
+            summary=apply_latest_commit(summary, [self._find_reported_commit()], None),
             is_job_ended=False,
         )
 

@@ -47,7 +47,12 @@ def classify_error(error: Exception, addresses: Sequence[str]) -> Failure:
     if not isinstance(error, ShardembedError):
         logger.error("Unexpected error in a generation", exc_info=error)
     if isinstance(error, OutputFullError):  # Each attempt has already freed what it could.
-        return Failure(kind="fatal", message=describe_error(error), exit_status=error.exit_status)
+        return Failure(
+            kind="unavailable",
+            message=describe_error(error),
+            exit_status=error.exit_status,
+            is_output_full=True,
+        )
     if isinstance(error, FileReadError):  # The cause may be on this host alone, such as its mount.
         is_invalid = isinstance(error, InvalidFileError)
         return Failure(

@@ -21,7 +21,6 @@ from shardembed.cluster.common.clock import ProcessClock
 from shardembed.cluster.common.identity import (
     JobIdentity,
     build_identity,
-    hash_fixed_settings,
     hash_value,
 )
 from shardembed.cluster.common.job_metadata import MemberRecord
@@ -34,7 +33,6 @@ from shardembed.cluster.common.step_recorder import StepRecorder
 from shardembed.cluster.common.training_record import TrainingRecords
 from shardembed.cluster.common.workers import Workers
 from shardembed.config.deadline import parse_deadline
-from shardembed.config.identity import describe_arithmetic
 from shardembed.config.job import Job
 from shardembed.config.progress import FileOrder
 from shardembed.config.tables import TableLayout, build_table_layouts
@@ -100,9 +98,6 @@ def load_kernels() -> None:
 class Host:
     def __init__(self, job: Job, settings: AgentSettings, disk_id: str, events: EventLog) -> None:
         self.job = job
-        # The part of `PreparedJob.fingerprint` that an agent without workers knows too.
-        self.job_file_fingerprint = hash_value(describe_arithmetic(job))
-        self.fixed_settings_hash = hash_fixed_settings(job)
         self.settings = settings
         self.events = events
         self.directory = Path(settings.state_directory)

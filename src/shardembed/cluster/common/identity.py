@@ -35,14 +35,6 @@ def hash_value(value: object) -> str:
     return xxhash.xxh3_128_hexdigest(msgspec.json.encode(value, order="sorted"))
 
 
-def hash_fixed_settings(job: Job) -> str:
-    """Hash the settings that no resume may change, as an agent without workers knows them."""
-    settings = describe_arithmetic(job)
-    # A resume may enable the first, and respell the column patterns of the second.
-    del settings["training.portable_arithmetic"], settings["data.dense_features"]
-    return hash_value(settings)[:16]
-
-
 def describe_plan_settings(job: Job) -> str:
     overrides = [(t.sharding, t.scheme, t.route, t.hot_rows) for t in job.tables]
     return hash_value((job.plan, overrides))

@@ -19,9 +19,11 @@ from msgspec.structs import replace
 
 from shardembed.checkpoint.fencing import RunToken
 from shardembed.checkpoint.format.records import CommitHead
-from shardembed.errors import AbortedError, InvalidJobError, RecoverableError
+from shardembed.config.run_record import RunRecord
+from shardembed.errors import AbortedError, InvalidJobError, RecoverableError, ShardembedError
 from shardembed.faults import reach_fault_point
 from shardembed.metadata.store import MetadataStore, MetadataUnavailableError
+from shardembed.replication.heads import build_run_record
 from shardembed.telemetry.outcome import Outcome
 
 ROOT_PREFIX = "/shardembed/"
@@ -48,6 +50,19 @@ class MemberRecord(Struct, frozen=True):
     # Random for each agent process.
     agent_id: str
     failure_domain: str | None = None
+
+
+class AgentRecord(MemberRecord, frozen=True):
+    """The latest agent of a disk. It has no lease, which a paused or cut-off agent would lose."""
+
+    has_commit_files: bool = True  # Set before the disk accepts its first file.
+    head: CommitHead | None = None  # Only if the job has no run, or has refused the disk.
+    exit_status: int | None = None  # None while the agent runs, and after it was killed.
+    exit_reason: str = ""
+
+    @property
+    def has_failed(self) -> bool:
+        return Outcome(exit_status=self.exit_status or 0).phase == "failed"
 
 
 class GenerationRecord(Struct, frozen=True):
@@ -90,6 +105,13 @@ class JobState:
     superseded_nonces: tuple[str, ...] = ()
     # The head whose export may have replaced `model.json`. The outcome of a finished job clears it.
     exported_head: CommitHead | None = None
+    run: RunRecord | None = None
+
+    @property
+    def is_publishing(self) -> bool:
+        """Whether the swap of `model.json` has begun, which a stop can then no longer prevent."""
+        head, exported = self.head, self.exported_head
+        return bool(head and exported and head.model_digest == exported.model_digest)
 
 
 @dataclass(frozen=True)
@@ -134,13 +156,13 @@ class JobMetadata:
             entry = entries.get(self.state_prefix + name)
             return msgspec.json.decode(entry.value, type=record_type) if entry else None
 
-        names = ("coordinator", "generation", "head", "superseded", *ENDING_RECORD_NAMES)
-        revisions = dict.fromkeys(names, 0)
+        names = ("coordinator", "generation", "head", "run", "exported_head", "superseded")
+        revisions = dict.fromkeys((*names, *ENDING_RECORD_NAMES), 0)
         for key, entry in entries.items():
             revisions[key.removeprefix(self.state_prefix)] = entry.revision
         head = decode_record("head", CommitHead)
-        # Releases up to 0.4.0 name no history, and report the head itself.
-        earlier_head = head if head and not head.history_id else None
+        # Releases up to 0.4.0 name no run, and report the head itself.
+        earlier_head = head if head and not head.run_id else None
         outcome = decode_record("outcome", Outcome)
         nonces = {"outcome": outcome.nonce} if outcome else {}
         if stop := entries.get(self.state_prefix + "stop"):
@@ -161,6 +183,8 @@ class JobMetadata:
             nonces,
             superseded_nonces,
             decode_record("exported_head", CommitHead),
+            # Releases before 0.5.0 store only the head.
+            decode_record("run", RunRecord) or (build_run_record(head) if head else None),
         )
 
     def delete_superseded_records(self, state: JobState) -> None:
@@ -171,14 +195,16 @@ class JobMetadata:
 
     def list_members(self) -> dict[MemberRecord, int]:
         """Return the agents whose lease is alive, with the revision of their registration."""
-        return self._list_records(self.member_prefix)
+        return self._list_records(self.member_prefix, MemberRecord)
 
-    def list_recorded_agents(self) -> dict[MemberRecord, int]:
-        """Return the agents that have registered and are not known to have exited.
+    def list_agent_records(self) -> dict[AgentRecord, int]:
+        """Return the record of each disk, with its revision."""
+        return self._list_records(self.agent_prefix, AgentRecord)
 
-        Their records have no lease, which a paused or cut-off agent would lose.
-        """
-        return self._list_records(self.agent_prefix)
+    def list_recorded_agents(self) -> list[AgentRecord]:
+        """Return the agents that have commit files and are not known to have exited."""
+        records = self.list_agent_records()
+        return [each for each in records if each.has_commit_files and each.exit_status is None]
 
     def publish_startup_wait(self, reason: str, lease: int) -> None:
         """Store why an agent cannot register yet. Only `status` and `stop` read it."""
@@ -202,15 +228,22 @@ class JobMetadata:
             if re.match(f"{ROOT_PREFIX}[^/]+/members/", key)
         }
 
-    def delete_agent_record(self, member: MemberRecord) -> None:
-        self.store.transact({}, {}, [self.agent_prefix + member.disk_id])
+    def store_agent_record(self, record: AgentRecord) -> None:
+        """The agent of a copied disk does not replace the record of the registered one."""
+        entry = self.store.get(self.member_prefix + record.disk_id)
+        member = msgspec.json.decode(entry.value, type=MemberRecord) if entry else record
+        if member.address == record.address:
+            key = self.agent_prefix + record.disk_id
+            self.store.transact({}, {key: msgspec.json.encode(record)})
 
     def delete_expired_agents(self) -> None:
-        """Delete the records of the agents without a lease. One that returns registers again."""
-        agents, members = self.list_recorded_agents(), self.list_members()
-        for agent in agents.keys() - members.keys():
-            key = self.agent_prefix + agent.disk_id
-            self.store.transact({key: agents[agent]}, {}, [key])
+        """Delete the records of the agents without a lease, except those of refused disks."""
+        agents = self.list_agent_records()
+        agent_ids = {member.agent_id for member in self.list_members()}
+        for agent, revision in agents.items():
+            if agent.agent_id not in agent_ids and not (agent.head and agent.has_failed):
+                key = self.agent_prefix + agent.disk_id
+                self.store.transact({key: revision}, {}, [key])
 
     def register_member(self, member: MemberRecord, lease: int) -> MemberRecord | None:
         """Register `member`, or return the agent at another address that has its disk ID."""
@@ -223,7 +256,6 @@ class JobMetadata:
             comparisons = {key: entry.revision if entry else 0}
             value = msgspec.json.encode(member)
             if self.store.transact(comparisons, {key: value}, lease=lease):
-                self.store.transact({}, {self.agent_prefix + member.disk_id: value})
                 return None
 
     def remove_member(self, name: str) -> None:
@@ -244,8 +276,24 @@ class JobMetadata:
         self._transact("resignation", state, ("coordinator",), {}, ("coordinator",))
 
     def request_stop(self) -> None:
-        while not self._transact("stop", self.read_state(), (), {"stop": secrets.token_hex(8)}):
-            pass
+        """Of this transaction and that of `begin_publication`, only the first succeeds."""
+        while True:
+            check_unpublished(state := self.read_state())
+            if self._transact("stop", state, ("exported_head",), {"stop": secrets.token_hex(8)}):
+                return
+
+    def replace_run(self, state: JobState, head: CommitHead) -> bool:
+        """Continue from `head` in a new run, unless the run or head of `state` has changed."""
+        run = RunRecord(
+            run_id=secrets.token_hex(8),
+            base_commit_id=head.commit_id,
+            includes_unidentified_heads=True,
+        )
+        puts: dict[str, object] = {"run": run, "head": head, "reported_head": head}
+        if state.generation:
+            puts["generation"] = replace(state.generation, nonce=secrets.token_hex(8))
+        deletes = ("outcome", "stop", "exported_head")
+        return self._transact("new_run", state, ("run", "head", "generation"), puts, deletes)
 
     def clear_stop_request(self) -> None:
         while not self._transact("resume", self.read_state(), (), {}, ("stop",)):
@@ -357,14 +405,14 @@ class JobMetadata:
     def publish_record(
         self,
         generation: GenerationRecord,
-        name: Literal["reported_head", "run_token"],
-        record: CommitHead | RunToken,
+        name: Literal["reported_head", "run_token", "run"],
+        record: CommitHead | RunToken | RunRecord,
         aborted: threading.Event,
     ) -> None:
         """Store a record, unless `generation` has been replaced."""
         while True:
             state = self.check_generation(generation, aborted)
-            if name in state.revisions and getattr(state, name) == record:
+            if state.revisions.get(name) and getattr(state, name) == record:
                 return
             if self._try_transaction(name, state, ("generation",), {name: record}):
                 return
@@ -401,9 +449,9 @@ class JobMetadata:
             puts["generation"] = replace(state.generation, term=state.generation.term + 1)
         return self._try_transaction("outcome", state, ("coordinator", "generation"), puts, deletes)
 
-    def _list_records(self, prefix: str) -> dict[MemberRecord, int]:
+    def _list_records(self, prefix: str, record_type: type[Record]) -> dict[Record, int]:
         return {
-            msgspec.json.decode(entry.value, type=MemberRecord): entry.revision
+            msgspec.json.decode(entry.value, type=record_type): entry.revision
             for entry in self.store.list_prefix(prefix).values()
         }
 
@@ -480,6 +528,15 @@ def list_agent_addresses(agents: Iterable[MemberRecord], state: JobState) -> dic
 def check_stop_request(state: JobState) -> None:
     if state.is_stop_requested:
         raise AbortedError("a stop was requested")
+
+
+def check_unpublished(state: JobState) -> None:
+    if state.is_publishing and (head := state.head):
+        raise ShardembedError(
+            f"The job cannot be stopped, because it has begun to publish its model "
+            f"{head.model_digest} of step {head.step}. Its agents complete that, also after a "
+            "restart. `shardembed rollback` then withdraws the model."
+        )
 
 
 def check_coordinator(state: JobState, member: MemberRecord) -> None:

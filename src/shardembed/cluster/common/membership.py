@@ -60,6 +60,7 @@ class Membership:
         is_ready: Callable[[], bool],
         on_coordinator: Callable[[MemberRecord | None], None],
         on_outcome: Callable[[Outcome], None],
+        store_agent_record: Callable[[bool], None] = lambda is_forced: None,
     ) -> None:
         self._metadata = metadata
         self._member = member
@@ -70,6 +71,7 @@ class Membership:
         self._is_ready = is_ready
         self._on_coordinator = on_coordinator
         self._on_outcome = on_outcome
+        self._store_agent_record = store_agent_record
         self._lease: int | None = None
         self._renewal_time = time.monotonic()
         self._previous_outcome: Outcome | None = None
@@ -160,7 +162,6 @@ class Membership:
         if self._lease is not None and self.has_lease:
             with contextlib.suppress(RecoverableError):
                 self._metadata.store.revoke_lease(self._lease)
-                self._metadata.delete_agent_record(self._member)
 
     def _run_loop(self, iteration: Callable[[], None]) -> None:
         while not self._closed.is_set():
@@ -184,6 +185,7 @@ class Membership:
             self._register_member(self._lease)
         self._renewal_time = request_time
         self.last_error = ""
+        self._store_agent_record(False)
         self._closed.wait(self._lease_seconds / RENEWALS_PER_LEASE)
 
     def _register_member(self, lease: int) -> int:
@@ -201,6 +203,7 @@ class Membership:
             # etcd lengthens a lease to 1.5 times its election timeout.
             lease_seconds = max(lease_seconds, self._metadata.store.renew_lease(lease))
             read_time = time.monotonic()
+        self._store_agent_record(True)
         return lease
 
     def _follow_coordinator(self) -> None:

@@ -12,6 +12,7 @@ from shardembed.cluster.common.job_metadata import GenerationRecord, MemberRecor
 from shardembed.cluster.common.summary import ReportedCommit
 from shardembed.config.id_rules import UnrecordedSettings
 from shardembed.config.progress import TrainingProgress
+from shardembed.config.run_record import RunRecord
 from shardembed.data.invalid_rows import SkippedSample
 from shardembed.data.read_errors import FileKey
 from shardembed.models.metrics import EvaluationResult
@@ -38,6 +39,7 @@ class Failure(Struct, frozen=True, kw_only=True):
     # Of the job, if the failure ends it.
     exit_status: int = 1
     is_input_error: bool = False
+    is_output_full: bool = False  # It may be full for the reporting host alone, as with a quota.
     peer_address: str | None = None
     # The host on whose disk a commit failed.
     disk_address: str | None = None
@@ -59,8 +61,6 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     # Whether the state directory had a commit when the agent started.
     has_head: bool = False
     has_commit: bool = False  # The same, or whether it has confirmed one since.
-    history_id: str = ""  # Of the latest such commit.
-    head_step: int = -1  # Of the latest head in the state directory.
     reported_commit: ReportedCommit | None = None  # A restored metadata store may lack it.
     disk_blocked_seconds: float = 0.0  # The duration of the running write of the status file.
     # Whether a recent read succeeded. An agent reads only if a reply's `has_lease` is false.
@@ -137,6 +137,7 @@ class HeartbeatResponse(Struct, frozen=True, kw_only=True):
     """The reply to a heartbeat."""
 
     status: JobStatus
+    run: RunRecord | None = None  # With it, running agents refill an emptied metadata store.
     # False if the coordinator cannot reach the metadata store.
     has_lease: bool = True
     # Generations up to this number have ended.

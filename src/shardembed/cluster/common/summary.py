@@ -1,11 +1,12 @@
 """The part of a cluster's summary that every agent knows."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from shardembed.checkpoint.format.records import CommitHead
+from shardembed.config.run_record import RunRecord
 from shardembed.telemetry.status import JobStatus
 from shardembed.telemetry.summary import StopReason, Summary
 
@@ -13,33 +14,20 @@ from shardembed.telemetry.summary import StopReason, Summary
 class ReportedCommit(NamedTuple):
     step: int
     model_digest: str | None
-    # From the head in the agent's state directory. The defaults mean that it has none.
-    history_id: str = ""
-    head_time: float = 0.0
+    run_id: str
 
 
 def get_reported_commit(status: JobStatus) -> ReportedCommit | None:
     step = status.committed_step
-    return None if step is None else ReportedCommit(step, status.model_digest)
+    return None if step is None else ReportedCommit(step, status.model_digest, status.run_id)
 
 
-def select_latest_commit(commits: Sequence[ReportedCommit]) -> ReportedCommit | None:
-    """Return the commit with the highest `step` in the history with the highest `head_time`.
-
-    `exclude_unrelated_histories` also takes that history for the job's if the store has no head.
-    """
-    if not commits:
-        return None
-    newest = max(commits, key=lambda each: (each.head_time, each.step))
-    if not newest.history_id:  # An empty ID identifies no history.
-        return newest
-    history = (each for each in commits if each.history_id == newest.history_id)
-    return max(history, key=lambda each: each.step)
-
-
-def apply_latest_commit(summary: Summary, commits: Iterable[ReportedCommit | None]) -> Summary:
-    """Return `summary` with the latest of `commits`, if that exceeds its `committed_step`."""
-    commit = select_latest_commit(list(filter(None, commits)))
+def apply_latest_commit(
+    summary: Summary, commits: Iterable[ReportedCommit | None], run: RunRecord | None
+) -> Summary:
+    """Return `summary` with the latest of the `commits` of `run`, if that has more steps."""
+    own_commits = (each for each in commits if each and (run is None or each.run_id == run.run_id))
+    commit = max(own_commits, key=lambda each: each.step, default=None)
     step = -1 if summary.committed_step is None else summary.committed_step
     if commit is None or commit.step <= step:
         return summary

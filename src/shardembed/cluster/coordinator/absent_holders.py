@@ -7,20 +7,19 @@ the outcome, so the connected agents must stay to take its files.
 from collections.abc import Sequence
 from concurrent.futures import Future
 
-from shardembed.checkpoint.format.records import CommitHead
+from shardembed.checkpoint.coordinator import CommitCoordinator
+from shardembed.checkpoint.format.records import CommitHead, collect_reported_steps
 from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.checkpoint.piece_transfer import PieceTransfer
 from shardembed.cluster.common.job_metadata import list_agent_addresses
 from shardembed.cluster.common.messages import Heartbeat
 from shardembed.cluster.coordinator.decisions import Wait
-from shardembed.cluster.coordinator.hand_over import select_protected_head
 from shardembed.cluster.coordinator.observation import Policy, SilentAgent
 from shardembed.cluster.coordinator.port_probes import PortProbes
-from shardembed.cluster.coordinator.receiver_histories import has_all_files
 from shardembed.cluster.coordinator.rules.leaving import is_return_expected
 from shardembed.cluster.coordinator.store_watcher import StoreSnapshot
-from shardembed.cluster.coordinator.unrelated_histories import read_related_shared_head
 from shardembed.errors import ShardembedError
+from shardembed.replication.heads import select_protected_head
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
 
@@ -36,10 +35,10 @@ def is_commit_restorable(
     try:
         transfer.collect_inventories()
         inventories = list(transfer.inventories.values())
-        own_head = select_protected_head(stored_head, (), inventories, None)
-        shared_head = read_related_shared_head(checkpointer, own_head, inventories)
-        head = select_protected_head(stored_head, (), inventories, shared_head)
-        return has_all_files(checkpointer, head, inventories)
+        steps = collect_reported_steps(inventories, checkpointer.read_shared_head())
+        head = select_protected_head(stored_head, steps)
+        CommitCoordinator(checkpointer, head, inventories)  # It raises if a file is missing.
+        return True
     except ShardembedError:
         return False
 

@@ -66,10 +66,13 @@ class AdoptingDriver(GenerationDriver):
         """Locate the files of the head on the agents that take part in the generation."""
         stored, head = self._read_records(), self._state.head
         number = self._get_generation().number
-        inventories = self._exclude_unrelated(stored, self._collect_inventories())
-        latest_head = self._select_head(stored, inventories)
+        run, latest_head, inventories, refusals = self._select_run(
+            stored, self._collect_inventories()
+        )
+        self._refuse_disks(refusals)
         if latest_head != head or any(each.generation > number for each in inventories):
             raise FencedError("the hosts have a newer head or generation than the metadata store")
         self._register_generation(stored, inventories)
+        self._publish_run(run)
         inventories = [each for each in inventories if each.generation == number]
         return self._create_commit_coordinator(head, inventories)

@@ -123,9 +123,7 @@ class AgentRegistry:
         registered_ids: Collection[str],
         commit_indices: Mapping[str, int],
         now: float,
-        history_id: str | None = None,
     ) -> tuple[AgentView, ...]:
-        """`history_id` is the stored head's. A disk with another history counts as an empty one."""
         contacts = self._contacts.values()
         newest = {c.heartbeat.member.disk_id: c for c in sorted(contacts, key=get_first_time)}
         views = []
@@ -150,7 +148,7 @@ class AgentRegistry:
                 needs_release=heartbeat.needs_release,
                 is_disk_expendable=heartbeat.is_disk_expendable,
                 has_trained=heartbeat.generation is not None,
-                has_head=heartbeat.has_commit and history_id in (None, heartbeat.history_id),
+                has_head=heartbeat.has_commit,
                 exclusion_reason=self.link_errors.get(member.agent_id, ""),
                 is_commit_member=member.disk_id in commit_indices,
                 commit_index=commit_indices.get(member.disk_id),

@@ -12,7 +12,7 @@ from concurrent.futures import wait
 
 import msgspec
 
-from shardembed.checkpoint.format.records import CommitHead, select_latest_head
+from shardembed.checkpoint.format.records import CommitHead
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.job_metadata import RETRY_SECONDS, FencedError, JobMetadata
 from shardembed.cluster.common.late_agents import keeps_stored_outcome, recall_failure
@@ -38,7 +38,6 @@ from shardembed.cluster.coordinator.generation_driver import GenerationDriver, G
 from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor, is_recovery
 from shardembed.cluster.coordinator.hand_over import HandOver
 from shardembed.cluster.coordinator.job_status import build_job_status, shorten_status
-from shardembed.cluster.coordinator.longer_histories import LongerHistories
 from shardembed.cluster.coordinator.observation import (
     AgentView,
     Observation,
@@ -84,9 +83,11 @@ from shardembed.cluster.coordinator.stop_confirmation import StopConfirmation
 from shardembed.cluster.coordinator.store_watcher import StoreWatcher
 from shardembed.cluster.coordinator.straggler_monitor import StragglerMonitor
 from shardembed.cluster.coordinator.straggler_tracker import StragglerTracker
+from shardembed.config.run_record import RunRecord
 from shardembed.errors import RecoverableError
 from shardembed.faults import reach_fault_point
 from shardembed.planner.search import InfeasiblePlanError
+from shardembed.replication.heads import is_head_of_run, select_latest_head
 from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import (
     CoordinatorElectedEvent,
@@ -153,7 +154,6 @@ class Coordinator:
         )
         self._stop_confirmation = StopConfirmation(self._state.registry, settings_hash)
         self._absent_holders = AbsentHolders(host.checkpointer)
-        self._longer_histories = LongerHistories(host.checkpointer)
         self._early_hand_over = EarlyHandOver(
             host.checkpointer, self._state.registry, lambda: self._events.put(None)
         )
@@ -253,13 +253,6 @@ class Coordinator:
             agent.agent_id for agent in select_connected(observation, policy)
         )
         observation = self._apply_exclusions(observation, policy, connected)
-        observation = self._longer_histories.mark_observation(
-            observation,
-            state.monitor.state if state.monitor else None,
-            connected,
-            policy.timeouts.host_seconds,
-            self.tick_time,
-        )
         self._stragglers.remove_recovered(connected, time.time())
         for agent in select_silent_members(observation, policy):
             state.registry.record_silence(agent.agent_id, policy.timeouts.probe_seconds)
@@ -318,7 +311,13 @@ class Coordinator:
         checkpointer = self._host.checkpointer  # The store may have been emptied.
         if (head := checkpointer.confirmed_head) and head.step <= checkpointer.logged_step:
             heads.append(head)
-        return select_latest_head(heads)
+        run = self._get_run()
+        return select_latest_head(h for h in heads if h and run and is_head_of_run(h, run))
+
+    def _get_run(self) -> RunRecord | None:
+        """The store may have been emptied, and its snapshot may lag behind."""
+        snapshot = self._state.snapshot
+        return (snapshot.state.run if snapshot else None) or self._host.checkpointer.run
 
     def _is_store_unreadable(self, policy: Policy, connected: Sequence[Heartbeat]) -> bool:
         """Return whether only this host's reads fail, as on a link that drops large packets.
@@ -424,8 +423,6 @@ class Coordinator:
                 self._membership.has_resigned_after_export |= state.failed_export_generation > 0
                 self.end_term()
             case decisions.End(exit_status, message, stop_reason, is_input_error, fingerprints):
-                if fingerprints:
-                    fingerprints += (self._host.job_file_fingerprint,)
                 outcome = Outcome(
                     exit_status=exit_status,
                     message=message,
@@ -599,7 +596,8 @@ class Coordinator:
         if monitor and monitor.state.progress:
             return monitor.state.build_summary(stop_reason)
         summary = build_summary(self._get_head(), stop_reason, self.status.recovery_count)
-        return apply_latest_commit(summary, (beat.reported_commit for beat in connected))
+        commits = (beat.reported_commit for beat in connected)
+        return apply_latest_commit(summary, commits, self._get_run())
 
     def _publish_responses(
         self,
@@ -620,6 +618,8 @@ class Coordinator:
         if absent := state.registry.get_heartbeats(sorted(silent_ids - connected_ids)):
             waiting_for = f"the silent host {absent[0].member.name}"
         waiting_for = self._describe_obstacles(waiting_for)
+        if run := self._get_run():
+            self._host.checkpointer.join_run(run)
         self.status = build_job_status(
             self._host,
             connected,
@@ -635,6 +635,7 @@ class Coordinator:
         agent_count = max(len(observation.agents), len(snapshot.registered_ids))
         shared = HeartbeatResponse(
             status=shorten_status(self.status),
+            run=run,
             has_lease=self._has_lease(policy),
             ended_generation_number=generation.number - bool(monitor) if generation else 0,
             pause_reason=state.pause_reason,

@@ -8,7 +8,7 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from typing import NamedTuple
 
-from shardembed.checkpoint.format.records import CommitHead, select_latest_head
+from shardembed.checkpoint.format.records import CommitHead
 from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.checkpoint.piece_transfer import PieceTransfer
 from shardembed.checkpoint.redundancy.locations import REDUNDANT_HOST_COUNT
@@ -27,6 +27,7 @@ from shardembed.cluster.coordinator.observation import (
 from shardembed.cluster.coordinator.rules.leaving import select_holders
 from shardembed.errors import RecoverableError
 from shardembed.faults import reach_fault_point
+from shardembed.replication.heads import select_latest_head
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
 

@@ -14,11 +14,6 @@ from shardembed.checkpoint.errors import CommitUnavailableError
 from shardembed.checkpoint.fencing import RunFence, RunToken, create_run_token, read_fences
 from shardembed.checkpoint.files import ManagedFileStore
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, CommitHead, Inventory, Manifest
-from shardembed.checkpoint.histories import (
-    has_other_start_at_url,
-    is_other_history,
-    select_restored_head,
-)
 from shardembed.checkpoint.reader import ALL_SEQUENCES, CommitPin, StoredCommit
 from shardembed.cluster.common.cluster_state import ClusterState, decode_cluster_state
 from shardembed.cluster.common.commit_interval import merge_histories
@@ -53,20 +48,18 @@ from shardembed.cluster.common.messages import (
     get_commit_key,
 )
 from shardembed.cluster.common.resume import check_commit, migrate_baseline
+from shardembed.cluster.common.runs import REFUSAL_METHOD
 from shardembed.cluster.coordinator.capacity import UndersizedHostsError, find_undersized_hosts
 from shardembed.cluster.coordinator.generation_state import GenerationState
 from shardembed.cluster.coordinator.model_publisher import ModelPublisher
 from shardembed.cluster.coordinator.planning import Hardware, MemberPlacement, Planning
 from shardembed.cluster.coordinator.result_collector import ResultCollector
-from shardembed.cluster.coordinator.unrelated_histories import (
-    exclude_unrelated_histories,
-    fetch_manifest,
-    hash_origin,
-)
-from shardembed.config.deadline import get_stop_time
+from shardembed.cluster.coordinator.run_selection import RunSelection, select_run
+from shardembed.config.deadline import Deadline, get_stop_time
 from shardembed.config.id_rules import adopt_unrecorded_settings, list_unrecorded_settings
 from shardembed.config.progress import TrainingProgress
 from shardembed.config.redaction import redact_text
+from shardembed.config.run_record import RunRecord
 from shardembed.data.invalid_rows import SkippedRows
 from shardembed.data.listing import list_empty_files
 from shardembed.errors import InvalidInputError, PeerError
@@ -75,10 +68,10 @@ from shardembed.export.provenance import Provenance
 from shardembed.faults import reach_fault_point
 from shardembed.planner.cluster import format_byte_count
 from shardembed.planner.search import InfeasiblePlanError
+from shardembed.replication.heads import is_ancestor
 from shardembed.storage.plan import Plan
 from shardembed.storage.shards import has_same_placement
 from shardembed.system.cancellation import Cancellation
-from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import PhaseStartedEvent, PlanChosenEvent, RowSkippedEvent
 from shardembed.telemetry.outcome import Outcome
 from shardembed.telemetry.status import Phase
@@ -137,6 +130,7 @@ class GenerationDriver:
         self._state = GenerationState()
         self._is_from_local_snapshot = False
         self._fence: RunFence | None = None
+        self._run_id = ""
         self._publishable_heads: Collection[CommitHead] | None = None
 
     @property
@@ -160,7 +154,7 @@ class GenerationDriver:
         manifest = commits.manifest
         previous_state = self._load_cluster_state(manifest) if manifest else None
         if commits.head and commits.head != self._state.head:
-            self._publish_head(commits.head)  # Of another history or of `commit.url`, and usable.
+            self._publish_head(commits.head)  # That of `commit.url`, which has proved usable.
         if outcome := self._publisher.begin_generation(self._state.head, previous_state):
             if previous_state and (self._has_new_url(commits) or self._is_missing_at_url(commits)):
                 self._repeat_commit(commits, previous_state)
@@ -463,21 +457,21 @@ class GenerationDriver:
             results: list[BeginResult] = self._run_command(begin, BeginResult)
             inventories = self._collect_inventories()
             stored = self._read_records()
-            inventories = self._exclude_unrelated(stored, inventories)
             self._register_generation(stored, inventories)
             # Hosts know only heads and generations that were stored, so a newer one means that
             # the store was emptied or restored from a backup.
-            head = self._select_head(stored, inventories)
+            run, head, inventories, refusals = self._select_run(stored, inventories)
+            self._refuse_disks(refusals)
             used_numbers = [head.generation if head else 0, *(i.generation for i in inventories)]
             used_numbers += self._fence.other_generations if self._fence else ()
             min_number, is_recovery = max(used_numbers) + 1, False
             if generation.number >= min_number:
                 break
+        self._publish_run(run if head else self._fix_deadline(run))
         known_heads = [self._state.head, *(inventory.head for inventory in inventories)]
-        has_unrelated = any(inventory.is_unrelated for inventory in inventories)
-        if has_unrelated or any(is_other_history(each, head) for each in known_heads):
-            results = [BeginResult(None, ())] * len(results)  # They may build on another history.
-        elif head and head != self._state.head and head in known_heads:
+        if head and not all(is_ancestor(each, head) for each in set(known_heads) if each):
+            results = [BeginResult(None, ())] * len(results)  # They may build on another commit.
+        if head and head != self._state.head and head in known_heads:
             self._publish_head(head)
         offers = [result.live_state for result in results]
         live_state = None if request.is_full_restore else find_live_state(offers, head)
@@ -508,30 +502,41 @@ class GenerationDriver:
         self._update_state(store_call_time=None)
         return state
 
-    def _exclude_unrelated(self, stored: JobState, inventories: list[Inventory]) -> list[Inventory]:
-        future = start_thread(
-            "commit-histories",
-            lambda: exclude_unrelated_histories(self._host, stored.head, inventories),
-        )
-        return self._cancellation.get_result(future)
-
-    def _select_head(self, stored: JobState, inventories: Sequence[Inventory]) -> CommitHead | None:
-        checkpointer = self._host.checkpointer
-
-        def read_manifest(head: CommitHead) -> Manifest:
-            task = start_thread("commit-manifest", fetch_manifest, checkpointer, head, inventories)
-            return self._cancellation.get_result(task)
-
+    def _select_run(self, stored: JobState, inventories: Sequence[Inventory]) -> RunSelection:
+        host = self._host
         with self._track_call("url_call_time"):
-            shared_head = checkpointer.read_shared_head()
-        return select_restored_head(
-            stored.head,
-            stored.reported_head,
-            inventories,
-            shared_head,
-            self._host.job.commit.url or "",
-            lambda own_head, head: has_other_start_at_url(own_head, head, read_manifest),
+            shared_head = host.checkpointer.read_shared_head()
+        has_all_disks = bool(host.settings.local_agent_count)
+        return select_run(
+            stored, inventories, shared_head, host.job.commit.url or "", has_all_disks
         )
+
+    def _refuse_disks(self, refusals: dict[str, str]) -> None:
+        """Make the agents with the disks of another run exit."""
+        host = self._host
+        timeout = host.timeouts.probe_seconds
+        if refusals:
+            calls = host.control_rpc.start_calls(REFUSAL_METHOD, refusals, type(None), timeout)
+            self._cancellation.get_result(calls)
+        for address in refusals.keys() & self.addresses:
+            raise PeerError(f"the state directory at {address} {refusals[address]}")
+
+    def _fix_deadline(self, run: RunRecord) -> RunRecord:
+        """Before the first commit, a restart of the same job keeps the time of its deadline."""
+        host = self._host
+        text, fingerprint = host.job.training.deadline, host.get_prepared_job().fingerprint
+        if run.deadline and (run.deadline.text, run.job_fingerprint) == (text, fingerprint):
+            host.deadline_time = run.deadline.time
+        deadline = Deadline(text, host.deadline_time) if text and host.deadline_time else None
+        return msgspec.structs.replace(run, job_fingerprint=fingerprint, deadline=deadline)
+
+    def _publish_run(self, run: RunRecord) -> None:
+        with self._track_call("store_call_time"):
+            self._metadata.publish_record(
+                self._get_generation(), "run", run, self._cancellation.canceled
+            )
+        self._run_id = run.run_id
+        self._host.checkpointer.join_run(run)
 
     def _register_generation(self, stored: JobState, inventories: Sequence[Inventory]) -> None:
         """Fence other runs at `commit.url`. The run of agents is that of their metadata store."""
@@ -548,7 +553,7 @@ class GenerationDriver:
             is_superseded = token and latest_token and latest_token > token
             if token is None or (is_superseded and (self.request.is_restart or is_own_run)):
                 # A run that is refused fences no other.
-                self._select_head(stored, inventories)
+                self._select_run(stored, inventories)
                 if fences:
                     self._check_shared_commit(store)
                 token = create_run_token(fences)
@@ -636,9 +641,8 @@ class GenerationDriver:
         content = msgspec.msgpack.encode(
             msgspec.structs.replace(cluster_state, skipped_rows=skipped_rows, provenance=provenance)
         )
-        origin_hash, settings_hash = hash_origin(cluster_state), self._host.fixed_settings_hash
         head = commits.write_manifest(
-            host_commits, self._host.job, dense_layout, content, origin_hash, settings_hash
+            host_commits, self._host.job, dense_layout, content, self._run_id
         )
         self._update_state(written_head=head)
         self._cancellation.wait_until(

@@ -9,12 +9,10 @@ from shardembed.checkpoint.coordinator import CommitCoordinator
 from shardembed.checkpoint.errors import CommitUnavailableError
 from shardembed.checkpoint.format.records import (
     CommitHead,
-    Inventory,
     StoredFile,
+    collect_reported_steps,
     get_next_sequence,
-    select_latest_head,
 )
-from shardembed.checkpoint.histories import get_origin_hash, is_other_history
 from shardembed.checkpoint.optional_store import OptionalStore
 from shardembed.checkpoint.piece_transfer import PieceTransfer
 from shardembed.cluster.common.host import Host
@@ -22,14 +20,15 @@ from shardembed.cluster.common.job_metadata import JobMetadata, MemberRecord
 from shardembed.cluster.common.messages import Heartbeat
 from shardembed.cluster.coordinator.hedged_copies import CopiedCommit, HedgedCopies
 from shardembed.cluster.coordinator.observation import AgentView, HandOverView
-from shardembed.cluster.coordinator.receiver_histories import (
-    protect_archived_pieces,
-    separate_histories,
-)
-from shardembed.cluster.coordinator.unrelated_histories import read_related_shared_head
 from shardembed.errors import RecoverableError
 from shardembed.faults import reach_fault_point
 from shardembed.metadata.store import MetadataUnavailableError
+from shardembed.replication.heads import (
+    is_ancestor,
+    is_conflicting,
+    select_latest_head,
+    select_protected_head,
+)
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import FilesHandedOverEvent
@@ -41,34 +40,6 @@ STORAGE_TIMEOUT_COUNT = 2
 def select_blocked_addresses(heartbeats: Sequence[Heartbeat], host_seconds: float) -> set[str]:
     timeout = STORAGE_TIMEOUT_COUNT * host_seconds
     return {beat.member.address for beat in heartbeats if beat.disk_blocked_seconds > timeout}
-
-
-def select_protected_head(
-    job_head: CommitHead | None,
-    leaving_heads: Sequence[CommitHead],
-    inventories: Sequence[Inventory],
-    shared_head: CommitHead | None,
-) -> CommitHead | None:
-    """Return the latest head of one history, which is that of `job_head` or of a leaving host.
-
-    A history that only remaining hosts have may be of another job, whatever its step.
-    """
-    heads = [shared_head, *(each.head for each in inventories)]
-    own_head = select_latest_head([job_head, *leaving_heads])
-    if job_head is None or own_head is None:
-        return select_latest_head(heads)
-    is_job_leaving = any(each.history_id == job_head.history_id for each in leaving_heads)
-    is_same_origin = get_origin_hash(own_head) == get_origin_hash(job_head) != ""
-    if own_head.history_id == job_head.history_id or (is_job_leaving and not is_same_origin):
-        own_head = job_head
-    # Two histories that continue one commit have its ID. See `select_restored_head`.
-    history = (i for i in inventories if i.head and i.head.history_id == own_head.history_id)
-    min_step = min(own_head.step, max((each.reported_step for each in history), default=-1))
-    return select_latest_head(
-        each
-        for each in (own_head, *heads)
-        if each and each.history_id == own_head.history_id and each.step >= min_step
-    )
 
 
 class HandOver:
@@ -193,27 +164,16 @@ class HandOver:
         transfer = self._transfer
         transfer.collect_inventories()
         leaving_heads = self._list_heads(self._leaving)
-        job_head = stored_head or max(leaving_heads, key=lambda head: head.time, default=None)
-        has_omitted_history = self._separate_histories(job_head, stored_head is not None)
-        leaving_heads = self._list_heads(self._leaving)
-        inventories = list(transfer.inventories.values())
-        own_head = select_protected_head(job_head, leaving_heads, inventories, None)
-        shared_head = self._read_shared_head(own_head)
-        head = select_protected_head(job_head, leaving_heads, inventories, shared_head)
-        # A receiver holds one history. Only an abandoned one with fewer steps needs no copy.
-        has_unprotected_history = has_omitted_history or any(
-            each.history_id != head.history_id
-            and (each.step > head.step or each.history_id == job_head.history_id)
-            for each in leaving_heads
-            if head and job_head
-        )
+        job_head = stored_head or select_latest_head(leaving_heads)
+        steps = collect_reported_steps(transfer.inventories.values(), self._read_shared_head())
+        head = select_protected_head(job_head, steps)
+        has_other_run = any(is_conflicting(each, head) for each in leaving_heads)
         sequence = max(0, get_next_sequence(select_latest_head([head, proposed_head])) - 1)
         if head:
-            is_head_stored = stored_head is not None and stored_head.history_id == head.history_id
             self._hedges = HedgedCopies(
                 self._checkpointer,
                 transfer,
-                CopiedCommit(head, head, is_head_stored),
+                CopiedCommit(head, head),
                 self._host.timeouts.host_seconds,
                 self._host.clock.get_time(),
                 self._cancellation,
@@ -235,7 +195,7 @@ class HandOver:
         except CommitUnavailableError:
             # The absent hosts may return, and their pieces may then suffice only with these.
             is_complete = transfer.copy_all_pieces(head, sequence)
-            is_complete &= not has_unprotected_history
+            is_complete &= not has_other_run
             self._has_copied_all = is_complete and (not head or self._has_remaining_head(head))
             raise
         # The lost coordinator may have stored the next head, which no host knows.
@@ -243,36 +203,15 @@ class HandOver:
         if self._metadata is None and not transfer.copy_all_pieces(head, sequence, next_sequence):
             errors = transfer.describe_errors()
             raise CommitUnavailableError(f"the remaining hosts lack the next commit: {errors}")
-        if has_unprotected_history:
+        if has_other_run:
             raise CommitUnavailableError(
-                "a leaving host has the commits of another history of this job, which were not "
+                "a leaving host has the commits of another run, which were not "
                 "copied to the remaining hosts"
             )
 
-    def _separate_histories(self, job_head: CommitHead | None, is_head_stored: bool) -> bool:
-        """Return whether the transfer omits a history or a required archive of a leaving host."""
-        if job_head is None:
-            return False
-        heads = [h for h in self._list_heads(self._leaving) if h.history_id == job_head.history_id]
-        if not heads:
-            return False
-        # A metadata store that was restored from a backup has an earlier head than the hosts.
-        head = select_latest_head([job_head, *(h for h in heads if h.time > job_head.time)])
-        assert head
-        addresses = {member.address for member in self._remaining}
-        timeout = self._host.timeouts.host_seconds
-        are_archives_protected = protect_archived_pieces(
-            self._checkpointer, self._transfer, head, timeout, self._cancellation
-        )
-        omitted_addresses = separate_histories(
-            self._checkpointer, self._transfer, head, is_head_stored, addresses
-        )
-        return not (are_archives_protected and addresses.issuperset(omitted_addresses))
-
-    def _read_shared_head(self, own_head: CommitHead | None) -> CommitHead | None:
-        inventories = list(self._transfer.inventories.values())
+    def _read_shared_head(self) -> CommitHead | None:
         with contextlib.suppress(CommitUnavailableError):
-            return read_related_shared_head(self._checkpointer, own_head, inventories)
+            return self._checkpointer.read_shared_head()
         return None
 
     def _list_heads(self, members: Sequence[MemberRecord]) -> list[CommitHead]:
@@ -285,6 +224,7 @@ class HandOver:
         return commits.list_files()
 
     def _has_remaining_head(self, head: CommitHead) -> bool:
-        heads = [*self._list_heads(self._remaining), self._read_shared_head(head)]
-        own_heads = (each for each in heads if not is_other_history(each, head))
-        return select_latest_head(own_heads) == head
+        heads = [*self._list_heads(self._remaining), self._read_shared_head()]
+        return (
+            select_latest_head(each for each in heads if each and is_ancestor(head, each)) == head
+        )

@@ -12,7 +12,6 @@ from shardembed.checkpoint.coordinator import CommitCoordinator
 from shardembed.checkpoint.format.records import CommitHead, StoredFile
 from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.checkpoint.piece_transfer import PieceTransfer
-from shardembed.cluster.coordinator.receiver_histories import separate_histories
 from shardembed.errors import RecoverableError
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
@@ -26,7 +25,6 @@ class CopiedCommit(NamedTuple):
 
     head: CommitHead
     reported_head: CommitHead
-    is_head_stored: bool = True  # See `separate_histories`.
 
 
 def prepare_transfer(
@@ -35,10 +33,8 @@ def prepare_transfer(
     commit: CopiedCommit,
     cancellation: Cancellation,
 ) -> list[StoredFile]:
-    """Collect the inventories, archive other histories, and return the files of `commit`."""
+    """Collect the inventories and return the files of `commit`."""
     transfer.collect_inventories()
-    head, addresses = commit.reported_head, transfer.remaining_addresses
-    separate_histories(checkpointer, transfer, head, commit.is_head_stored, addresses)
     inventories = list(transfer.inventories.values())
     commits = CommitCoordinator(checkpointer, commit.head, inventories, None, cancellation)
     return commits.list_files()

@@ -72,6 +72,7 @@ def build_job_status(
     tolerance_tracker = host.checkpointer.tolerance_tracker
     return JobStatus(
         job_id=host.settings.job_id,
+        run_id=host.checkpointer.run.run_id if host.checkpointer.run else "",
         time=time.time(),
         phase=monitor.state.phase if monitor else "waiting",
         waiting_for=waiting_for,

@@ -99,10 +99,6 @@ class GenerationView:
     deadline_seconds: float = math.inf
     # Whether the confirmed commit has its full redundancy on the members alone.
     is_redundant: bool = True
-    # The other agents that have a commit with more steps than its head, unless of another job.
-    longer_history_ids: frozenset[str] = frozenset()
-    # Whether that commit is complete, so that the next generation would continue from it.
-    is_superseded: bool = False
     # The duration of the running call of the metadata store.
     store_seconds: float = 0.0
     # The part of it in which no host has advanced. It is no stall: a recovery needs the store too.

@@ -165,8 +165,7 @@ class CoordinatorState:
         assert snapshot
         indices = {disk_id: index for index, disk_id in enumerate(self.committed_disk_ids)}
         indices = indices or self.registry.get_latest_host_indices()
-        history_id = snapshot.state.head.history_id if snapshot.state.head else None
-        agents = self.registry.build_views(snapshot.registered_ids, indices, now, history_id)
+        agents = self.registry.build_views(snapshot.registered_ids, indices, now)
         agents = exclude_other_locations(agents)
         self._record_progress(agents, now)
         ended = None if self.monitor else self.last_monitor

@@ -10,6 +10,8 @@ from shardembed.cluster.coordinator.observation import (
     Observation,
     Policy,
     format_names,
+    select_connected,
+    select_ready,
 )
 from shardembed.cluster.coordinator.rules.returning import (
     select_lost_members,
@@ -28,10 +30,18 @@ def find_refused_fingerprints(
     return failure.refused_fingerprints or tuple(filter(None, fingerprints))
 
 
+def can_omit_host(observation: Observation, policy: Policy) -> bool:
+    """The hosts of `train` share their mounts and quotas."""
+    ready = select_ready(select_connected(observation, policy))
+    return len(ready) > policy.required_host_count and not policy.fixed_agent_count
+
+
 def find_fault(
     observation: Observation, generation: GenerationView, policy: Policy
 ) -> Pause | End | None:
     for _, failure in generation.failures:
+        if failure.is_output_full and not can_omit_host(observation, policy):
+            return End(failure.exit_status, failure.message)
         # The hosts of `train` share their mounts, so an input error of one is that of all.
         if failure.kind == "fatal" or (failure.is_input_error and policy.fixed_agent_count):
             fingerprints = find_refused_fingerprints(observation, generation, failure, policy)
@@ -43,7 +53,8 @@ def find_fault(
         agent_id, failure = min(generation.failures, key=lambda item: item[1].kind == "peer")
         if failure.file_key:
             return Pause(failure, reader_id=agent_id or observation.coordinator_id)
-        return Pause(failure, (agent_id,) if agent_id and failure.kind == "host" else ())
+        is_host_fault = failure.kind == "host" or failure.is_output_full
+        return Pause(failure, (agent_id,) if agent_id and is_host_fault else ())
     if expired := select_lost_members(observation, policy):
         age_seconds = expired[0].heartbeat_age_seconds
         message = f"no heartbeat from {format_names(expired)} for {age_seconds:.1f} s"

@@ -15,6 +15,7 @@ from shardembed.cluster.coordinator.observation import (
     AgentView,
     Observation,
     Policy,
+    RetryState,
     format_names,
     select_connected,
     select_ready,
@@ -42,7 +43,7 @@ from shardembed.errors import RESUMABLE_EXIT_STATUS
 
 # On a cluster that no other host can join, an attempt that failed this often cannot succeed.
 MAX_BLOCKED_ATTEMPT_COUNT = 3
-# A host fault that recurs this often at one step is caused by the job.
+# After this many host faults at one step, the job gives up the steps that it has not committed.
 MAX_REPEATED_FAULT_COUNT = 10
 
 
@@ -91,9 +92,10 @@ def confirm_refusal(
     )
 
 
-def describe_backoffs(agents: Sequence[AgentView]) -> str:
+def describe_backoffs(agents: Sequence[AgentView], retry_state: RetryState | None) -> str:
     excluded = next((agent for agent in agents if agent.exclusion_reason), None)
     cause = f"; {excluded.name}: {excluded.exclusion_reason}" if excluded else ""
+    cause = cause or (f"; {retry_state.message}" if retry_state else "")
     return f" ({format_names(agents)} failed recently and will be tried again{cause})"
 
 
@@ -116,9 +118,6 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
         return departure
     if observation.is_stop_requested:
         return End(RESUMABLE_EXIT_STATUS, "A stop was requested.", "stopped")
-    if observation.retry_state and is_fault_repeated:
-        count, message = observation.repeated_fault_count, observation.retry_state.message
-        return End(1, f"Training failed {count} times at the same step: {message}")
     alive = [
         a
         for a in observation.agents
@@ -163,7 +162,7 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
         if policy.required_host_count > 1:
             reason += " for the redundancy of its commits. Add hosts, or lower --min-hosts"
         if backing_off := [agent for agent in ready if agent.is_backing_off]:
-            reason += describe_backoffs(backing_off)
+            reason += describe_backoffs(backing_off, observation.retry_state)
         if any(agent.has_trained and agent.waiting_for for agent in select_starting(connected)):
             reason += f" ({describe_startup(connected)})"
         return Wait(reason)

@@ -218,8 +218,6 @@ def select_released_ids(
         return frozenset()
     if leaving and retry_blocked_commit(observation, policy):
         leaving = [a for a in leaving if a.agent_id not in observation.uncommitted_ids]
-    if generation:  # Its redundancy is that of another history than theirs.
-        leaving = [a for a in leaving if a.agent_id not in generation.longer_history_ids]
     if not (generation and generation.is_redundant):
         hand_over = find_current_hand_over(observation, connected)
         if hand_over is None or hand_over.is_running or hand_over.error_message:

@@ -116,10 +116,6 @@ def decide_during_generation(
         return pause
     if generation.phase != "training":
         return Continue()
-    # Two histories at one `commit.url` would end the job.
-    if generation.is_superseded and not policy.has_shared_storage:
-        holders = [a for a in connected if a.agent_id in generation.longer_history_ids]
-        return Stop(f"the commit of {format_names(holders)} has more steps")
     if preparation := prepare_replacement(observation, generation, policy):
         return preparation
     agent_ids = select_members(observation, policy, ready)

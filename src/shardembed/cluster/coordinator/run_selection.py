@@ -1,0 +1,106 @@
+"""Which run a generation belongs to, and from which of its commits it starts."""
+
+import secrets
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from shardembed.checkpoint.errors import CommitUnavailableError
+from shardembed.checkpoint.format.records import CommitHead, Inventory, collect_reported_steps
+from shardembed.cluster.common.job_metadata import JobState
+from shardembed.cluster.common.runs import FROM_COMMIT_COMMAND, find_disk_refusal
+from shardembed.config.run_record import RunRecord
+from shardembed.errors import InvalidJobError
+from shardembed.replication.heads import (
+    build_run_record,
+    is_location_usable,
+    is_obsolete,
+    select_latest_head,
+    select_restored_head,
+)
+
+
+class RunSelection(NamedTuple):
+    run: RunRecord
+    head: CommitHead | None
+    inventories: list[Inventory]  # Without those of `refusals`.
+    refusals: dict[str, str]  # By address, why the run cannot use a disk.
+
+
+def find_run(
+    stored: JobState,
+    inventories: Sequence[Inventory],
+    shared_head: CommitHead | None,
+    has_all_disks: bool,
+) -> RunRecord:
+    """Create a run only if nothing knows the job. Some of its disks cannot show its last commit."""
+    if stored.run:
+        return stored.run
+    runs = {each.run.run_id: each.run for each in inventories if each.run}
+    if len(runs) == 1:
+        return next(iter(runs.values()))
+    disk_head = select_latest_head(each.head for each in inventories)
+    if disk_head and has_all_disks:
+        return build_run_record(disk_head)
+    if shared_head:
+        return build_run_record(shared_head)
+    if disk_head:
+        raise CommitUnavailableError(
+            "etcd has no record of this job, but the state directories have commits, the latest "
+            f"{disk_head.commit_id} of step {disk_head.step}. An absent host may have a later "
+            f"one. `shardembed status` lists them. To continue one, run {FROM_COMMIT_COMMAND}. "
+            "For a new job, use empty state directories"
+        )
+    check_reported_steps(inventories, None)
+    return RunRecord(run_id=secrets.token_hex(8))
+
+
+def check_reported_steps(inventories: Sequence[Inventory], head: CommitHead | None) -> None:
+    """A spare may have seen a commit reported without having its head."""
+    latest = max(inventories, key=lambda each: each.reported_step, default=None)
+    if latest and latest.reported_step > (head.step if head else 0):
+        raise CommitUnavailableError(
+            f"the agent at {latest.address} has seen step {latest.reported_step} reported as "
+            "committed, but no reachable host has the head of that commit. Bring back a host that "
+            "has it. To give up that commit, stop that agent and delete its state directory, or "
+            "only restart it if it has taken the files of leaving hosts"
+        )
+
+
+def select_run(
+    stored: JobState,
+    inventories: Sequence[Inventory],
+    shared_head: CommitHead | None,
+    url: str,
+    has_all_disks: bool,
+) -> RunSelection:
+    """`shared_head` is the latest head at `url`. Only `train` `has_all_disks` of its job."""
+    run = find_run(stored, inventories, shared_head, has_all_disks)
+    if has_all_disks:
+        run = replace(run, includes_unidentified_heads=True)
+    stored_step = stored.reported_head.step if stored.reported_head else -1
+    reported_steps = collect_reported_steps(inventories, shared_head)
+    head = select_restored_head(run, stored.head, stored_step, reported_steps)
+    own_head = stored.head or select_latest_head(each.head for each in inventories)
+    if shared_head:
+        is_related = head is not None and is_obsolete(shared_head, head, shared_head.step)
+        if own_head and not stored.run:  # The URL may be a mistake, rather than every disk.
+            disks = (each for each in inventories if each.head)
+            is_related &= any(is_location_usable(i.head, i.logged_step, run, head) for i in disks)
+        if not is_related:
+            raise InvalidJobError(
+                f"commit.url {url} has step {shared_head.step} of another run with the job ID "
+                f"{shared_head.job_id!r}, while the hosts or the metadata store have step "
+                f"{own_head.step if own_head else 0}. Neither is known to continue the other. Use "
+                "another commit.url or, to resume the run at this one, new state directories and "
+                "no earlier metadata."
+            )
+    refusals = {
+        each.address: refusal
+        for each in inventories
+        if (refusal := find_disk_refusal(each, run, head))
+    }
+    accepted = [each for each in inventories if each.address not in refusals]
+    check_reported_steps([each for each in accepted if each.reported_run_id == run.run_id], head)
+    return RunSelection(run, head, accepted, refusals)

@@ -1,0 +1,17 @@
+"""The record of a run: all commits of a job that continue one start. See docs/commit-format.md."""
+
+from msgspec import Struct
+
+from shardembed.config.deadline import Deadline
+
+
+class RunRecord(Struct, frozen=True, kw_only=True):
+    run_id: str
+    # The commit that the run began with, if `resume --from-commit` or a conversion created it.
+    base_commit_id: str = ""
+    # Whether earlier heads without a `run_id` are declared to precede that commit.
+    includes_unidentified_heads: bool = False
+    # Until the first commit, which stores both: the job's fingerprint, and its deadline.
+    job_fingerprint: str = ""
+    deadline: Deadline | None = None
+    commit_location_id: str | None = None  # Of `commit.url`.

@@ -1,0 +1,69 @@
+"""Agents with the state directory of another run with the same job ID."""
+
+import shutil
+
+import pytest
+
+from tests.support.checkpoints import read_files, read_latest_head
+from tests.support.job_control import (
+    delete_records,
+    fetch_job_status,
+    start_control_command,
+)
+
+
+@pytest.mark.parametrize("is_run_known", [True, False])
+def test_disk_of_another_run_is_refused_and_unchanged(harness, etcd, is_run_known):
+    """If etcd has no run at the agent's start, the coordinator refuses it."""
+    harness.write_job(16, commit={"interval_steps": 4, "url": str(harness.directory / "url")})
+    options = (f"--set=commit.url={harness.directory / 'stale-url'}", "--set=training.max_steps=12")
+    options += ("--output", harness.directory / "stale-output")
+    harness.start_agent("stale", etcd, 1, *options).wait_for_exit()
+    expected_files = read_files(harness.state_directory / "stale" / "commits")
+    delete_records(etcd)
+    harness.add_step_barrier(6)
+    member = harness.start_agent("member", etcd, 1)
+    harness.wait_for_event("step_committed", host="member", step=4)
+    if not is_run_known:
+        member.kill()
+        delete_records(etcd)
+        member = harness.start_agent("member", etcd, 2)
+    stale = harness.start_agent("stale", etcd, 2).wait_for_exit(2)
+    assert "of step 12 of another run" in " ".join(stale.stderr.split())
+    harness.faults.release("barrier")
+    harness.check_result(member)
+    assert read_files(harness.state_directory / "stale" / "commits") == expected_files
+    (disk,) = fetch_job_status(etcd).disks
+    assert (disk.name, disk.step, disk.exit_status) == ("stale", 12, 2)
+
+
+@pytest.mark.parametrize("has_common_commit", [False, True])
+def test_refused_commit_with_more_steps_can_be_resumed(harness, etcd, has_common_commit):
+    def resume_from(name, expected_status=0):
+        commit_id = read_latest_head(harness.state_directory / name).commit_id
+        command = start_control_command(harness, etcd, "resume", "--from-commit", commit_id)
+        return command.wait_for_exit(expected_status).stderr
+
+    harness.write_job(24, commit={"interval_steps": 20})
+    if has_common_commit:
+        harness.start_agent("old", etcd, 1, "--set=training.max_steps=1").wait_for_exit()
+        shutil.copytree(*(harness.state_directory / name / "commits" for name in ("old", "new")))
+    harness.start_agent("old", etcd, 1, "--set=training.max_steps=20").wait_for_exit()
+    delete_records(etcd)
+    harness.add_step_barrier(8)
+    new = harness.start_agent("new", etcd, 1, "--set=commit.interval_steps=1")
+    if has_common_commit:
+        harness.wait_for_event("waiting", lambda event: "--from-commit" in event["reason"])
+        assert "step 1." in resume_from("new")
+    harness.wait_for_fault("barrier")
+    assert "No agent" in resume_from("old", 2)
+    harness.start_agent("old", etcd, 1).wait_for_exit(2)
+    assert "running agents" in resume_from("old", 2)
+    new.process.terminate()
+    harness.faults.release("barrier")
+    new.process.wait()
+
+    assert "step 20." in resume_from("old")
+    harness.start_agent("new", etcd, 1).wait_for_exit(2)
+    harness.check_result(harness.start_agent("old", etcd, 1))
+    assert harness.read_events("training_started", host="old")[-1]["step"] == 20
