@@ -11,26 +11,63 @@ had started from a model since rolled back published that model's rows again.
 | The job ID | `train` always uses `local`, and schedulers give a retry a new ID |
 | The listing's fingerprint | Has file names, so a retry on a copy differs. In `reference` it has only the footers, and two uncompressed files with reordered rows have equal footers: a new day would be skipped |
 | The model fingerprint | Depends on the CPU type, which a retry may change |
-| Settings, source hashes and file contents (chosen) | `reference` now reads its input once more for the checksums |
+| The digest (rollbacks up to 0.4.1) | Known only after training. It differs between two attempts under a deadline, and is equal after a correction of the scoring code. Five kinds of marker patched that |
+| Settings, code, file contents and an optional name (chosen) | `reference` reads its input once more for the checksums |
 
-The hash includes whether the job has a warm start. Otherwise a second stage on the same files, which
-many tests and fine-tuning pipelines use, would count as finished. For the same reason a match counts
-only if the export is in the job's output, or replaced its own warm start. Refusing any file that an
-ancestor has trained on was rejected, because sliding windows do that every night.
+0.4.1 accepted repeated files, because windows repeat them every night, and inferred from patterns, paths and the previous
+night's overlap whether a job was a retry. That cannot work: a window's retry with a late file has exactly the inputs of its next
+night, and a retry from its own result those of a second stage. Three kinds of retry trained twice, and a valid growing window was refused.
+Now repetition is declared, and needs a name that its retry repeats. `decide_start` is the whole rule.
 
-A retry with another learning rate is a new job: it cannot be told from a second stage. One with
-[a late file](bug-retry-with-late-file-trains-twice.md) is refused. A job without steps is a retry only of
-the published export; matching older ancestors made a return to earlier code publish nothing.
+| Variation | Outcome |
+|---|---|
+| An equal key alone means "already done" | A fixed job that fine-tunes or promotes each night's base model would publish once, and then exit with 0 forever. So a result also includes the warm start's digest, unless the warm start descends from that result |
+| A rollback holds only for the same warm start | After the next night, the retry of a bad night would publish the bad data. It holds for any warm start and any code |
+| Jobs without steps follow the same table | A return to earlier code would publish nothing, with status 0. They match only the published export |
+| Counting only the files that a shortened run has read | Depends on the shuffle window. All listed files count, which can only refuse too much |
+| Hashing every setting | Each new setting would change all keys. Settings added after 0.4.1 count only if they differ from their default |
+
+Digests change in 0.5.0, so an old marker would match no retry. The keys of the exports that an old output still stores are
+therefore derived when it is read. An ancestor of 0.4.0 has no ID, but its hash and its parent's digest give its result key.
+Matching every withdrawal of its digest instead would also withhold the descendants of the restored model.
+
+## Identifying files
+
+The listing already hashes each Parquet file's footer and the columns that the job reads, divided among all hosts.
+
+| Rule | Additional reads | Outcome |
+|---|---|---|
+| A hash of all bytes | All unused columns, every night. For a 399 MB file of which 30 of 100 columns are used, 3.3 times the bytes, and 55 ms instead of 17 ms from the page cache | Exact, but terabytes more from S3 |
+| Size and footer | None | Refuses every night of uncompressed files with a fixed row count and equal statistics |
+| The hash of the used columns | None | Misses every repeated file when a feature is added |
+| Both hashes (chosen) | None with unchanged columns. Otherwise the ancestor's columns of each file with a known footer, up to the first true match | Exact. On one host, so it ends after 4 GiB and refuses |
+
+The two hashes are those that 0.4.1 stored, so its exports need no conversion. For 100,000 files on one core of an AMD EPYC
+(CPU time, three runs):
+
+| Work | After 1 night | After 41 nights, the limit |
+|---|---|---|
+| Hashes and run key | 0.17 to 0.24 s | The same |
+| Lineage file | 1.6 MB | 66 MB |
+| Reading it and comparing | 0.03 s | 0.39 to 0.43 s |
+| Encoding the next one | Under 0.01 s | 0.15 to 0.16 s |
+
+Without a limit, a year of such nights would take 584 MB of the coordinator's memory beside full shards. The list does not fit
+in every manifest either. A commit has its first 256 KiB, so most jobs need no warm start at their end. Larger lists are read from
+it again, which loses the older files, with a warning, if it has been deleted.
 
 ## Ancestors
 
-The commit of step 0 stores the digests of the warm start and its ancestors, so the check needs no
+The commit of step 0 stores the digests and keys of the warm start and its ancestors, so the check needs no
 access to the warm start later. It runs before the parts are written, and again on the state that the
 swap replaces.
 
-The search for a withdrawn ancestor ends at the first one that the published model shares. Otherwise one
+A withdrawn ancestor does not count if the published model has it too. Otherwise one
 forced `shardembed export` of a descendant would block every later night. A commit of 0.3.0 has no
 ancestors, so they are looked up at its resume, if the warm start's location still has that export.
+
+Export IDs do not suffice as the identity of an ancestor: a failover exports one result twice, and a job
+may have started from the first copy.
 
 ## The history in 0.4.0
 
@@ -67,10 +104,10 @@ races and faults in that. Now `model.json` holds the whole state, and is replace
 
 A rollback now rewrites one key of the index as plain JSON, so indexes of earlier releases stay as they are.
 The `index.previous` files and markers are still written. They give the state if `model.json` has no record,
-or was deleted. A job of 0.4.0 that writes to the same output compares nothing, and deletes running attempts.
+or was deleted. Earlier releases would drop the run keys, so each change raises the index version to one that they refuse.
 
 Costs: on S3, three more requests at the start of each agent, and several more reads of `model.json` for each
-publication. The index grows by about 60 bytes for each of the last 400 results, and 11 for each training file.
+publication. The index grows with each of the last 400 results and ancestors.
 
 Two models with equal weights shared a marker, so `rollback --to` one of them restored both. Each withdrawn
 model now has a marker of its own too.
@@ -98,21 +135,22 @@ A model is its digest and a hash of its code, constants, dense layout and all se
 that act only through the weights. Taking one model for two costs a kept export's slot, and the opposite
 deletes a good export, so the hash errs towards difference. It includes the probes of a user's model, which can
 differ between CPU types. A withdrawn model is therefore also marked by its digest alone, unless a remaining
-export has the same one. Only in that case can a rerun on other CPUs publish it again.
+export has the same one.
 
 ## The order of jobs
 
-Two jobs that start from the same export can be ordered only by clocks, unless each writes to the output at its
-start. All others are ordered by what they saw: a job's order is its start time, raised above that of its warm
-start and of the output's model. A plain counter was rejected, because a job that starts without an output
-would sort before all others. The output also records its last 400 results, so a rerun needs no clock.
+0.4.1 ordered jobs by their start times, raised above those of the models that they had seen. The later of two overlapping
+nights then replaced the earlier one, and silently dropped its day. Now a run records the export that it expects to replace.
 
-Jobs without a warm start are not withheld for starting earlier, because a weekly retraining overlaps the
-nightly jobs. A job that is given more steps or another deadline after a rollback publishes its new result.
+A warm start records it at its beginning. A cold start records it at its last step, because a weekly retraining overlaps the
+nightly jobs. That read has a timeout of 3 s, since an outage of the output must not delay the last commit, and the value from the
+beginning stays if it fails. A finished job that is given another output replaces nothing there: no record shows which is newer.
 
-A pipeline may train a base model and a second stage in one output. The rerun of its base stage has the same inputs as the
-retry of an earlier night, so it is not published, and says so. A changed second stage then starts from the old second
-stage. Such a pipeline needs `rollback --to` the base model, or an output for each stage.
+Accepting any export before the recorded one, as after a rollback, was tried and removed: `shardembed export` moves an old
+result to the front of the log, so its order is not that of the jobs.
+
+A pipeline may train a base model and a second stage in one output. The rerun of its base stage then trains nothing, and a changed
+second stage is refused for its files. Such a pipeline needs `rollback --to` the base model, or an output for each stage.
 
 ## A full output
 

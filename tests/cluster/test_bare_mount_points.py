@@ -14,6 +14,7 @@ from tests.cluster.test_decisions import POLICY, observe
 from tests.cluster.test_host_exclusions import SHORT_TIMEOUT, UNSHARE_COMMAND
 from tests.cluster.test_member_choice import build_heartbeat
 from tests.support.clusters import wait_until
+from tests.support.nights import Nights
 
 
 def test_majority_without_the_mount_of_commit_url_does_not_exclude_the_mounted_hosts():
@@ -39,11 +40,6 @@ def test_majority_without_the_mount_of_commit_url_does_not_exclude_the_mounted_h
     assert usable_names == list(mounted_names)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the hosts that lack the coordinator's attempt file count as one group",
-)
 def test_majority_without_the_mount_of_the_output_does_not_exclude_the_mounted_hosts(harness, etcd):
     def list_output_resignations():
         events = harness.read_events("coordinator_resigned")
@@ -66,3 +62,20 @@ def test_majority_without_the_mount_of_the_output_does_not_exclude_the_mounted_h
     )
     assert not list_output_resignations()
     harness.check_result(agents[0])
+
+
+@pytest.mark.parametrize("name", ["model", "base"])
+def test_first_coordinator_without_a_mount_does_not_create_the_run(harness, etcd, name):
+    if not shutil.which("unshare") or subprocess.run([*UNSHARE_COMMAND, "true"]).returncode:
+        pytest.skip("cannot create a mount namespace")
+    nights = Nights(harness.directory, export={"max_log_loss_increase": "off"})
+    nights.run_night(sample_count=256)
+    shutil.copytree(harness.output_directory, harness.directory / "base")
+    harness.job_path = nights.write_job(sample_count=256, warm_start={"path": "base"})
+    script = 'mount -t tmpfs none "$0" && exec "$@"'
+    prefix = (*UNSHARE_COMMAND, "sh", "-c", script, harness.directory / name)
+    harness.start_agent("a", etcd, 4, *SHORT_TIMEOUT, command_prefix=prefix)
+    harness.wait_for_event("coordinator_elected")
+    agents = [harness.start_agent(each, etcd, 4, *SHORT_TIMEOUT) for each in "bcd"]
+    assert agents[0].get_summary()["model_digest"] == nights.read_published_digest()
+    assert harness.read_events("coordinator_resigned", host="a")

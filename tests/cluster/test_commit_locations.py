@@ -172,7 +172,7 @@ def test_copy_without_later_commits_is_resumed_only_by_its_own_job(harness, url)
 def test_job_is_resumed_only_while_its_warm_start_or_result_is_at_the_path(harness, url):
     harness.write_job(8, commit={"url": str(url)})
     base = str(harness.directory / "base")
-    run_reference(load_job(harness.job_path, ["seed=2"]), base)
+    run_reference(load_job(harness.job_path, ["seed=2", "training.max_steps=0"]), base)
     harness.start_train(1, f"--set=warm_start.path={base}").wait_for_exit()
     job = load_job(harness.job_path, [f"warm_start.path={base}"])
 
@@ -186,7 +186,7 @@ def test_job_is_resumed_only_while_its_warm_start_or_result_is_at_the_path(harne
     index_path.write_bytes(content[:100])
     assert is_resumed()
     index_path.write_bytes(content)
-    run_reference(load_job(harness.job_path, ["seed=3"]), base)
+    run_reference(load_job(harness.job_path, ["seed=3", "training.max_steps=0"]), base)
     assert not is_resumed()
     index_path.write_bytes(content[:100])
     with pytest.raises(InvalidExportError, match="not a valid export index"):

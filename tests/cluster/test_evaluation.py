@@ -119,7 +119,7 @@ def test_finished_job_replaces_neither_a_newer_model_nor_a_rollback(harness):
     newer_digest = harness.start_command(
         "reference", harness.job_path, "--set=seed=2", "--output", harness.output_directory
     ).get_summary()["model_digest"]
-    assert "published after this job" in harness.start_train(1).wait_for_exit().stderr
+    assert "published after this job" in harness.start_train(1).wait_for_exit(3).stderr
     restore_previous_export(harness.output_directory)
     assert read_published_digest(harness) == digest
     restore_previous_export(harness.output_directory, newer_digest)
@@ -127,7 +127,7 @@ def test_finished_job_replaces_neither_a_newer_model_nor_a_rollback(harness):
         "export", harness.state_directory, "--output", harness.output_directory
     ).wait_for_exit()
     restore_previous_export(harness.output_directory)
-    assert "it was rolled back" in harness.start_train(2).wait_for_exit().stderr
+    assert "it was rolled back" in harness.start_train(2).wait_for_exit(3).stderr
     assert read_published_digest(harness) != digest
 
 

@@ -6,11 +6,11 @@ import pytest
 
 from shardembed.export.rollback import restore_previous_export
 from tests.cluster.test_nightly_publication import interrupt_training
-from tests.export.test_model_order import (
-    build_candidate,
-    export_commit_at,
-    is_publishable,
-    read_index,
+from tests.export.test_run_keys import check_refused
+from tests.support.candidates import (
+    offer_result,
+    publish_other_weights,
+    train_unpublished,
 )
 from tests.support.exports import run_command
 from tests.support.nights import Nights
@@ -32,17 +32,16 @@ def nights(harness):
 
 def withdraw_exported_commit(harness):
     run_command("export", harness.state_directory, "--output", harness.output_directory)
-    index = read_index(harness.output_directory)
     restore_previous_export(harness.output_directory)
-    return index
 
 
-def list_publishable_retries(nights, index):
-    """Return each `stop_reason` with which a run of the job of `index` publishes other weights."""
+def list_publishable_retries(harness, nights):
+    """Return each `stop_reason` with which a run of the job publishes other weights."""
+    index = train_unpublished(nights, harness.job_path, "retry")
     return [
         reason
         for reason in ("deadline", "completed")
-        if is_publishable(build_candidate(index, model_digest="other", stop_reason=reason), nights)
+        if offer_result(nights, index, model_digest="other", stop_reason=reason).is_publishable
     ]
 
 
@@ -51,23 +50,26 @@ def test_rollback_of_a_stopped_job_holds_for_its_retry(harness, nights):
     harness.add_step_delay()
     command = harness.start_train(1, "--output", harness.directory / "other")
     assert command.get_summary()["stop_reason"] == "deadline"
-    assert list_publishable_retries(nights, withdraw_exported_commit(harness)) == []
+    withdraw_exported_commit(harness)
+    assert list_publishable_retries(harness, nights) == []
 
 
 def test_rollback_of_a_complete_job_holds_for_a_stopped_retry(harness, nights):
     harness.start_train(1, "--output", harness.directory / "other").wait_for_exit()
-    assert list_publishable_retries(nights, withdraw_exported_commit(harness)) == ["completed"]
+    withdraw_exported_commit(harness)
+    assert list_publishable_retries(harness, nights) == []
 
 
 def test_rollback_of_an_intermediate_commit_does_not_withhold_the_job(harness, nights):
     harness.add_step_barrier(2)
     interrupt_training(harness)
-    index = withdraw_exported_commit(harness)
-    assert list_publishable_retries(nights, index) == ["deadline", "completed"]
+    withdraw_exported_commit(harness)
+    assert list_publishable_retries(harness, nights) == ["deadline", "completed"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.4.0 did not record end_reason")
 def test_rollback_of_a_commit_without_an_end_reason_holds_for_its_retry(harness, nights):
-    index = export_commit_at(nights, harness.job_path, 3)
+    index = train_unpublished(nights, harness.job_path, "complete")
+    publish_other_weights(nights, index, "exported_commit", 3, end_reason=None, run_key=None)
     restore_previous_export(harness.output_directory)
-    assert list_publishable_retries(nights, index) == []
+    assert list_publishable_retries(harness, nights) == []
+    check_refused(nights, harness.job_path)

@@ -14,6 +14,7 @@ from tests.cluster.test_host_exclusions import (
     wait_for_commit_without,
     wait_for_exclusion,
 )
+from tests.support.jobs import REPEAT_OPTIONS
 
 
 def start_with_input_copies(harness, etcd):
@@ -65,7 +66,7 @@ def test_new_host_with_other_settings_does_not_end_the_job_of_a_paused_member(ha
         base, value = harness.directory / "base", harness.directory / "other-export"
         arguments = ("--set=training.max_steps=1", "--output", base)
         harness.start_command("reference", harness.job_path, *arguments).wait_for_exit()
-        options += (f"--set=warm_start.path={base}",)
+        options += (f"--set=warm_start.path={base}", *REPEAT_OPTIONS)
     harness.add_step_delay()
     member = harness.start_agent("member", etcd, 1, *options)
     harness.wait_for_event("step_committed", step=4)

@@ -12,6 +12,7 @@ import shardembed
 from shardembed.errors import QualityGateError
 from shardembed.export.rollback import describe_history, restore_previous_export
 from tests.support.exports import run_command
+from tests.support.jobs import REPEAT_OPTIONS
 from tests.support.nights import (
     CITY_TABLE,
     ITEM_TABLE,
@@ -167,7 +168,7 @@ def test_full_output_ends_the_run_with_status_75(harness, nights):
 
 
 @pytest.mark.parametrize("max_steps", [0, 2])
-def test_retry_that_begins_with_fewer_steps_is_finished(harness, nights, max_steps):
+def test_retry_that_begins_with_fewer_steps_trains_nothing(harness, nights, max_steps):
     nights.sections["export"] = {"max_log_loss_increase": "off"}
     nights.run_night(sample_count=512)
     harness.job_path = nights.write_job(sample_count=512)
@@ -175,7 +176,7 @@ def test_retry_that_begins_with_fewer_steps_is_finished(harness, nights, max_ste
     for is_retry in (False, True):
         shutil.rmtree(harness.state_directory, ignore_errors=True)
         options = (f"--set=training.max_steps={max_steps}", f"--output={harness.directory}/smoke")
-        harness.start_train(1, *options).wait_for_exit()
+        harness.start_train(1, *options).wait_for_exit(2 if is_retry and max_steps else 0)
         command = harness.start_train(1)
         digests.append(command.get_summary()["model_digest"])
         assert ("Nothing was trained" in command.stderr) == is_retry
@@ -196,5 +197,5 @@ def test_resumed_retry_with_a_late_file_publishes_nothing(harness, nights):
     assert nights.read_published_digest() == expected_digest
     assert "trained on twice" in command.wait_for_exit(2).stderr
     assert "trained on twice" in harness.start_train(1).wait_for_exit(2).stderr
-    summary = harness.start_train(1, "--set=training.max_steps=1000").get_summary()
+    summary = harness.start_train(1, *REPEAT_OPTIONS).get_summary()
     assert summary["committed_samples"] == 512

@@ -3,6 +3,7 @@ import stat
 import pytest
 
 from shardembed.cluster.agent.state_directory import lock_directory
+from tests.support.jobs import REPEAT_OPTIONS
 
 
 @pytest.mark.parametrize(("mode", "expected"), [(None, 0o700), (0o2775, 0o2770), (0o1777, 0o1777)])
@@ -32,7 +33,7 @@ def test_no_file_or_stream_has_the_secret_of_a_warm_start_or_an_output(harness, 
     url = f"file://{harness.output_directory}?sv=1&sig=test-secret"
     harness.write_job(4)
     harness.start_command("reference", harness.job_path, "--output", url).wait_for_exit()
-    options = (f"--set=warm_start.path={url}", "--set=seed=2")
+    options = (f"--set=warm_start.path={url}", "--set=seed=2", *REPEAT_OPTIONS)
     assert (
         "Warm start from"
         in harness.start_command("validate", harness.job_path, *options).wait_for_exit().stdout
@@ -41,7 +42,7 @@ def test_no_file_or_stream_has_the_secret_of_a_warm_start_or_an_output(harness, 
     assert harness.start_train(1, *options).get_summary()["warm_start_report"]
     # These name the output in their messages.
     harness.start_command("rollback", url).wait_for_exit()
-    harness.start_train(1, *options).wait_for_exit()
-    harness.start_command("reference", harness.job_path, *options).wait_for_exit()
+    harness.start_train(1, *options).wait_for_exit(3)
+    harness.start_command("reference", harness.job_path, *options).wait_for_exit(2)
     files = [path for path in tmp_path.rglob("*") if path.is_file()]
     assert [path for path in files if b"test-secret" in path.read_bytes()] == []

@@ -35,7 +35,7 @@ def test_rerun_after_the_deadline_does_not_undo_a_rollback(harness, nights):
     assert nights.read_published_digest() == digest
     restore_previous_export(harness.output_directory)
     rerun = harness.start_train(1, *PAST_DEADLINE)
-    assert rerun.get_summary()["model_digest"] == digest and "rolled back" in rerun.stderr
+    assert rerun.get_summary(3)["model_digest"] == digest and "rolled back" in rerun.stderr
     assert nights.read_published_digest() == expected
 
 
@@ -48,7 +48,7 @@ def test_repeated_commit_of_a_finished_job_does_not_make_it_newer(
     harness.start_train(1, *options).wait_for_exit()
     expected = nights.run_night(warm_start=None)["model_digest"]
     for _ in range(2):  # The first rerun commits the last step under another plan.
-        assert "published after this job" in harness.start_train(2).wait_for_exit().stderr
+        assert "published after this job" in harness.start_train(2).wait_for_exit(3).stderr
         assert nights.read_published_digest() == expected
 
 

@@ -2,6 +2,8 @@
 
 import shutil
 
+from tests.support.jobs import REPEAT_OPTIONS
+
 MODEL_SOURCE = """
 import torch
 
@@ -38,11 +40,15 @@ def test_warm_start_can_move_but_not_change(harness, tmp_path):
     harness.write_job(4)
     base, moved = tmp_path / "base", tmp_path / "moved"
     harness.start_command("reference", harness.job_path, "--output", base).wait_for_exit()
-    expected = harness.start_train(1, f"--set=warm_start.path={base}").get_summary()
+    expected = harness.start_train(
+        1, f"--set=warm_start.path={base}", *REPEAT_OPTIONS
+    ).get_summary()
     assert "warm_start.path is unset" in get_refusal(harness)
     assert str(base) in get_refusal(harness, f"warm_start.path={harness.output_directory}")
     shutil.move(base, moved)
-    summary = harness.start_train(1, f"--set=warm_start.path={moved}").get_summary()
+    summary = harness.start_train(
+        1, f"--set=warm_start.path={moved}", *REPEAT_OPTIONS
+    ).get_summary()
     assert summary["model_digest"] == expected["model_digest"]
 
 

@@ -13,7 +13,7 @@ from shardembed.models.runner import DenseRunner
 from shardembed.planner.search import InfeasiblePlanError
 from shardembed.system.cancellation import Cancellation
 from tests.cluster.test_planning import HARDWARE, build_heartbeat
-from tests.export.test_model_order import read_index
+from tests.support.candidates import read_index
 from tests.support.nights import Nights
 from tests.support.planning import (
     SMALL_TABLES,

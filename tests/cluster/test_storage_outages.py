@@ -10,6 +10,7 @@ from shardembed.config.loader import load_job
 from shardembed.data.filesystem import resolve_filesystem
 from shardembed.reference.trainer import run_reference
 from tests.support.clusters import wait_until
+from tests.support.jobs import allow_repeats
 from tests.support.s3 import start_s3
 from tests.support.s3_outage import start_outage_proxy
 
@@ -44,9 +45,11 @@ def test_train_waits_for_the_end_of_an_outage(harness, bucket_url, outage, setti
         fs.copy_files(source, path, destination_filesystem=filesystem)
     elif setting == "warm_start.path":
         run_reference(load_job(harness.job_path), url)
+        overrides += allow_repeats()
     expected_digest = run_reference(load_job(harness.job_path, overrides))["model_digest"]
     outage.set()
-    command = harness.start_train(2, f"--set={overrides[0]}" if overrides else f"--output={url}")
+    options = [f"--set={override}" for override in overrides] or [f"--output={url}"]
+    command = harness.start_train(2, *options)
     wait_for_outage_report(command)
     outage.clear()
     assert command.get_summary()["model_digest"] == expected_digest

@@ -120,6 +120,8 @@ def test_warm_start_is_part_of_the_first_commit(harness, tmp_path):
         tables=tables,
         optimizer={"sparse": {"name": "adam"}},
         warm_start={"path": str(tmp_path / "old")},
+        data={"allow_repeated_files": True},
+        training={"run_name": "second"},
     )
     assert harness.reference
     summary = harness.start_train(3, "--set", "training.max_steps=0").get_summary()

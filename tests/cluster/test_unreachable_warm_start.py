@@ -6,6 +6,7 @@ import subprocess
 import pytest
 
 from tests.cluster.test_commit_locations import UNSHARE_COMMAND
+from tests.support.jobs import REPEAT_OPTIONS
 from tests.support.s3 import start_s3
 from tests.support.s3_outage import start_outage_proxy
 
@@ -18,7 +19,7 @@ def test_host_without_the_warm_start_joins_after_the_first_commit(harness, etcd,
         harness.start_command("reference", harness.job_path, *earlier_options).wait_for_exit()
         harness.add_step_delay()
         harness.faults.add_rule("restore", "cluster.phase", "block", phase="restoring")
-        options = ("--host-timeout", 6, f"--set=warm_start.path={url}/earlier")
+        options = ("--host-timeout", 6, f"--set=warm_start.path={url}/earlier", *REPEAT_OPTIONS)
         agents = [harness.start_agent(name, etcd, 4, *options) for name in "abc"]
         harness.wait_for_event("coordinator_elected")
         with start_outage_proxy() as outage:
@@ -33,7 +34,6 @@ def test_host_without_the_warm_start_joins_after_the_first_commit(harness, etcd,
             assert len({agent.get_summary()["model_digest"] for agent in agents}) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="All agents exit with status 2.")
 def test_host_without_the_warm_start_mount_does_not_end_the_job(harness, etcd, tmp_path):
     if not shutil.which("unshare") or subprocess.run([*UNSHARE_COMMAND, "true"]).returncode:
         pytest.skip("needs a mount namespace")
@@ -42,9 +42,9 @@ def test_host_without_the_warm_start_mount_does_not_end_the_job(harness, etcd, t
     earlier_options = ("--set=training.max_steps=2", "--output", export_path)
     harness.start_command("reference", harness.job_path, *earlier_options).wait_for_exit()
     option = f"--set=warm_start.path={export_path}"
-    agents = [harness.start_agent(name, etcd, 4, option) for name in "abc"]
+    agents = [harness.start_agent(name, etcd, 4, *REPEAT_OPTIONS, option) for name in "abc"]
     harness.wait_for_event("coordinator_elected")
     script = 'mount -t tmpfs none "$1" && shift && exec "$@"'
     prefix = (*UNSHARE_COMMAND, "sh", "-c", script, "sh", export_path.parent)
-    harness.start_agent("d", etcd, 4, option, command_prefix=prefix)
+    harness.start_agent("d", etcd, 4, *REPEAT_OPTIONS, option, command_prefix=prefix)
     assert len({agent.get_summary()["model_digest"] for agent in agents}) == 1

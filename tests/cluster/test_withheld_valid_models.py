@@ -1,4 +1,4 @@
-"""Valid jobs whose models are not published. The README lists them as known issues."""
+"""A return to earlier settings, and a coordinator that cannot publish."""
 
 import shutil
 import subprocess
@@ -6,24 +6,30 @@ import subprocess
 import pytest
 
 from tests.cluster.test_host_exclusions import UNSHARE_COMMAND
+from tests.support.candidates import (
+    read_index,
+)
 from tests.support.clusters import wait_until
 from tests.support.nights import Nights
 
 
-def test_return_to_earlier_settings_at_one_commit_url_is_published(harness, request):
+def test_return_to_earlier_settings_at_one_commit_url_needs_a_name(harness):
     nights = Nights(harness.directory, commit={"url": str(harness.directory / "commits")})
-    job_path = nights.write_job(sample_count=256)
-    for job_index, seed in enumerate((1, 2, 1)):
-        summary = harness.start_command(
-            *("train", job_path, "--set", f"seed={seed}", "--workers-per-host", 1),
-            *("--state-dir", harness.directory / f"state-{job_index}"),
-            *("--output", nights.output_directory),
-        ).get_summary()
-    request.applymarker(pytest.mark.xfail(strict=True, reason="The third job resumes the first"))
-    assert nights.read_published_digest() == summary["model_digest"]
+    harness.job_path = nights.write_job(sample_count=256)
+
+    def start_job(state_name, seed, *options):
+        harness.state_directory = harness.directory / state_name
+        return harness.start_train(1, f"--set=seed={seed}", *options)
+
+    first, second = (start_job(f"{seed}", seed).get_summary()["model_digest"] for seed in (1, 2))
+    command = start_job("unnamed", 1)
+    assert command.process.wait(timeout=300) in (2, 3) and 'run_name = "' in command.stderr
+    assert nights.read_published_digest() == second
+    start_job("named", 1, "--set=training.run_name=again").wait_for_exit()
+    assert nights.read_published_digest() == first
 
 
-def test_coordinator_without_the_warm_start_mount_is_replaced(harness, etcd, request):
+def test_coordinator_without_the_warm_start_mount_is_replaced(harness, etcd):
     if not shutil.which("unshare") or subprocess.run([*UNSHARE_COMMAND, "true"]).returncode:
         pytest.skip("cannot create a mount namespace")
     nights = Nights(harness.directory, export={"max_log_loss_increase": "off"})
@@ -45,8 +51,7 @@ def test_coordinator_without_the_warm_start_mount_is_replaced(harness, etcd, req
     harness.start_agent("a", etcd, 2, command_prefix=unmounted_prefix)
     wait_until(lambda: count_elections() > election_count, "the election of agent a")
     agents = [harness.start_agent(name, etcd, 2) for name in "bc"]
-    wait_until(lambda: agents[0].process.poll() is not None, "the end of the job")
-    if agents[0].process.returncode:
-        assert agents[0].process.returncode == 3 and "not mounted" in agents[0].stderr
-    request.applymarker(pytest.mark.xfail(strict=True, reason="Only the coordinator checks it"))
-    agents[0].wait_for_exit()
+    digest = agents[0].get_summary()["model_digest"]
+    assert read_index(harness.output_directory).model_digest == digest
+    (event,) = harness.read_events("coordinator_resigned", host="a")
+    assert "not mounted" in event["reason"]

@@ -30,6 +30,7 @@ from shardembed.export.serving.serving_model import ServingModel
 from shardembed.reference.trainer import run_reference
 from tests.cluster.test_runs_without_id import delete_run_ids
 from tests.support.clusters import JobHarness
+from tests.support.jobs import allow_repeats
 
 COMMITTED_DIGESTS = {
     "0.1.0": "dafaa21d0d31135e",
@@ -133,7 +134,7 @@ def test_export_predicts_like_a_new_export_of_the_commit(release):
 
 
 def test_export_is_a_warm_start(release, version):
-    overrides = ["warm_start.path=model"]
+    overrides = ["warm_start.path=model", *allow_repeats()]
     loaded = run_reference(load_job(release.job_path, [*overrides, "training.max_steps=0"]))
     assert loaded["model_digest"] == COMMITTED_DIGESTS[version]
     summary = run_reference(load_job(release.job_path, overrides), release.output_directory)

@@ -1,6 +1,7 @@
 """Retries and rollbacks of jobs and outputs that an earlier release began."""
 
 import contextlib
+import json
 import shutil
 import tarfile
 from pathlib import Path
@@ -8,16 +9,24 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 from shardembed import load_model
+from shardembed.config.identity import describe_arithmetic
 from shardembed.config.loader import load_job
+from shardembed.data.listing import list_dataset
+from shardembed.errors import InvalidJobError
 from shardembed.export.directory import ExportDirectory
-from shardembed.export.lineage import recover_ancestors
+from shardembed.export.lineage.publication_decision import Candidate, decide_publication
+from shardembed.export.lineage.run import ResumedCommit, resume_run
+from shardembed.export.lineage.run_key import RunInputs
 from shardembed.export.rollback import describe_history, restore_previous_export
-from shardembed.export.verdict import Candidate, judge_candidate
 from shardembed.reference.trainer import run_reference
 from shardembed.telemetry.summary import Summary
+from tests.export.test_run_keys import DEADLINE
+from tests.support.candidates import read_index
 from tests.support.clusters import JobHarness
+from tests.support.jobs import allow_repeats
 
 
 def extract_release(version, directory):
@@ -63,7 +72,7 @@ def test_warm_start_keeps_the_rows_of_hashed_ids(tmp_path, command):
         table = pq.read_table(path)
         users = pa.array(["-0.0"] * len(table))
         pq.write_table(table.set_column(table.column_names.index("user"), "user", users), path)
-    overrides = ["warm_start.path=base", "training.max_steps=2"]
+    overrides = ["warm_start.path=base", "training.max_steps=2", *allow_repeats()]
     if command == "train":
         with contextlib.closing(JobHarness(tmp_path)) as harness:
             harness.job_path = job_path
@@ -101,22 +110,28 @@ def test_short_job_replaces_the_custom_model_of_release_0_4_that_it_began_as(
     tmp_path, temperature, exit_status
 ):
     extract_release("0.4.0", tmp_path)
-    job = load_job(tmp_path / "custom.toml", ["warm_start.path=custom-model"])
+    job = load_job(tmp_path / "custom.toml", ["warm_start.path=custom-model", *allow_repeats()])
     run_reference(job, tmp_path / "short")
     index = ExportDirectory(tmp_path / "short").read_index()
     index.dense_layout.code.constants.numbers["temperature"] = temperature
     summary = Summary(model_digest=index.model_digest, stop_reason="deadline", committed_step=1)
-    candidate = Candidate(job, index.dense_layout, index.provenance, summary, None, None, 1000)
-    assert judge_candidate(candidate, str(tmp_path / "custom-model")).exit_status == exit_status
+    candidate = Candidate(
+        job, index.dense_layout, replace(index.provenance, output=None), summary, None, None, 1000
+    )
+    assert decide_publication(candidate, str(tmp_path / "custom-model")).exit_status == exit_status
 
 
 def test_warm_start_of_a_commit_without_provenance_is_found_in_the_history(tmp_path):
-    job = load_job(extract_release("0.3.0", tmp_path), ["warm_start.path=model"])
+    job = load_job(extract_release("0.3.0", tmp_path), ["warm_start.path=model", *allow_repeats()])
     index = ExportDirectory(tmp_path / "model").read_index()
     run_reference(job, tmp_path / "model")
-    (ancestor,) = recover_ancestors(job, index.export_id)
-    assert ancestor.model_digest == index.model_digest
-    assert recover_ancestors(job, "0" * 16) == ()
+    listing = list_dataset(job, "train")
+    inputs = RunInputs(
+        job, describe_arithmetic(job), index.dense_layout, listing, listing, 1, None, b""
+    )
+    for export_id, expected in ((index.export_id, [index.model_digest]), ("0" * 16, [])):
+        provenance = resume_run(inputs, ResumedCommit(None, export_id, 0, None, is_copy=False))
+        assert [ancestor.model_digest for ancestor in provenance.ancestors] == expected
 
 
 def test_retry_keeps_the_export_with_the_earlier_id_notations(tmp_path):
@@ -128,3 +143,51 @@ def test_retry_keeps_the_export_with_the_earlier_id_notations(tmp_path):
     assert published["model_digest"] == "6aafa090867e65d1"
     assert [each["export_id"] for each in kept] == [earlier["export_id"]]
     assert restore_previous_export(output)["export_id"] == earlier["export_id"]
+
+
+@pytest.mark.parametrize(
+    ("version", "key", "published_value"),
+    [("0.4.0", "seed", 3), ("0.4.1", "training.max_steps", 2)],
+)
+def test_runs_of_an_earlier_release_are_recognized_before_training(
+    tmp_path, version, key, published_value
+):
+    """The warm starts in `nights` differ in the setting `key`. It is 4 in the withdrawn one."""
+    job_path, output = extract_release(version, tmp_path), tmp_path / "nights"
+
+    def run_night(value, *overrides):
+        settings = ["warm_start.path=nights", f"{key}={value}", *overrides]
+        return run_reference(load_job(job_path, settings), output)["model_digest"]
+
+    index = read_index(output)
+    assert run_night(published_value) == index.model_digest and read_index(output) == index
+    with pytest.raises(InvalidJobError, match=r"trained on twice.*allow_repeated_files = true"):
+        run_night(5)
+    rows = pq.read_table(tmp_path / "train")
+    for day in range(2):
+        pq.write_table(rows.slice(day + 1), tmp_path / f"{day}.parquet")
+    declarations = allow_repeats() if version == "0.4.0" else ()
+    run_night(5, "data.train=0.parquet", *declarations)
+    assert run_night(5, "data.train=1.parquet") == read_index(output).model_digest
+    with pytest.raises(InvalidJobError, match="was rolled back"):
+        run_night(4)
+    if version == "0.4.1":
+        with pytest.raises(InvalidJobError, match=r"has trained on .*part-00000"):
+            run_night(6)
+
+
+def test_earlier_rollback_requires_a_name_for_a_run_with_a_deadline(tmp_path):
+    job_path, output = extract_release("0.4.1", tmp_path), tmp_path / "nights"
+    overrides = [f"training.{key}={json.dumps(value)}" for key, value in DEADLINE.items()]
+    with pytest.raises(InvalidJobError, match=r'rollback of an earlier release.*run_name = "'):
+        run_reference(load_job(job_path, overrides), output)
+    run_reference(load_job(job_path, [*overrides, "training.run_name=first"]), output)
+    summary = run_reference(load_job(job_path, [*overrides, "seed=9"]), output)
+    assert summary["model_digest"] == read_index(output).model_digest
+
+
+def test_rollback_closes_an_output_to_earlier_releases(tmp_path):
+    extract_release("0.4.1", tmp_path)
+    assert read_index(tmp_path / "nights").version == 1
+    restore_previous_export(tmp_path / "nights")
+    assert read_index(tmp_path / "nights").version == 2

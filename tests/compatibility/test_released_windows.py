@@ -18,6 +18,7 @@ from shardembed.errors import InvalidJobError
 from shardembed.export.directory import ExportDirectory
 from shardembed.reference.trainer import run_reference
 from tests.support.clusters import JobHarness
+from tests.support.jobs import allow_repeats
 
 WARM_START_SETTING = "warm_start.path=model"
 
@@ -32,13 +33,12 @@ def rerun_job(directory):
     with contextlib.closing(JobHarness(directory)) as harness:
         harness.job_path = directory / "job.toml"
         harness.start_train(1, "--set", WARM_START_SETTING).wait_for_exit()
-    assert ExportDirectory(directory / "model").read_index().provenance.file_hashes
+    assert ExportDirectory(directory / "model").read_index().lineage_file
 
 
-def run_with_added_file(directory, day):
-    """The extraction changed the absolute `data.train`, so each night must change it again."""
+def run_with_added_file(directory, day, *settings):
     shutil.copy(directory.parent / f"days/{day}.parquet", directory / "train")
-    overrides = [WARM_START_SETTING, f"data.train=train/[0-{day}].parquet"]
+    overrides = [WARM_START_SETTING, f"data.train=train/[0-{day}].parquet", *settings]
     return run_reference(load_job(directory / "job.toml", overrides), directory / "model")
 
 
@@ -50,7 +50,9 @@ def test_growing_directory_continues_after_a_rerun_of_an_earlier_release(tmp_pat
         index_path.unlink()
     rerun_job(directory)
     for day in range(2, 5):
-        assert run_with_added_file(directory, day)["committed_samples"] == 64 * (day + 1)
+        assert run_with_added_file(directory, day, *allow_repeats(day))[
+            "committed_samples"
+        ] == 64 * (day + 1)
 
 
 def test_late_file_is_refused_after_a_rerun_of_an_earlier_release(tmp_path):
@@ -59,9 +61,6 @@ def test_late_file_is_refused_after_a_rerun_of_an_earlier_release(tmp_path):
         run_with_added_file(directory, 2)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="is_sliding_window is unknown for the export"
-)
 @pytest.mark.parametrize("is_resumed", [False, True])
 def test_late_file_is_refused_without_the_window_of_an_earlier_release(tmp_path, is_resumed):
     """The warm start is the export of 0.4.0, or that of a resume without its own warm start."""

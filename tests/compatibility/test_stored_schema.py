@@ -37,6 +37,17 @@ RECORD_TYPES = {
 }
 # Decoding ignores these stored fields. Their names must not be used again.
 REMOVED_FIELDS = (
+    ".provenance.min_order_time",
+    ".provenance.finish_time",
+    ".provenance.loss_values",
+    ".provenance.samples_hash",
+    ".provenance.warm_start_inodes",
+    ".is_sliding_window",
+    ".has_constant_patterns",
+    ".inherited_window.patterns",
+    ".inherited_window.settings_hash",
+    ".exports.*.raw_labels",
+    ".exports.*.raw_outputs",
     ".losses.custom",
     ".losses.unpenalized",
     ".losses.reference",

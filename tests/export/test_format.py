@@ -144,7 +144,7 @@ def test_changed_digit_in_the_index_never_gives_other_rows(tmp_path):
 @pytest.mark.parametrize(
     ("old", "new", "message"),
     [
-        ('"version":1', '"version":2', "version 2"),
+        ('"version":2', '"version":3', "version 3"),
         ('"parts"', '"other"', "not a valid export index"),
         ('"name":"export-', '"name":"../export-', "not a valid export index"),
     ],

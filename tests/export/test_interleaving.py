@@ -23,10 +23,10 @@ from shardembed.export import attempts, publication, writer
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import ExportError
 from shardembed.export.inspection import verify_export
-from shardembed.export.lineage import add_predecessors, read_published_index
+from shardembed.export.lineage.publication_decision import Candidate, publish_candidate
+from shardembed.export.lineage.run import read_published_index, record_output, record_warm_start
 from shardembed.export.provenance import Provenance
 from shardembed.export.rollback import describe_history, restore_previous_export
-from shardembed.export.verdict import Candidate, publish_candidate
 from shardembed.telemetry.summary import Summary
 from tests.support.exports import draw_model_values, write_host_parts
 from tests.support.jobs import create_job
@@ -151,9 +151,11 @@ class World:
         if is_warm:
             job = replace(self.job, warm_start=WarmStartConfig(path=self.url))
             values = values._replace(job=job)
-        warm_start = read_published_index(self.url) if is_warm else None
-        provenance = Provenance(f"night {number}", None, start_time=float(number))
-        provenance = add_predecessors(values.job, provenance, warm_start, self.url)
+        published, key = read_published_index(self.url), f"night {number}"
+        output = record_output(self.url, published)
+        provenance = Provenance(key, None, float(number), (), key, key, None, "completed", output)
+        if is_warm:
+            provenance = record_warm_start(values.job, provenance, published)
         night = Night(number, values, provenance, ancestors, values.get_digest())
         self.nights[night.digest] = night
         return Actor(self, "job", self.run_job, night)
@@ -175,7 +177,7 @@ class World:
         return publish_candidate(
             Candidate(*model, None, None, 1),
             self.url,
-            lambda url, precondition: self.export_night(actor, "completed", precondition),
+            lambda url, _, precondition: self.export_night(actor, "completed", precondition),
         ).is_publishable
 
     def run_export(self, actor):

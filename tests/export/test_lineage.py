@@ -10,6 +10,7 @@ from shardembed.config.loader import load_job
 from shardembed.errors import InvalidJobError, QualityGateError
 from shardembed.export.rollback import describe_history, restore_previous_export
 from shardembed.reference.trainer import run_reference
+from tests.support.jobs import allow_repeats
 from tests.support.nights import Nights
 
 
@@ -63,15 +64,16 @@ def test_new_rows_under_the_same_name_and_footer_are_trained(nights):
 
 def test_later_stage_may_train_on_the_same_files(nights):
     digest = nights.run_job(path := nights.write_job())["model_digest"]
-    assert nights.run_job(path, "training.epochs=2")["model_digest"] != digest
+    assert nights.run_job(path, "training.epochs=2", *allow_repeats())["model_digest"] != digest
 
 
-def test_retry_does_not_publish_a_withdrawn_model(nights, caplog):
+def test_retry_does_not_publish_a_withdrawn_model(nights):
     expected = nights.read_published_digest()
     nights.run_job(path := nights.write_job())
     restore_previous_export(nights.output_directory)
-    nights.run_job(path)
-    assert nights.read_published_digest() == expected and "it was rolled back" in caplog.text
+    with pytest.raises(InvalidJobError, match="was rolled back"):
+        nights.run_job(path)
+    assert nights.read_published_digest() == expected
 
 
 @pytest.mark.parametrize("output_name", ["model", "other"])
@@ -105,7 +107,7 @@ def test_job_does_not_replace_the_model_of_a_later_job(nights):
         if trainer.progress.step == 3:
             digests.append(nights.run_night()["model_digest"])
 
-    with pytest.raises(QualityGateError, match="started after this one"):
+    with pytest.raises(QualityGateError, match="published after this job had started"):
         run_reference(job, nights.output_directory, run_later_night)
     assert digests == [nights.read_published_digest()]
 
@@ -137,13 +139,10 @@ def test_pipeline_with_alternating_outputs_may_repeat_its_files(nights):
     first_path, second_path = write_short_jobs(nights, 2)
     digest = nights.run_job(first_path)["model_digest"]
     run_reference(load_job(second_path), nights.directory / "second")
-    repeated = nights.run_job(first_path, "warm_start.path=second")
+    repeated = nights.run_job(first_path, "warm_start.path=second", *allow_repeats())
     assert nights.read_published_digest() == repeated["model_digest"] != digest
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="The retry equals a deliberate replay"
-)
 def test_retry_of_an_earlier_night_into_a_new_output_is_refused(nights):
     job_paths = write_short_jobs(nights, 2)
     for job_path in job_paths:

@@ -1,73 +1,79 @@
-"""Exports at URLs with a query, and jobs in directories whose names have wildcard characters."""
+"""An absent output or warm start delays a publication, and never counts as having no rollback."""
 
-import io
-import traceback
+import re
+import shutil
 
-import numpy as np
 import pytest
-from rich.table import Table
 
-import shardembed
-from shardembed.cli.console import RedactingConsole, output_console, print_json
-from shardembed.config.error_redaction import redact_exceptions
-from shardembed.errors import ShardembedError
-from shardembed.export.directory import ExportDirectory
-from shardembed.export.serving.writer import write_serving_export
-from tests.support.exports import run_command, write_sharded_export
-from tests.support.jobs import create_job
-
-SIGNATURE = "c2lnbmF0dXJl"
-QUERY = f"?sv=2022-11-02&sig={SIGNATURE}"
+from shardembed.export.lineage.publication_decision import decide_publication
+from shardembed.export.location import LOCATION_FILE_NAME, LocationUnavailableError
+from shardembed.export.rollback import restore_previous_export
+from shardembed.outages import get_exit_status
+from tests.support.candidates import build_candidate, offer_result, read_index, train_unpublished
+from tests.support.nights import Nights
 
 
-def test_serving_export_at_a_url_with_a_query_has_the_same_files(tmp_path):
-    write_sharded_export(tmp_path / "model", create_job(tmp_path))
-    write_serving_export(tmp_path / "model", tmp_path / "expected?")
-    write_serving_export(tmp_path / "model", f"file://{tmp_path}/actual{QUERY}")
-    actual, expected = (
-        {path.relative_to(tmp_path / name) for path in (tmp_path / name).rglob("*")}
-        for name in ("actual", "expected?")
-    )
-    assert actual == expected and any(len(path.parts) > 2 for path in expected)
+def train_night(tmp_path, export_count=2, **warm_start):
+    """The warm start is in `mount/model`, which has `export_count` exports."""
+    nights = Nights(tmp_path, export={"max_log_loss_increase": "off"})
+    nights.output_directory = tmp_path / "mount/model"
+    for _ in range(export_count):
+        nights.run_night(sample_count=256, warm_start=None)
+    job_path = nights.write_job(sample_count=256, warm_start={"path": "mount/model"} | warm_start)
+    return nights, train_unpublished(nights, job_path, "output")
 
 
-def test_name_of_a_file_precedes_the_query(tmp_path):
-    url = ExportDirectory(f"file://{tmp_path}/{QUERY}").get_url("model.json")
-    assert url == f"file://{tmp_path}/model.json{QUERY}"
+def prepare_decision(tmp_path, *arguments, **warm_start):
+    """Return the decision for an output other than the warm start, as a function."""
+    train_night(tmp_path, *arguments, **warm_start)
+    candidate = build_candidate(read_index(output := tmp_path / "output"))
+    (output / "model.json").unlink()
+    return lambda: decide_publication(candidate, str(output))
 
 
-@pytest.mark.parametrize("has_invalid_index", [False, True])
-def test_error_of_load_model_omits_the_signature(tmp_path, has_invalid_index):
-    if has_invalid_index:
-        (tmp_path / "model.json").write_text("{")
-    with pytest.raises(ShardembedError, match="sig=REDACTED") as failure:
-        shardembed.load_model(f"file://{tmp_path}{QUERY}")
-    assert SIGNATURE not in "".join(traceback.format_exception(failure.value))
+@pytest.mark.parametrize("name", ["mount", "mount/model"])
+@pytest.mark.parametrize("has_mount_point", [False, True])
+def test_absent_warm_start_delays_the_publication(tmp_path, name, has_mount_point):
+    decide = prepare_decision(tmp_path)
+    volume = (tmp_path / name).rename(tmp_path / "volume")
+    if has_mount_point:
+        (tmp_path / name).mkdir()
+    with pytest.raises(LocationUnavailableError, match="check_rollback = false") as raised:
+        decide()
+    assert get_exit_status(raised.value) == 75
+    volume.rename(tmp_path / name)
+    assert decide().is_publishable
+    restore_previous_export(tmp_path / "mount/model")
+    assert decide().exit_status == 3
 
 
-def test_causes_of_an_error_omit_the_signature():
-    url = f"https://example.com/model{QUERY}"
-    with pytest.raises(ShardembedError) as failure, redact_exceptions():
-        raise ShardembedError("cannot read the export") from OSError(5, f"at {url}", url)
-    text = "".join(traceback.format_exception(failure.value))
-    assert text.count("sig=REDACTED") == 2 and SIGNATURE not in text
+@pytest.mark.parametrize(("export_count", "check_rollback"), [(1, True), (2, False)])
+def test_warm_start_may_be_deleted_if_no_rollback_counts(tmp_path, export_count, check_rollback):
+    decide = prepare_decision(tmp_path, export_count, check_rollback=check_rollback)
+    shutil.rmtree(tmp_path / "mount")
+    assert decide().is_publishable
 
 
-def test_standard_output_omits_the_signature(capsys):
-    url, table = f"https://example.com/model{QUERY}", Table()
-    output_console.print(f"Wrote {url}", soft_wrap=True)
-    print_json({"output": url})
-    table.add_column(overflow="fold")
-    table.add_row(url)
-    RedactingConsole(file=(file := io.StringIO()), width=200).print(table)
-    text = capsys.readouterr().out + file.getvalue()
-    assert text.count("sig=REDACTED") == 3 and SIGNATURE not in text
+@pytest.mark.parametrize("export_count", [1, 2])
+def test_nothing_is_exported_below_an_empty_mount_point(tmp_path, export_count):
+    nights, index = train_night(tmp_path, export_count)
+    (tmp_path / "mount").rename(tmp_path / "volume")
+    (tmp_path / "mount").mkdir()
+    with pytest.raises(LocationUnavailableError, match=f"has no {LOCATION_FILE_NAME}") as raised:
+        offer_result(nights, index)
+    assert not list((tmp_path / "mount").iterdir())
+    nights.output_directory.mkdir()
+    content = re.search(r"\{.*\}", str(raised.value))[0]
+    (nights.output_directory / LOCATION_FILE_NAME).write_text(content)
+    if export_count == 1:
+        assert offer_result(nights, index).is_publishable
+    else:
+        with pytest.raises(LocationUnavailableError, match="check_rollback = false"):
+            offer_result(nights, index)
 
 
-def test_code_directory_does_not_move_the_input(tmp_path):
-    directory = tmp_path / "run[1]"
-    write_sharded_export(tmp_path / "model", create_job(directory))
-    path = next(directory.glob("*/*.parquet"))
-    expected = run_command("predict", tmp_path / "model", path).stdout
-    actual = run_command("predict", tmp_path / "model", path, "--code-directory", tmp_path).stdout
-    assert actual == expected and len(np.unique(expected.split())) > 2
+def test_interrupted_write_of_the_location_file_is_repeated(tmp_path):
+    nights = Nights(tmp_path)
+    nights.output_directory.mkdir()
+    (nights.output_directory / LOCATION_FILE_NAME).touch()
+    assert nights.run_night(sample_count=256)["model_digest"] == nights.read_published_digest()

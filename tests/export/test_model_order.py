@@ -6,18 +6,24 @@ import threading
 import time
 
 import pytest
-from msgspec.structs import replace
 
 from shardembed.config.loader import load_job
 from shardembed.errors import InvalidJobError, QualityGateError, RecoverableError, ShardembedError
-from shardembed.export import lineage
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import InvalidExportError
+from shardembed.export.lineage import run
+from shardembed.export.location import LocationUnavailableError
 from shardembed.export.rollback import describe_history, restore_previous_export
-from shardembed.export.verdict import Candidate, judge_candidate
 from shardembed.outages import get_exit_status
-from shardembed.reference.trainer import ReferenceTrainer, run_reference
-from shardembed.telemetry.summary import Summary
+from shardembed.reference.trainer import run_reference
+from tests.export.test_run_keys import DEADLINE, check_refused
+from tests.support.candidates import (
+    offer_result,
+    publish_other_weights,
+    read_index,
+    train_unpublished,
+)
+from tests.support.jobs import allow_repeats
 from tests.support.nights import Nights
 
 ZERO_STEPS = ("training.max_steps=0", "export.max_log_loss_increase=off")
@@ -31,31 +37,10 @@ def nights(tmp_path):
     return nights
 
 
-def read_index(directory):
-    return ExportDirectory(directory).read_index()
-
-
-def build_candidate(index, finish_time=None, planned_step_count=47, **summary_fields):
-    """Return what a run of the job of `index` would offer."""
-    summary = Summary(model_digest=index.model_digest, stop_reason="completed")
-    provenance = replace(index.provenance, finish_time=finish_time)
-    model = (index.job, index.dense_layout, provenance, replace(summary, **summary_fields))
-    return Candidate(*model, None, None, planned_step_count)
-
-
-def is_publishable(candidate, nights):
-    return judge_candidate(candidate, str(nights.output_directory)).is_publishable
-
-
 def export_commit_at(nights, job_path, step):
     """Publish step `step` as `shardembed export` would, and return the job's complete export."""
-    run_reference(load_job(job_path), nights.directory / "complete")
-    index = read_index(nights.directory / "complete")
-    trainer = ReferenceTrainer(index.job)
-    trainer.progress = replace(trainer.progress, step=step)
-    trainer.dense_values[0, 0] += 0.5
-    summary = Summary(model_digest=trainer.get_digest(), stop_reason="exported_commit")
-    trainer.export_model(str(nights.output_directory), summary, index.provenance)
+    index = train_unpublished(nights, job_path, "complete")
+    publish_other_weights(nights, index, "exported_commit", step, end_reason=None)
     return index
 
 
@@ -77,7 +62,7 @@ def test_rollback_just_before_the_swap_withholds_the_descendant(nights, fault_ha
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])
-def test_warm_start_must_be_readable_or_absent_at_the_end(nights, is_deleted):
+def test_warm_start_must_be_readable_at_the_end(nights, is_deleted):
     nights.run_night()  # A rollback needs an earlier export.
 
     def damage_warm_start(trainer):
@@ -90,7 +75,8 @@ def test_warm_start_must_be_readable_or_absent_at_the_end(nights, is_deleted):
 
     arguments = (load_job(nights.write_job()), nights.directory / "other", damage_warm_start)
     if is_deleted:
-        assert run_reference(*arguments)["model_digest"] == read_index(arguments[1]).model_digest
+        with pytest.raises(LocationUnavailableError, match="moved or deleted"):
+            run_reference(*arguments)
     else:
         with pytest.raises(
             QualityGateError, match="unknown whether its warm start was rolled back"
@@ -120,17 +106,7 @@ def test_outage_of_the_warm_start_delays_the_publication(nights, monkeypatch):
     assert get_exit_status(raised.value) == 75 and not (output / "model.json").exists()
 
 
-NEEDS_LOCATION = pytest.mark.xfail(
-    strict=True, raises=ShardembedError, reason="only the warm start's location records a rollback"
-)
-
-
-@pytest.mark.parametrize("earlier_count", [0, pytest.param(1, marks=NEEDS_LOCATION)])
-def test_publication_does_not_need_the_storage_of_the_warm_start(
-    nights, monkeypatch, earlier_count
-):
-    for _ in range(earlier_count):
-        nights.run_night()
+def test_publication_does_not_need_the_storage_of_an_oldest_warm_start(nights, monkeypatch):
     train_through_outage_of_the_warm_start(nights, monkeypatch, nights.directory / "other")
     assert (nights.directory / "other/model.json").exists()
 
@@ -146,7 +122,7 @@ def test_publication_does_not_await_a_silent_storage_of_an_oldest_warm_start(nig
     def begin_outage(trainer):
         monkeypatch.setattr(ExportDirectory, "read_file", block_at_warm_start)
 
-    monkeypatch.setattr(lineage, "OPTIONAL_READ_TIMEOUT_SECONDS", 0.01)
+    monkeypatch.setattr(run, "OPTIONAL_READ_TIMEOUT_SECONDS", 0.01)
     try:
         run_reference(load_job(nights.write_job()), nights.directory / "other", begin_outage)
     finally:
@@ -204,7 +180,7 @@ def test_job_without_steps_may_return_to_earlier_settings(nights):
 
 def test_retry_does_not_take_a_partial_export_for_its_result(nights):
     index = export_commit_at(nights, path := nights.write_job(), step=5)
-    with pytest.raises(InvalidJobError, match="is an export of step 5 of the 47 steps"):
+    with pytest.raises(InvalidJobError, match="is an export of step 5 of a run"):
         nights.run_job(path)
     nights.run_night()
     with pytest.raises(InvalidJobError, match="continues an export of step 5"):
@@ -217,7 +193,7 @@ def test_retry_does_not_take_a_partial_export_for_its_result(nights):
 
 def test_export_of_an_early_commit_does_not_block_the_final_model(nights):
     index = export_commit_at(nights, nights.write_job(), step=5)
-    assert is_publishable(build_candidate(index, finish_time=time.time() - 60), nights)
+    assert offer_result(nights, index).is_publishable
 
 
 def test_retry_with_a_late_file_is_refused(nights):
@@ -231,7 +207,7 @@ def test_retry_with_a_late_file_is_refused(nights):
     assert nights.run_job(path, pattern)["committed_samples"] == 12000
     # A sliding window leaves out a file of its warm start.
     nights.write_job()
-    summary = nights.run_job(late_path, "data.train=night-[23]-train.parquet")
+    summary = nights.run_job(late_path, "data.train=night-[23]-train.parquet", *allow_repeats())
     assert summary["model_digest"] == nights.read_published_digest()
 
 
@@ -249,8 +225,8 @@ def test_rerun_never_replaces_the_successor_of_its_result(nights):
     index = read_index(nights.output_directory)
     for _ in range(4):  # The first export is evicted.
         nights.run_night(warm_start=None)
-        for finish_time in (None, time.time() + 7200):
-            assert not is_publishable(build_candidate(index, finish_time), nights)
+        decision = offer_result(nights, index)
+        assert (decision.is_publishable, decision.exit_status) == (False, 3)
 
 
 def test_retry_without_a_warm_start_does_not_replace_its_descendant(nights):
@@ -259,90 +235,56 @@ def test_retry_without_a_warm_start_does_not_replace_its_descendant(nights):
     assert nights.read_published_digest() == expected
 
 
-def test_rerun_replaces_the_model_of_an_earlier_job_that_ended_later(nights):
-    earlier_job, later_job = load_job(nights.write_job()), load_job(nights.write_job())
+def test_second_of_two_overlapping_warm_starts_is_withheld(nights):
+    earlier_job, later_path, indexes = load_job(nights.write_job()), nights.write_job(), []
 
     def run_later_job(trainer):
         if trainer.progress.step == 3:
-            run_reference(later_job, nights.directory / "later")
+            indexes.append(train_unpublished(nights, later_path, "later"))
 
     run_reference(earlier_job, nights.output_directory, run_later_job)
-    candidate = build_candidate(read_index(nights.directory / "later"), time.time() - 60)
-    assert is_publishable(candidate, nights)
+    assert offer_result(nights, indexes[0]).exit_status == 3
+    restore_previous_export(nights.output_directory)
+    assert offer_result(nights, indexes[0]).is_publishable
 
 
 @pytest.mark.parametrize("is_withdrawn", [False, True])
 def test_further_steps_before_the_same_deadline_do_not_publish_again(nights, is_withdrawn):
-    nights.run_night(
-        training={
-            "deadline": "2999-01-01T00:00:00",
-            "stop_at_deadline": True,
-            "deadline_reserve_seconds": 5,
-        }
-    )
-    candidate = build_candidate(read_index(nights.output_directory), model_digest="0" * 16)
-    assert is_publishable(candidate, nights)
+    nights.run_night(training=DEADLINE)
+    index = read_index(nights.output_directory)
+    assert offer_result(nights, index, model_digest="0" * 16).is_publishable
+    assert not offer_result(nights, index, model_digest="0" * 16, committed_step=9).is_publishable
     if is_withdrawn:
         restore_previous_export(nights.output_directory)
     else:
         nights.run_night(warm_start=None)
-    verdict = judge_candidate(candidate, str(nights.output_directory))
-    assert (verdict.is_publishable, verdict.exit_status) == (False, 0)
-
-
-def test_retry_that_ends_at_another_step_does_not_undo_a_rollback(nights):
-    nights.run_night(
-        training={
-            "deadline": "2999-01-01T00:00:00",
-            "stop_at_deadline": True,
-            "deadline_reserve_seconds": 5,
-        }
-    )
-    index = read_index(nights.output_directory)
-    index = replace(index, provenance=replace(index.provenance, start_time=time.time()))
-    retry = build_candidate(index, model_digest="0" * 16, stop_reason="deadline", committed_step=40)
-    assert is_publishable(retry, nights)
-    restore_previous_export(nights.output_directory)
-    verdict = judge_candidate(retry, str(nights.output_directory))
-    assert not verdict.is_publishable and "rolled back" in verdict.message
-    training = replace(index.job.training, deadline="2999-01-02T00:00:00")
-    assert is_publishable(retry._replace(job=replace(index.job, training=training)), nights)
+    decision = offer_result(nights, index, model_digest="0" * 16)
+    assert (decision.is_publishable, decision.exit_status) == (False, 3)
 
 
 def test_second_result_under_one_deadline_replaces_the_first(nights):
     expected, output = nights.read_published_digest(), nights.output_directory
-    nights.run_night(
-        training={
-            "deadline": "2999-01-01T00:00:00",
-            "stop_at_deadline": True,
-            "deadline_reserve_seconds": 5,
-        }
-    )
+    nights.run_night(training=DEADLINE)
     index = read_index(output)
-    run_reference(load_job(nights.write_job()), nights.directory / "descendant")
-    descendant = build_candidate(read_index(nights.directory / "descendant"))
-    trainer = ReferenceTrainer(index.job)
-    trainer.dense_values[0, 0] += 0.5
-    summary = Summary(model_digest=trainer.get_digest(), stop_reason="deadline")
-    trainer.export_model(str(output), summary, index.provenance)
+    descendant = train_unpublished(nights, nights.write_job(), "descendant")
+    digest = publish_other_weights(nights, index, "deadline")
     assert restore_previous_export(output)["model_digest"] == expected
-    assert not is_publishable(descendant, nights)
-    restore_previous_export(output, summary.model_digest)
-    assert is_publishable(descendant, nights)
+    assert not offer_result(nights, descendant).is_publishable
+    restore_previous_export(output, digest)
+    assert offer_result(nights, descendant).is_publishable
 
 
 @pytest.mark.parametrize(("path", "exit_status"), [("model", 0), ("base", 3)])
 def test_short_job_replaces_only_the_model_that_it_began_as(nights, path, exit_status):
     base_job = load_job(nights.directory / "night-0.toml", ["training.max_steps=0"])
     run_reference(base_job, nights.directory / "base")
-    run_reference(load_job(nights.write_job(warm_start={"path": path})), nights.directory / "short")
-    index = read_index(nights.directory / "short")
-    candidate = build_candidate(index, None, 100_000, stop_reason="deadline", committed_step=47)
-    assert judge_candidate(candidate, str(nights.output_directory)).exit_status == exit_status
+    index = train_unpublished(nights, nights.write_job(warm_start={"path": path}), "short")
+    decision = offer_result(nights, index, planned_step_count=100_000, stop_reason="deadline")
+    assert decision.exit_status == exit_status
 
 
 @pytest.mark.parametrize("warm_start", [None, {"path": "model"}])
-def test_corrected_raw_outputs_are_published_after_a_rollback(tmp_path, warm_start, caplog):
+def test_corrected_raw_outputs_are_published_after_a_rollback(tmp_path, warm_start):
     nights = Nights(
         tmp_path,
         model={"loss": "nightly_model:compute_masked_loss", "raw_outputs": []},
@@ -354,16 +296,14 @@ def test_corrected_raw_outputs_are_published_after_a_rollback(tmp_path, warm_sta
     wrong, corrected = 'model.raw_outputs=["purchase"]', "model.raw_outputs=[]"
     digest = nights.run_job(path, wrong)["model_digest"]
     restore_previous_export(nights.output_directory)
-    nights.run_job(path, wrong)
-    assert nights.read_published_digest() == first_digest and "was rolled back" in caplog.text
+    check_refused(nights, path, wrong)
     nights.run_job(path, corrected)
-    if warm_start is None:
-        nights.run_job(path, wrong)
+    check_refused(nights, path, wrong)
     index = read_index(nights.output_directory)
     assert (index.model_digest, index.dense_layout.raw_labels) == (digest, ())
     restore_previous_export(nights.output_directory)
     for setting in (wrong, corrected):
-        nights.run_job(path, setting)
+        check_refused(nights, path, setting)
         assert nights.read_published_digest() == first_digest
 
 
@@ -372,26 +312,16 @@ def test_rerun_does_not_replace_the_result_of_a_copy_of_its_state_with_more_step
     job_path = nights.write_job()
     nights.run_job(job_path)
     shorter = read_index(nights.output_directory)
-    trainer = ReferenceTrainer(load_job(job_path, ["training.epochs=3"]))
-    summary = Summary(model_digest=trainer.get_digest(), stop_reason="completed")
-    provenance = replace(shorter.provenance, training_hash="more steps")
-    trainer.export_model(str(nights.output_directory), summary, provenance)
-    assert not is_publishable(build_candidate(shorter), nights)
+    publish_other_weights(nights, shorter, "completed", run_key="more steps")
+    assert not offer_result(nights, shorter).is_publishable
 
 
 @pytest.mark.parametrize(
     ("is_copy", "step", "exit_status"), [(True, 46, 0), (True, 48, 3), (False, 46, 3)]
 )
 def test_job_replaces_a_shorter_copy_of_itself(nights, is_copy, step, exit_status):
-    run_reference(load_job(nights.write_job()), nights.directory / "original")
-    index = read_index(nights.directory / "original")
-    trainer = ReferenceTrainer(index.job)
-    trainer.progress = replace(trainer.progress, step=step)
-    trainer.dense_values[0, 0] += 0.5
+    index = train_unpublished(nights, nights.write_job(), "original")
     start_time = index.provenance.start_time if is_copy else time.time()
-    provenance = replace(index.provenance, training_hash="other steps", start_time=start_time)
-    summary = Summary(model_digest=trainer.get_digest(), stop_reason="max_steps")
-    output = str(nights.output_directory)
-    trainer.export_model(output, summary, provenance.order_after(index.provenance))
-    verdict = judge_candidate(build_candidate(index, committed_step=47), output)
-    assert (verdict.is_publishable, verdict.exit_status) == (not exit_status, exit_status)
+    publish_other_weights(nights, index, "max_steps", step, run_key="other", start_time=start_time)
+    decision = offer_result(nights, index)
+    assert (decision.is_publishable, decision.exit_status) == (not exit_status, exit_status)

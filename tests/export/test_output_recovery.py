@@ -10,6 +10,7 @@ from shardembed.errors import QualityGateError
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.rollback import describe_history, restore_previous_export
 from shardembed.reference.trainer import run_reference
+from tests.export.test_run_keys import check_refused
 from tests.support.exports import write_sharded_export
 from tests.support.jobs import create_job
 from tests.support.nights import Nights
@@ -74,15 +75,15 @@ def test_rollback_that_truncates_any_read_of_the_index_withholds_the_descendant(
     assert read_index >= 3  # The check before the upload, the check before the swap, and the swap.
 
 
-def test_restored_index_keeps_a_later_withdrawal(nights, caplog):
+def test_restored_index_keeps_a_later_withdrawal(nights):
     index_path, expected = nights.output_directory / "model.json", nights.read_published_digest()
     backup = index_path.read_bytes()
     nights.run_job(job_path := nights.write_job())
     restore_previous_export(nights.output_directory)
     marker_paths = set(nights.output_directory.glob("*.rolled-back"))
     index_path.write_bytes(backup)
-    nights.run_job(job_path)
-    assert nights.read_published_digest() == expected and "it was rolled back" in caplog.text
+    check_refused(nights, job_path)
+    assert nights.read_published_digest() == expected
     assert nights.run_night()["model_digest"] == nights.read_published_digest()
     assert set(nights.output_directory.glob("*.rolled-back")) == marker_paths != set()
 

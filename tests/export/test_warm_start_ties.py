@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from shardembed.errors import InvalidJobError
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.model import load_model
-from shardembed.export.model_identity import get_legacy_marker_name, hash_definition
+from shardembed.export.model_identity import hash_definition
 from shardembed.models import description
 from shardembed.reference.trainer import run_reference
 from tests.support.stateful_models import create_model_job
@@ -78,7 +78,6 @@ def test_recorded_tie_does_not_change_the_identity_of_a_model(tmp_path):
     assert index.dense_layout.late_ties == (("first.weight", "second.weight"),)
     layouts = (index.dense_layout, replace(index.dense_layout, late_ties=()))
     assert len({hash_definition(index.job, layout) for layout in layouts}) == 1
-    assert len({get_legacy_marker_name("digest", index.job, layout) for layout in layouts}) == 1
 
 
 def test_new_tie_of_different_values_needs_a_choice(tmp_path, release_scores):

@@ -49,6 +49,7 @@ def train_two_nights(directory, constructor, definitions, methods):
     next_job = replace(
         job,
         warm_start=WarmStartConfig(path=str(directory / "model")),
+        data=replace(job.data, allow_repeated_files=True),
         # With other arguments, the gate loads the warm start in the process that trains.
         model=replace(job.model, kwargs={"night": 2}),
         export=replace(job.export, max_log_loss_increase=100.0, max_data_shift="off"),

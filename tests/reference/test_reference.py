@@ -14,7 +14,7 @@ from shardembed.data.decode import decode_table
 from shardembed.errors import InvalidJobError, NumericError
 from shardembed.export.model import load_model
 from shardembed.reference.trainer import ReferenceTrainer, run_reference
-from tests.support.jobs import create_job, draw_samples, write_job
+from tests.support.jobs import allow_repeats, create_job, draw_samples, write_job
 from tests.support.models import get_tensor
 
 NORMALIZED_MODEL = {"factory": "tests.support.models:NormalizedModel"}
@@ -158,7 +158,7 @@ def test_warm_start_continues_with_the_optimizer_state(tmp_path, optimizer):
     warm_start = f"warm_start.path={tmp_path / 'model'}"
     loaded = run_reference(load_job(path, [warm_start, "training.max_steps=0"]))
     assert (loaded["model_digest"], loaded["stop_reason"]) == (first["model_digest"], "max_steps")
-    continued = run_reference(load_job(path, [warm_start]))
+    continued = run_reference(load_job(path, [warm_start, *allow_repeats()]))
     uninterrupted = run_reference(load_job(path, ["training.epochs=2"]))
     assert continued["model_digest"] == uninterrupted["model_digest"]
 

@@ -142,3 +142,11 @@ def write_job(
 def create_job(directory, **options):
     """Call `write_job` and return the loaded job."""
     return load_job(write_job(directory, **options))
+
+
+def allow_repeats(run_name="second"):
+    """Return the overrides with which a warm start may train on its ancestors' files."""
+    return "data.allow_repeated_files=true", f"training.run_name={run_name}"
+
+
+REPEAT_OPTIONS = tuple(f"--set={override}" for override in allow_repeats())

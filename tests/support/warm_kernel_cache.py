@@ -5,7 +5,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from tests.support.jobs import write_job
+from tests.support.jobs import REPEAT_OPTIONS, write_job
 
 
 def main():
@@ -14,7 +14,7 @@ def main():
         cluster_options = ["--hosts", "2", "--workers-per-host", "1", "--state-dir", "state"]
         for arguments in (
             ["train", job_path, *cluster_options, "--output", "model"],
-            ["reference", job_path, "--set", "warm_start.path=model"],
+            ["reference", job_path, "--set", "warm_start.path=model", *REPEAT_OPTIONS],
             ["evaluate", "model"],
         ):
             command = [sys.executable, "-m", "shardembed", *arguments]

@@ -32,6 +32,7 @@ from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.errors import RecoverableError, ShardembedError
 from shardembed.export.provenance import decode_provenance
 from shardembed.export.rows import build_array_source
+from shardembed.export.trained_files import load_inherited_files
 from shardembed.export.writer import (
     check_output,
     create_attempt_id,
@@ -277,6 +278,8 @@ def export_commit(commit: StoredCommit, output_url: str) -> Summary:
     """Write the commit as an export, which is published only if its digest is the commit's."""
     check_output(output_url)
     head, manifest, attempt_id = commit.head, commit.manifest, create_attempt_id()
+    if provenance := decode_provenance(manifest.cluster_state):
+        provenance = load_inherited_files(manifest.job, provenance, waits=False)
     with register_attempt(output_url, attempt_id):
         parts = []
         for index, shards in enumerate(iterate_restored_shards(commit)):
@@ -301,6 +304,6 @@ def export_commit(commit: StoredCommit, output_url: str) -> Summary:
             parts,
             summary,
             manifest.progress,
-            decode_provenance(manifest.cluster_state),
+            provenance,
         )
     return summary

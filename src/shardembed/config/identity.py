@@ -16,6 +16,7 @@ IGNORED_SETTINGS = frozenset(
     {
         "base_directory",
         "commit",
+        "data.allow_repeated_files",
         "data.check_quotes",
         "data.directory_format",
         "data.eval",
@@ -32,6 +33,7 @@ IGNORED_SETTINGS = frozenset(
         "training.deadline_reserve_seconds",
         "training.epochs",
         "training.max_steps",
+        "training.run_name",
         "training.stop_at_deadline",
         "warm_start",
     }

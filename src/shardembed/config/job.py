@@ -79,6 +79,9 @@ class DataConfig(Section, frozen=True, kw_only=True):
     # Lets a job pass a few corrupt rows. 0 by default, because an invalid row usually means a wrong
     # job file; raise it after reading the error. See journal/invalid-rows.md.
     max_invalid_rows: NonNegativeInt = 0
+    # Lets a warm start train on its ancestors' files. Off because a retry would then train on them
+    # twice. Turn it on for a window or a second stage. See journal/publication.md.
+    allow_repeated_files: bool = False
 
     @property
     def label_names(self) -> tuple[str, ...]:
@@ -106,6 +109,8 @@ class TrainingConfig(Section, frozen=True, kw_only=True):
     # about 35% fewer bytes. It is unset because it changes the model's bits; set it when the link
     # limits a job. See journal/exchange-bits.md.
     exchange_bits: Annotated[int, Meta(ge=4, le=23)] | None = None
+    # Equal for all attempts of one run, such as a scheduler's logical date.
+    run_name: Annotated[str, Meta(min_length=1, max_length=200)] | None = None
     deadline: str | None = None
     stop_at_deadline: bool = False
     # Training stops this long before `deadline`. It is required with `stop_at_deadline`.
@@ -190,6 +195,7 @@ class WarmStartConfig(Section, frozen=True, kw_only=True):
     path: str
     # "auto" refuses to load dense tensors whose features or labels have changed their index.
     dense_tensors: Literal[Auto, "load", "initialize"] = "auto"
+    check_rollback: bool = True  # Whether publication waits until `path` shows no rollback.
 
 
 class EvaluationConfig(Section, frozen=True, kw_only=True):

@@ -163,6 +163,8 @@ def apply_defaults(document: Document) -> None:
         deadline := training.get("deadline"), datetime.date | datetime.time
     ):
         training["deadline"] = deadline.isoformat()
+    if isinstance(training, dict) and isinstance(date := training.get("run_name"), datetime.date):
+        training["run_name"] = date.isoformat()
 
 
 def apply_override(document: Document, override: str) -> None:
@@ -174,6 +176,8 @@ def apply_override(document: Document, override: str) -> None:
     try:
         value = tomllib.loads(f"value = {text}")["value"]
     except tomllib.TOMLDecodeError:
+        value = text
+    if keys == ["training", "run_name"] and not isinstance(value, str):  # Such as a date.
         value = text
     sections = [document]
     if keys[0] == "tables":

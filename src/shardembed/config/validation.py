@@ -221,6 +221,11 @@ def validate_training(job: Job) -> None:
         "last commit, the evaluation and the export. Add `deadline_reserve_seconds = 600` to "
         "[training], and adjust it to deadline_reserve_used_seconds in the summary.",
     )
+    require(
+        training.run_name or not job.data.allow_repeated_files,
+        "data.allow_repeated_files requires training.run_name, by which a retry is recognized. Add "
+        'run_name = "NEW_NAME" to [training], with one name for each run, such as its date.',
+    )
     parse_deadline(training.deadline, datetime.datetime.now())
     require(not (model.name and model.factory), "Set only one of model.name and model.factory.")
     require(model.factory or not model.kwargs, "model.kwargs requires model.factory.")

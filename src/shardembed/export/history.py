@@ -10,6 +10,11 @@ from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
 
+from shardembed.export.ancestry import (
+    get_finished_provenance,
+    get_result_key,
+    list_run_marker_names,
+)
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.file_names import get_export_id
 from shardembed.export.index import (
@@ -22,11 +27,9 @@ from shardembed.export.index import (
 )
 from shardembed.export.model_identity import (
     ModelIdentity,
-    get_job_marker_name,
-    get_legacy_marker_name,
     identify_export,
-    list_retry_keys,
 )
+from shardembed.outages import is_outage
 
 PREVIOUS_SUFFIX = "index.previous"
 WITHDRAWN_SUFFIX = "index.withdrawn"
@@ -74,19 +77,13 @@ def get_identity(export: StoredExport) -> ModelIdentity:
 def describe_stored_export(index: ExportIndex, index_name: str | None) -> StoredExport:
     identity = identify_export(index)
     model = (identity.digest, str(identity.definition_hash))
-    output_types = (index.dense_layout.raw_labels, index.job.model.raw_outputs)
-    return StoredExport(index.export_id, *model, index_name, *output_types)
+    return StoredExport(index.export_id, *model, index_name, list_run_marker_names(index))
 
 
 def describe_result(index: ExportIndex) -> PublishedResult:
-    """The export of an intermediate commit has no keys, because its job has yet to end."""
-    provenance = index.provenance
-    if provenance is None or (index.is_exported_commit and provenance.end_reason is None):
-        return PublishedResult(index.model_digest, None)
-    is_stopped = (provenance.end_reason or index.summary.get("stop_reason")) == "deadline"
-    keys = list_retry_keys(index.job, identify_export(index), provenance, is_stopped)
-    result_key = None if index.is_exported_commit else provenance.get_result_key(index.job)
-    return PublishedResult(index.model_digest, result_key, *keys[:1])
+    provenance = get_finished_provenance(index)
+    run_key = provenance.run_key if provenance else None
+    return PublishedResult(index.model_digest, get_result_key(index), run_key=run_key)
 
 
 def find_exports_with_files(file_names: Collection[str]) -> set[str | None]:
@@ -101,8 +98,48 @@ def read_output_state(directory: ExportDirectory) -> OutputState:
     except OSError as error:
         raise InvalidExportError(f"cannot read {directory.url}: {error}") from error
     if index and index.publication:
-        return OutputState(content, index, add_marker_files(index.publication, file_names))
-    return OutputState(content, index, rebuild_publication(directory, index, file_names))
+        state = OutputState(content, index, add_marker_files(index.publication, file_names))
+        is_keyed = any(export.run_marker_names for export in index.publication.exports)
+    else:
+        state = OutputState(content, index, rebuild_publication(directory, index, file_names))
+        is_keyed = index is None or index.lineage_file is not None
+    return state if is_keyed else state._replace(publication=add_run_keys(directory, state))
+
+
+def find_stored_index(
+    directory: ExportDirectory, state: OutputState, export: StoredExport
+) -> tuple[bytes, ExportIndex] | None:
+    """Return None if the export has been evicted since `state` was read."""
+    if state.content and state.published and state.published.export_id == export.export_id:
+        return state.content, state.published
+    found = directory.find_index(str(export.index_name))
+    return found if found and found[1].export_id == export.export_id else None
+
+
+def add_run_keys(directory: ExportDirectory, state: OutputState) -> Publication:
+    """Convert the record of a release before 0.5.0, whose digests no retry reproduces."""
+    exports, log, publication = [], [], state.publication
+    marker_names = set(publication.marker_names)
+    for export, export_state in state.list_exports():
+        try:
+            if found := find_stored_index(directory, state, export):
+                export = replace(export, run_marker_names=list_run_marker_names(found[1]))
+                log.append(describe_result(found[1]))
+        except InvalidExportError as error:  # A corrupt copy must not prevent a rollback.
+            if is_outage(error):
+                raise
+        exports.append(export)
+        if export_state == "withdrawn":
+            marker_names.update(
+                export.run_marker_names, get_identity(export).get_marker_names()[1:]
+            )
+    return replace(
+        publication,
+        exports=tuple(exports),
+        marker_names=tuple(sorted(marker_names)),
+        publication_log=tuple(dict.fromkeys((*log, *publication.publication_log))),
+        has_unkeyed_markers=bool(marker_names),
+    )
 
 
 def select_marker_files(file_names: Collection[str]) -> set[str]:
@@ -175,16 +212,14 @@ def rebuild_publication(
     marker_names = add_model_markers(select_marker_files(file_names))
     withdrawn_ids = set()
     for index in indexes.values():
-        weights_marker, definition_marker = identify_export(index).get_marker_names()
-        legacy_marker = get_legacy_marker_name(index.model_digest, index.job, index.dense_layout)
-        if marker_names & {weights_marker, definition_marker, legacy_marker}:
+        own_names = identify_export(index).get_marker_names()
+        if not marker_names.isdisjoint(own_names):
             withdrawn_ids.add(index.export_id)
-            marker_names.add(definition_marker)
-            if legacy_marker in marker_names and index.provenance:
-                marker_names.add(get_job_marker_name(index.model_digest, index.provenance))
+            marker_names.update(own_names[1:], list_run_marker_names(index))
     if published:
         # After an interrupted rollback, or two of release 0.3.0, the published model has a marker.
         marker_names -= set(identify_export(published).get_marker_names())
+        marker_names -= set(list_run_marker_names(published))
         marker_names = remove_revoked_withdrawals(marker_names)
         withdrawn_ids.discard(published.export_id)
         indexes[published.export_id] = published
@@ -197,6 +232,6 @@ def rebuild_publication(
         keep_count=max((index.job.export.keep_count for index in history), default=1),
         exports=tuple(describe_stored_export(i, copy_names.get(i.export_id)) for i in history),
         marker_names=tuple(sorted(marker_names)),
-        results=tuple(map(describe_result, history)),
+        publication_log=tuple(map(describe_result, history)),
         revoked_marker_names=tuple(sorted(select_marker_files(file_names) - marker_names)),
     )

@@ -19,7 +19,7 @@ from shardembed.models.layout import DenseLayout
 
 INDEX_FILE_NAME = "model.json"
 FORMAT_NAME = "shardembed-export"
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 VALUE_BYTES = 4
 
 
@@ -87,14 +87,14 @@ class StoredExport(Struct, frozen=True):
     definition_hash: str
     # The file with a copy of its index. None until the export is first replaced.
     index_name: Annotated[str, Meta(pattern=r"^[\w.-]+\Z")] | None
-    raw_labels: tuple[str, ...] | None = None
-    raw_outputs: tuple[str, ...] | None = None  # The setting. None if `raw_labels` were inferred.
+    run_marker_names: tuple[str, ...] = ()  # See `list_run_marker_names`. Empty before 0.5.0.
 
 
 class PublishedResult(Struct, frozen=True, array_like=True):
     model_digest: str
-    result_key: str | None  # See `Provenance.get_result_key`. None unless a job published it.
-    retry_key: str | None = None  # See `list_retry_keys`. None before release 0.4.1.
+    result_key: str | None  # See `get_result_key`.
+    retry_key: str | None = None  # Unused. Release 0.4.1 wrote it.
+    run_key: str | None = None  # Set only for a finished run.
 
 
 class Publication(Struct, frozen=True):
@@ -104,10 +104,13 @@ class Publication(Struct, frozen=True):
     exports: tuple[StoredExport, ...]  # Those whose files must exist.
     # The withdrawn models, sorted.
     marker_names: tuple[Annotated[str, Meta(pattern=r"^[\w.-]+\.rolled-back\Z")], ...]
-    results: tuple[PublishedResult, ...]  # The models that the output has had.
+    # The models that the output has had.
+    publication_log: tuple[PublishedResult, ...] = msgspec.field(name="results")
     change_ids: tuple[Annotated[str, Meta(pattern=r"^\w+\Z")], ...] = ("initial",)
     # The markers that a change has removed, sorted. A file with such a name is outdated.
     revoked_marker_names: tuple[str, ...] = ()
+    # Whether a release before 0.5.0 has withdrawn models, and no later one has published since.
+    has_unkeyed_markers: bool = False
 
 
 class FormatHeader(Struct, frozen=True):
@@ -127,6 +130,7 @@ class ExportIndex(FormatHeader, frozen=True):
     parts: tuple[PartInfo, ...]
     provenance: Provenance | None = None  # None for an import, and before release 0.4.0.
     publication: Publication | None = None  # Only in `model.json`, since release 0.4.1.
+    lineage_file: FileInfo | None = None  # See `trained_files`. None before release 0.5.0.
 
     @property
     def is_exported_commit(self) -> bool:
@@ -138,7 +142,7 @@ class ExportIndex(FormatHeader, frozen=True):
         return self.summary.get("model_digest") or self.export_id
 
     def get_files(self) -> list[FileInfo]:
-        return [self.dense_file, *get_part_files(self.parts)]
+        return [self.dense_file, *filter(None, [self.lineage_file]), *get_part_files(self.parts)]
 
 
 def get_part_files(parts: Sequence[PartInfo]) -> list[FileInfo]:
@@ -235,9 +239,14 @@ def encode_document(document: dict[str, Any]) -> bytes:
 
 
 def replace_publication(content: bytes, publication: Publication | None) -> bytes:
-    """Keep the other keys of the valid index `content` as they are, whichever release wrote it."""
+    """Keep the other keys of the valid index `content` as they are, whichever release wrote it.
+
+    The version is raised, since an earlier release would drop the run keys of `publication`.
+    """
     document = msgspec.json.decode(content)
     del document["checksum"]
+    if publication:
+        document["version"] = FORMAT_VERSION
     return encode_document(document | {"publication": msgspec.to_builtins(publication)})
 
 
@@ -245,10 +254,10 @@ def decode_index(content: bytes, url: str) -> ExportIndex:
     """Parse and validate `content`. Error messages name `url`."""
     try:
         header = msgspec.json.decode(content, type=FormatHeader)
-        if header != FormatHeader(FORMAT_NAME, FORMAT_VERSION):
+        if header.format != FORMAT_NAME or not 1 <= header.version <= FORMAT_VERSION:
             raise InvalidExportError(
                 f"{url} has format {header.format!r} version {header.version}, but this release "
-                f"reads format {FORMAT_NAME!r} version {FORMAT_VERSION}"
+                f"reads format {FORMAT_NAME!r} versions 1 to {FORMAT_VERSION}"
             )
         document = msgspec.json.decode(content)
         is_intact = document.pop("checksum", None) == compute_document_checksum(document)

@@ -1,6 +1,6 @@
 """When two exports are the same model. Retention, rollbacks and lineage all decide by it."""
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -9,7 +9,7 @@ from shardembed.config.identity import describe_arithmetic
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_exported_job
 from shardembed.export.index import ExportIndex, compute_checksum
-from shardembed.export.provenance import Provenance, hash_document
+from shardembed.export.provenance import hash_document
 from shardembed.models.layout import LEGACY_PROBE_COUNT, DenseLayout
 
 # These change a score only through the weights. Every other setting counts, so a new one is safe.
@@ -49,19 +49,20 @@ def get_marker_name(key: str) -> str:
     return f"model-{compute_checksum(key.encode())}.rolled-back"
 
 
-def remove_late_ties(dense_layout: DenseLayout) -> DenseLayout:
-    """They follow from the code, and the same model of release 0.4.0 lacks them."""
-    return replace(dense_layout, late_ties=())
-
-
-def hash_definition(job: Job, dense_layout: DenseLayout) -> str:
-    """Cover the input and model settings, the dense tensors, the code and its constants."""
-    settings = describe_arithmetic(redact_exported_job(job))
-    layout = msgspec.to_builtins(remove_late_ties(dense_layout))
+def describe_layout(dense_layout: DenseLayout) -> dict[str, Any]:
+    """Return the dense tensors, the code and its constants, without what changes no score."""
+    # Late ties follow from the code, and the same model of release 0.4.0 lacks them.
+    layout = msgspec.to_builtins(replace(dense_layout, late_ties=()))
     if code := dense_layout.code:  # Comments and formatting change no score.
         layout["code"]["sources"] = {name: each.syntax_hash for name, each in code.sources.items()}
         for field_name in ("varying_numbers", "boundary_logits"):
             (layout["code"]["constants"] or {}).pop(field_name, None)
+    return layout
+
+
+def hash_definition(job: Job, dense_layout: DenseLayout) -> str:
+    """Cover the input and model settings, the dense tensors, the code and its constants."""
+    settings, layout = describe_arithmetic(redact_exported_job(job)), describe_layout(dense_layout)
     scoring = {k: text for k, text in settings.items() if not k.startswith(TRAINING_ONLY_SETTINGS)}
     # `settings` lacks `raw_outputs`, because a resumed job may change it. `data.id_notations` does
     # not count: a warm start inherits it, so only a retry has equal weights and another value.
@@ -104,53 +105,3 @@ def identify_model(digest: str, job: Job, dense_layout: DenseLayout) -> ModelIde
 
 def identify_export(index: ExportIndex) -> ModelIdentity:
     return identify_model(index.model_digest, index.job, index.dense_layout)
-
-
-def get_job_marker_name(digest: str, provenance: Provenance) -> str:
-    """For a model that 0.4.0 withdrew. Its rerun records more constants than that release did."""
-    return get_marker_name(f"{digest}/job/{provenance.training_hash}")
-
-
-def get_portable_marker_name(
-    digest: str, job: Job, dense_layout: DenseLayout, provenance: Provenance
-) -> str:
-    """Return a marker of only those parts of a definition that release 0.4.0 recorded alike."""
-    constants = dense_layout.code.constants if dense_layout.code else None
-    probe_logits = constants.probe_logits[:LEGACY_PROBE_COUNT] if constants else ()
-    definition = (provenance.training_hash, job.model.raw_outputs, probe_logits)
-    return get_marker_name(f"{digest}/portable/{hash_document(definition)}")
-
-
-def list_portable_marker_names(index: ExportIndex) -> list[str]:
-    """Only an export of release 0.4.0 needs one: its rerun has another `definition_hash`."""
-    if index.provenance is None or index.provenance.settings_hash is not None:
-        return []
-    model = (index.model_digest, index.job, index.dense_layout)
-    return [get_portable_marker_name(*model, index.provenance)]
-
-
-def list_retry_keys(
-    job: Job, identity: ModelIdentity, provenance: Provenance, is_stopped: bool
-) -> list[str]:
-    """Return keys that a retry without the job's state shares, although it ends at another step.
-
-    `is_stopped` says that the deadline has ended the run. The first key is the one to store. The
-    last covers only what release 0.4.0 recorded alike, so that its rollbacks hold too.
-    """
-    if not job.training.stop_at_deadline:
-        return []
-    warm_start = [ancestor.model_digest for ancestor in provenance.ancestors[:1]]
-    initializes = job.warm_start is not None and job.warm_start.dense_tensors == "initialize"
-    settings = (job.training.deadline, job.model.raw_outputs, initializes)
-    key = hash_document((provenance.training_hash, settings, warm_start, is_stopped))
-    if provenance.initial_values_hash is None:
-        return [key]
-    values = (identity.definition_hash, provenance.initial_values_hash, provenance.loss_values)
-    return [hash_document((key, values)), key]
-
-
-def get_legacy_marker_name(digest: str, job: Job, dense_layout: DenseLayout) -> str:
-    """Return the marker with which 0.4.0 withdrew a model that had its predecessor's weights."""
-    definition = msgspec.to_builtins((job.model, remove_late_ties(dense_layout)))
-    definition_hash = compute_checksum(msgspec.json.encode(definition, order="sorted"))
-    return get_marker_name(f"{digest}/{definition_hash}")

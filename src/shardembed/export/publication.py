@@ -19,6 +19,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from shardembed.export.ancestry import get_result_key
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.file_names import get_export_id, get_file_name
 from shardembed.export.history import (
@@ -44,7 +45,6 @@ from shardembed.export.model_identity import (
     has_other_id_notations,
     has_same_definition,
     identify_export,
-    list_portable_marker_names,
 )
 
 PENDING_INDEX_SUFFIX = "index.pending"
@@ -194,8 +194,7 @@ def add_export(directory: ExportDirectory, state: OutputState, index: ExportInde
     kept = [export for export, export_state in state.list_exports() if export_state != "withdrawn"]
     # A repeated export of one model, as after a failover, must not evict an earlier model.
     # Under a deadline, the job may have trained a few more steps since its first export.
-    published = describe_result(state.published) if state.published else None
-    is_same_result = published and result.result_key and result.result_key == published.result_key
+    is_same_result = state.published and result.result_key == get_result_key(state.published)
     is_same_definition = state.published and has_same_definition(
         index.job, index.dense_layout, state.published
     )
@@ -207,12 +206,13 @@ def add_export(directory: ExportDirectory, state: OutputState, index: ExportInde
     ):
         del kept[0]
     kept = link_kept_exports(directory, state, index.export_id, kept[: keep_count - 1])
-    restored_names = (*identity.get_marker_names(), *list_portable_marker_names(index))
+    export = describe_stored_export(index, None)
+    restored_names = (*identity.get_marker_names(), *export.run_marker_names)
     return Publication(
         keep_count=keep_count,
-        exports=(describe_stored_export(index, None), *kept),
+        exports=(export, *kept),
         marker_names=tuple(name for name in current.marker_names if name not in restored_names),
-        results=tuple(dict.fromkeys((result, *current.results)))[:MAX_RESULT_COUNT],
+        publication_log=tuple(dict.fromkeys((result, *current.publication_log)))[:MAX_RESULT_COUNT],
     )
 
 

@@ -16,6 +16,7 @@ from shardembed.export.history import (
     ExportState,
     OutputState,
     find_exports_with_files,
+    find_stored_index,
     get_identity,
     read_output_state,
 )
@@ -27,7 +28,6 @@ from shardembed.export.index import (
     StoredExport,
 )
 from shardembed.export.inspection import verify_files
-from shardembed.export.model_identity import get_marker_name, list_portable_marker_names
 from shardembed.export.publication import (
     create_change_id,
     swap_index,
@@ -36,7 +36,6 @@ from shardembed.export.publication import (
     write_marker_files,
 )
 from shardembed.export.writer import translate_write_errors
-from shardembed.outages import is_outage
 
 logger = logging.getLogger(__name__)
 
@@ -66,16 +65,6 @@ def list_stored_exports(
         for export, export_state in (*exports[len(newer) :], *newer)
         if export_state == "published" or export.export_id in stored_ids
     ]
-
-
-def find_stored_index(
-    directory: ExportDirectory, state: OutputState, export: StoredExport
-) -> tuple[bytes, ExportIndex] | None:
-    """Return None if the export has been evicted since `state` was read."""
-    if state.content and state.published and state.published.export_id == export.export_id:
-        return state.content, state.published
-    found = directory.find_index(str(export.index_name))
-    return found if found and found[1].export_id == export.export_id else None
 
 
 def describe_index(index: ExportIndex, export_state: ExportState) -> dict[str, Any]:
@@ -111,26 +100,6 @@ def select_export(
     raise InvalidExportError(f"{url} has {problem}. --to accepts {stored}.")
 
 
-def list_result_digests(publication: Publication, export: StoredExport) -> set[str]:
-    """Return the digest of `export`, and those that its job published under the same deadline."""
-    results, digest = publication.results, export.model_digest
-    keys = {each.result_key for each in results if each.model_digest == digest} - {None}
-    return {digest, *(each.model_digest for each in results if each.result_key in keys)}
-
-
-def read_portable_marker_names(
-    directory: ExportDirectory, state: OutputState, export: StoredExport
-) -> list[str]:
-    """A corrupt index of `export` must not prevent its withdrawal."""
-    try:
-        found = find_stored_index(directory, state, export)
-    except InvalidExportError as error:
-        if is_outage(error):
-            raise
-        return []
-    return list_portable_marker_names(found[1]) if found else []
-
-
 def withdraw_exports(
     directory: ExportDirectory, state: OutputState, selected: StoredExport
 ) -> Publication:
@@ -138,21 +107,19 @@ def withdraw_exports(
     exports, marker_names = list(state.publication.exports), set(state.publication.marker_names)
     later_count = exports.index(selected)
     remaining_digests = {export.model_digest for export in exports[later_count:]}
+    marker_names -= set(selected.run_marker_names)  # A later export may have the same keys.
     for position, export in enumerate(exports):
         if position < later_count:
-            digests = list_result_digests(state.publication, export) - remaining_digests
-            marker_names.update(map(get_marker_name, digests))
-            marker_names.add(get_identity(export).get_marker_names()[1])
-            if export.model_digest in remaining_digests:
-                marker_names.update(read_portable_marker_names(directory, state, export))
+            weights_marker, definition_marker = get_identity(export).get_marker_names()
+            marker_names.update((definition_marker, *export.run_marker_names))
+            if export.model_digest not in remaining_digests:
+                marker_names.add(weights_marker)
         if state.content and state.published and state.published.export_id == export.export_id:
             name = get_file_name(export.export_id, WITHDRAWN_SUFFIX)
             if export != selected and (position < later_count or export.index_name is None):
                 write_index_copy(directory, name, state.content)
                 exports[position] = replace(export, index_name=name)
     marker_names -= set(get_identity(selected).get_marker_names())
-    marker_names -= set(read_portable_marker_names(directory, state, selected))
-    marker_names -= set(map(get_marker_name, list_result_digests(state.publication, selected)))
     return replace(
         state.publication, exports=tuple(exports), marker_names=tuple(sorted(marker_names))
     )

@@ -38,6 +38,7 @@ from shardembed.export.provenance import Provenance
 from shardembed.export.publication import Precondition, publish_index, write_marker_files
 from shardembed.export.reader import create_table_readers, verify_part
 from shardembed.export.rows import RowSource
+from shardembed.export.trained_files import encode_trained_files
 from shardembed.models.layout import DenseLayout
 from shardembed.outages import is_outage
 from shardembed.telemetry.summary import Summary
@@ -230,6 +231,10 @@ def publish_export(
             raise ExportError(
                 f"{error}; the output must be a directory or URL that all hosts share"
             ) from error
+        lineage_file = None
+        if provenance:
+            provenance, content = encode_trained_files(job, provenance)
+            lineage_file = write_verified_file(directory, export_id, "lineage", content)
         index = ExportIndex(
             format=FORMAT_NAME,
             version=FORMAT_VERSION,
@@ -243,6 +248,7 @@ def publish_export(
             dense_file=write_dense_file(directory, export_id, layouts, dense_layout, parts),
             parts=tuple(parts),
             provenance=provenance,
+            lineage_file=lineage_file,
         )
         publish_index(directory, index, precondition, check_writer)
         write_marker_files(directory)
@@ -283,7 +289,13 @@ def write_dense_file(
             for name in (tensor.name, *tensor.aliases)
         }
     )
-    file_name = get_file_name(export_id, f"{secrets.token_hex(4)}-dense.safetensors")
+    return write_verified_file(directory, export_id, "dense", content)
+
+
+def write_verified_file(
+    directory: ExportDirectory, export_id: str, label: str, content: bytes
+) -> FileInfo:
+    file_name = get_file_name(export_id, f"{secrets.token_hex(4)}-{label}.safetensors")
     info = FileInfo(file_name, len(content), len(content), compute_checksum(content))
     directory.write_file(file_name, content)
     directory.read_verified(file_name, 0, len(content), info.prefix_checksum)

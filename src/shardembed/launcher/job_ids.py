@@ -43,7 +43,7 @@ from shardembed.errors import InvalidInputError, InvalidJobError
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.history import list_unreplaced_ids
 from shardembed.export.index import InvalidExportError
-from shardembed.export.lineage import read_published_index
+from shardembed.export.lineage.run import read_published_index
 from shardembed.export.quality_gate import describe_inactive_gate
 from shardembed.models.layout import PROBE_KEY, ModelDescription
 from shardembed.outages import is_outage

@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shardembed.config.id_rules import inherit_id_notations
+from shardembed.config.identity import describe_arithmetic
 from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import build_table_layouts
@@ -37,17 +38,18 @@ from shardembed.errors import QualityGateError
 from shardembed.export.baseline import build_baseline, get_row_counts
 from shardembed.export.baseline_scoring import ScoringShare, merge_shares, run_share
 from shardembed.export.index import ExportIndex, InvalidExportError
-from shardembed.export.lineage import (
-    add_predecessors,
+from shardembed.export.lineage.publication_decision import Candidate, publish_candidate
+from shardembed.export.lineage.run import (
+    EarlierResult,
     check_warm_start_unchanged,
-    find_earlier_result,
-    record_inputs,
+    end_run,
+    start_run,
 )
+from shardembed.export.lineage.run_key import RunInputs
 from shardembed.export.model import isolate_torch_state
-from shardembed.export.provenance import Provenance, build_provenance
+from shardembed.export.provenance import Provenance
 from shardembed.export.publication import Precondition
 from shardembed.export.rows import RowChunk, build_sparse_source, get_table_region
-from shardembed.export.verdict import Candidate, publish_candidate
 from shardembed.export.warm_start import WarmStart, read_warm_start_index
 from shardembed.export.writer import check_output, write_export
 from shardembed.models.environment import apply_arithmetic_environment
@@ -342,17 +344,14 @@ def run_reference(
     apply_arithmetic_environment(job)
     with isolate_torch_state():
         step_count = StepSchedule(job, train_listing, "train").step_count
-        trainer = ReferenceTrainer(job, step_count)
+        trainer, arithmetic = ReferenceTrainer(job, step_count), describe_arithmetic(job)
         job, layout, index = trainer.job, trainer.dense_layout, trainer.warm_start_index
         baseline = None
-        provenance = build_provenance(job, layout, (train_listing, eval_listing), time.time())
-        model = (job, layout, step_count, provenance)
-        if index and (earlier := find_earlier_result(*model, index, output)):
-            logger.warning(earlier.message)
-            return add_wall_seconds(earlier.summary, launch_time)
-        provenance = add_predecessors(job, provenance, index, output)
-        initial_values = trainer.runner.get_initial_values()
-        provenance = record_inputs(job, provenance, train_listing, layout, initial_values, index)
+        inputs = RunInputs(job, arithmetic, layout, train_listing, eval_listing, step_count, output)
+        provenance = start_run(inputs, index, trainer.runner.get_initial_values())
+        if isinstance(provenance, EarlierResult):
+            logger.warning(provenance.message)
+            return add_wall_seconds(provenance.summary, launch_time)
         if index and eval_listing.sample_count:
             limited_job = limit_row_counts(job, get_row_counts(index))
             baseline = build_baseline(
@@ -372,7 +371,7 @@ def run_reference(
             if on_step is not None:
                 on_step(trainer)
             step_times.append(time.monotonic())
-        provenance = provenance.set_finish_time(time.time())
+        provenance = end_run(job, provenance, output, "completed")
         skipped = skipped.add_samples(queue.take_samples(), job)
         eval_loader = SampleLoader(
             job, eval_listing, "eval", host_index=0, host_count=1, start_step=0
@@ -406,14 +405,14 @@ def run_reference(
             committed_samples_per_second=progress.sample_count / (step_times[-1] - step_times[0]),
         )
     candidate = Candidate(job, layout, provenance, summary, evaluation, baseline, step_count)
-    verdict = publish_candidate(
-        candidate, output, lambda url, check: trainer.export_model(url, summary, provenance, check)
+    decision = publish_candidate(
+        candidate, output, lambda url, *records: trainer.export_model(url, summary, *records)
     )
-    if verdict.exit_status:
+    if decision.exit_status:
         summary = replace(summary, is_withheld=True)
-        raise QualityGateError(verdict.message, add_wall_seconds(summary, launch_time))
-    if verdict.message:
-        logger.warning(verdict.message)
+        raise QualityGateError(decision.message, add_wall_seconds(summary, launch_time))
+    if decision.message:
+        logger.warning(decision.message)
     return add_wall_seconds(summary, launch_time)
 
 

@@ -48,10 +48,12 @@ from shardembed.config.id_rules import adopt_unrecorded_settings
 from shardembed.config.job import Route
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedSampleQueue
+from shardembed.errors import InvalidJobError
 from shardembed.exchange.routing import list_routes
 from shardembed.export.baseline_scoring import ScoringShare, ShareResult, run_share
+from shardembed.export.location import raise_unavailable
 from shardembed.export.rows import build_array_source
-from shardembed.export.warm_start import WarmStart
+from shardembed.export.warm_start import WarmStart, read_warm_start_index
 from shardembed.export.writer import write_part
 from shardembed.faults import reach_fault_point
 from shardembed.planner.cluster import LinkDescription
@@ -351,7 +353,11 @@ class CommandHandler:
         if not host.job.warm_start:
             return RestoreResult(digest)
         names = prepared.workers.describe_model().updated_names
-        warm_start = WarmStart(host.job, prepared.layouts, prepared.dense_layout, None, names)
+        try:
+            index = read_warm_start_index(host.job)
+        except InvalidJobError as error:  # The coordinator has read it, so the cause is this host.
+            raise_unavailable(str(error))
+        warm_start = WarmStart(host.job, prepared.layouts, prepared.dense_layout, index, names)
         mark_rows = host.checkpointer.mark_loaded_rows
         load_warm_start(warm_start, prepared.store.shards, mark_rows, self.record_work)
         report = warm_start.report.format_summary() if self.host_index == 0 else ()

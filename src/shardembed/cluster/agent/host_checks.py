@@ -15,9 +15,11 @@ from shardembed.checkpoint.directory import CommitDirectory
 from shardembed.checkpoint.files import BLOCK_BYTES, ManagedFileStore
 from shardembed.cluster.agent.output_checks import OutputChecks
 from shardembed.cluster.common.host import Host, PreparedJob
+from shardembed.cluster.common.location_checks import RunLocations, check_run_locations
 from shardembed.cluster.common.messages import (
     ATTEMPT_CHECK_NAME,
     FENCE_CHECK_NAME,
+    PUBLICATION_CHECK_NAME,
     HeartbeatResponse,
     StorageCheck,
 )
@@ -185,6 +187,8 @@ class HostChecks:
             reads[WARM_START_CHECK_NAME] = functools.partial(read_index_prefix, warm_start.path)
         self._attempt_check = PeriodicCheck(self._output.check_location, interval)
         self._reads = {name: PeriodicCheck(read, interval) for name, read in reads.items()}
+        self._run_locations: RunLocations | None = None
+        self._publication_check = PeriodicCheck(self._check_run_locations, interval)
         self._fence_name = ""
         self._fence_check = PeriodicCheck(self._read_fence, interval)
         self._disk_space = PeriodicCheck(self._measure_disk_space, host.timeouts.host_seconds)
@@ -202,6 +206,8 @@ class HostChecks:
         needs_reads = response.requests_storage_checks or self.has_storage_error
         needs_reads |= self.has_pending_check  # The others may commit before a check times out.
         self._output.failed_generation = response.failed_export_generation
+        self._run_locations = locations = response.run_locations or self._run_locations
+        self._output.location_id = locations.output_id if locations else None
         results = {name: self._run_check(read, needs_reads) for name, read in self._reads.items()}
         self.has_pending_check = needs_reads and None in results.values()
         results |= self._check_files(response.checked_files)
@@ -211,6 +217,8 @@ class HostChecks:
         needs_attempt = needs_reads and bool(response.failed_export_generation)
         needs_attempt &= "--output" in self._reads
         results[ATTEMPT_CHECK_NAME] = self._run_check(self._attempt_check, needs_attempt)
+        needs_locations = needs_reads and locations is not None and "--output" in self._reads
+        results[PUBLICATION_CHECK_NAME] = self._run_check(self._publication_check, needs_locations)
         self.storage_checks = {name: result for name, result in results.items() if result}
         self._run_check(self._disk_space, not is_member)
         is_penalized = not is_member and any(
@@ -237,6 +245,10 @@ class HostChecks:
             return check.advance(self._host.clock.get_time(), self._host.timeouts.host_seconds)
         check.discard_result()
         return None
+
+    def _check_run_locations(self) -> None:
+        assert self._run_locations
+        check_run_locations(self._host.job, self._host.settings.output, self._run_locations)
 
     def _read_fence(self) -> None:
         """A copy of `commit.url` has its location marker, but no file that was written since."""

@@ -9,6 +9,7 @@ from shardembed.export.attempts import has_attempt
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.file_names import get_file_name
 from shardembed.export.index import ExportError, OutputFullError
+from shardembed.export.location import check_output_location
 from shardembed.export.writer import create_attempt_id, translate_write_errors
 
 OTHER_DIRECTORY_MESSAGE = "it is another directory than on the coordinator, as without its mount"
@@ -21,6 +22,7 @@ class OutputChecks:
         self._url, self._probe_bytes = url, probe_bytes
         self.failed_generation = self._probed_generation = 0
         self._needs_write = False
+        self.location_id: str | None = None
 
     def check_access(self) -> None:
         """Readers list the output, so it gets a file only after a failure, until one is written."""
@@ -28,6 +30,8 @@ class OutputChecks:
         read_file_info(directory.filesystem, directory.path)
         if directory.is_local and not os.access(directory.path, os.W_OK):
             raise OSError(f"{directory.path} is missing or read-only")
+        if self.failed_generation and self.location_id:  # Training does not need the output.
+            check_output_location(self._url, self.location_id)
         if (number := self.failed_generation) not in (0, self._probed_generation):
             self._probed_generation, self._needs_write = number, True
         if self._needs_write:

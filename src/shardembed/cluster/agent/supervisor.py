@@ -315,7 +315,7 @@ class Supervisor:
         outcome, output = state.outcome, self._host.settings.output
         if not (outcome and is_same_job(outcome, self._settings_hash, fingerprint)):
             return None
-        return self._host.retry_storage(lambda: find_final_outcome(outcome, state.head, output))
+        return self._host.retry_storage(lambda: find_final_outcome(outcome, output))
 
     def _await_run(self, state: JobState) -> None:
         """Without workers, an agent cannot compare the input. Agents that can get time to start."""

@@ -25,6 +25,7 @@ from shardembed.cluster.common.identity import (
 )
 from shardembed.cluster.common.job_metadata import MemberRecord
 from shardembed.cluster.common.listings import ListingProvider
+from shardembed.cluster.common.location_checks import survey_locations
 from shardembed.cluster.common.messages import PreloadRequest
 from shardembed.cluster.common.prefaulting import start_prefaulting
 from shardembed.cluster.common.rpc import ControlRpcClient
@@ -144,6 +145,9 @@ class Host:
         self.startup_wait_reason = ""
         self.control_rpc.register_method(
             "inventory", type(None), lambda _: self.checkpointer.get_inventory()
+        )
+        self.control_rpc.register_method(
+            "locations", type(None), lambda _: survey_locations(self.job, settings.output)
         )
 
     def prepare_job(self, workers: Workers) -> PreparedJob:

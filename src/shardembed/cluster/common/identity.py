@@ -48,6 +48,8 @@ def build_identity(
         "model.raw_outputs": format_value(job.model.raw_outputs),
         "training.epochs": format_value(job.training.epochs),
         "training.max_steps": format_value(job.training.max_steps),
+        "training.run_name": format_value(job.training.run_name),
+        "data.allow_repeated_files": format_value(job.data.allow_repeated_files),
         "[commit]": redact_text(format_value(job.commit)),
         "[evaluation]": format_value(job.evaluation),
         "[export]": format_value(job.export),

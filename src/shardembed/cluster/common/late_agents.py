@@ -4,19 +4,17 @@ They may have been restarted by a supervisor, or be the first hosts of a new run
 trains, it must not turn a finished or failed job into a stopped one.
 """
 
-import math
 import secrets
 
 from msgspec.structs import replace
 
-from shardembed.checkpoint.format.records import CommitHead
 from shardembed.cluster.common.identity import hash_value
 from shardembed.config.identity import describe_arithmetic
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_text
 from shardembed.errors import RESUMABLE_EXIT_STATUS
 from shardembed.export.inspection import has_model
-from shardembed.export.lineage import describe_replacement
+from shardembed.export.lineage.publication_decision import describe_replacement
 from shardembed.telemetry.outcome import Outcome
 
 RETRY_NOTE = "\nThat is how the previous run ended. No new one has trained: "
@@ -24,7 +22,8 @@ RETRY_NOTE = "\nThat is how the previous run ended. No new one has trained: "
 
 def hash_settings(job: Job, output: str | None) -> str:
     """Hash what decides how a run ends, and is known without workers or a listing."""
-    settings = (job.training, job.export, job.data.max_invalid_rows, job.model.raw_outputs)
+    data_settings = (job.data.max_invalid_rows, job.data.allow_repeated_files)
+    settings = (job.training, job.export, job.model.raw_outputs, data_settings)
     return hash_value((describe_arithmetic(job), settings, redact_text(output or "")))
 
 
@@ -39,9 +38,7 @@ def is_same_job(outcome: Outcome, settings_hash: str, completed_fingerprint: str
     return is_completed and (has_same_settings or not is_deadline)
 
 
-def find_final_outcome(
-    outcome: Outcome, head: CommitHead | None, output: str | None
-) -> Outcome | None:
+def find_final_outcome(outcome: Outcome, output: str | None) -> Outcome | None:
     """Return the `outcome` of an unchanged job, if the job has nothing left to publish."""
     if not outcome.completed_fingerprint:
         return None
@@ -50,7 +47,7 @@ def find_final_outcome(
         return outcome
     if has_model(output, digest):
         return replace(outcome, message="")
-    refusal = describe_replacement(output, digest, head.time if head else math.inf)
+    refusal = describe_replacement(output, digest)
     return replace(outcome, message=refusal) if refusal else None
 
 

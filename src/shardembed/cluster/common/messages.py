@@ -9,6 +9,7 @@ from shardembed.checkpoint.format.records import HostCommit, Segment
 from shardembed.checkpoint.shared_location import LocationView
 from shardembed.cluster.common.commit_interval import CommitHistory
 from shardembed.cluster.common.job_metadata import GenerationRecord, MemberRecord
+from shardembed.cluster.common.location_checks import RunLocations
 from shardembed.cluster.common.summary import ReportedCommit
 from shardembed.config.id_rules import UnrecordedSettings
 from shardembed.config.progress import TrainingProgress
@@ -31,6 +32,8 @@ FailureKind = Literal["peer", "stall", "host", "storage", "corruption", "unavail
 FENCE_CHECK_NAME = "fence"
 # Of the one that looks for the attempt of `HeartbeatResponse.failed_export_generation`.
 ATTEMPT_CHECK_NAME = "export attempt"
+# Of the one for `HeartbeatResponse.run_locations`. A host that fails it can still train.
+PUBLICATION_CHECK_NAME = "publication"
 
 
 class Failure(Struct, frozen=True, kw_only=True):
@@ -162,6 +165,7 @@ class HeartbeatResponse(Struct, frozen=True, kw_only=True):
     checked_files: tuple[FileKey, ...] = ()
     fence_name: str = ""  # A file that the coordinator has written to `commit.url`.
     failed_export_generation: int = 0  # The latest one that ended while it exported.
+    run_locations: RunLocations | None = None
     # Between two heartbeats. The recipient's `--host-timeout` may exceed the coordinator's.
     max_interval_seconds: float = math.inf
     # With relays, more frequent heartbeats do not overload the coordinator.

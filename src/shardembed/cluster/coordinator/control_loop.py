@@ -659,6 +659,7 @@ class Coordinator:
             requests_storage_checks=self._needs_storage_checks(connected),
             fence_name=state.fence_name,
             failed_export_generation=state.failed_export_generation,
+            run_locations=state.run_locations,
             checked_files=state.input_errors.list_checked_files(connected),
             max_interval_seconds=2 * policy.timeouts.get_heartbeat_interval(agent_count),
             has_relays=bool(relay_addresses),

@@ -4,7 +4,12 @@ from collections.abc import Collection, Sequence
 from dataclasses import replace
 from typing import NamedTuple
 
-from shardembed.cluster.common.messages import ATTEMPT_CHECK_NAME, FENCE_CHECK_NAME, Heartbeat
+from shardembed.cluster.common.messages import (
+    ATTEMPT_CHECK_NAME,
+    FENCE_CHECK_NAME,
+    PUBLICATION_CHECK_NAME,
+    Heartbeat,
+)
 from shardembed.cluster.coordinator.capacity import (
     MIN_SIZE_RATIO,
     UndersizedHostsError,
@@ -39,7 +44,7 @@ def find_storage_errors(heartbeats: Sequence[Heartbeat], min_seconds: float) -> 
         (beat.member, name, check.error)
         for beat in heartbeats
         for name, check in beat.storage_checks.items()
-        if check.seconds >= min_seconds and name not in LOCATION_SETTINGS
+        if check.seconds >= min_seconds and name not in (*LOCATION_SETTINGS, PUBLICATION_CHECK_NAME)
     ]
     working = {name: member for member, name, error in checks if not error}
     return {
@@ -47,6 +52,20 @@ def find_storage_errors(heartbeats: Sequence[Heartbeat], min_seconds: float) -> 
         for member, name, error in checks
         if error and name in working
     }
+
+
+def find_unfit_coordinators(heartbeats: Sequence[Heartbeat], min_seconds: float) -> dict[str, str]:
+    """Return, by agent ID, why a host cannot publish the model, if another one can."""
+    errors = {
+        beat.member.agent_id: check.error
+        for beat in heartbeats
+        if (check := beat.storage_checks.get(PUBLICATION_CHECK_NAME))
+        if check.seconds >= min_seconds
+    }
+    reasons = {
+        key: f"it cannot be the coordinator: {error}" for key, error in errors.items() if error
+    }
+    return reasons if len(reasons) < len(errors) else {}
 
 
 def find_copied_locations(
@@ -91,7 +110,9 @@ def delay_suspect_joins(
         beat.member.agent_id: {name for name, check in beat.storage_checks.items() if check.error}
         for beat in connected
     }
-    common_names = set().union(*(failed_names.get(key, ()) for key in running_ids))
+    common_names = {PUBLICATION_CHECK_NAME}.union(
+        *(failed_names.get(key, ()) for key in running_ids)
+    )
     suspect_ids = {key for key, names in failed_names.items() if names - common_names}
     suspect_ids.update(beat.member.agent_id for beat in connected if beat.has_pending_check)
     return tuple(
@@ -160,6 +181,13 @@ class Exclusions:
             if (shortage := self._shortages.get(beat.member.agent_id))
             if shortage.is_current(beat, now)
         } | errors
+        unfit_reasons = find_unfit_coordinators(connected, min_seconds)
+        agents = [
+            replace(agent, exclusion_reason=unfit_reasons[agent.agent_id], lacks_storage=True)
+            if agent.agent_id in unfit_reasons
+            else agent
+            for agent in agents
+        ]
         return tuple(
             replace(
                 agent,

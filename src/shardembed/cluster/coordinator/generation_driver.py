@@ -32,6 +32,13 @@ from shardembed.cluster.common.live_state import (
     find_live_state,
     find_local_snapshot,
 )
+from shardembed.cluster.common.location_checks import (
+    LocationSurvey,
+    RunLocations,
+    get_run_locations,
+    select_common_id,
+    survey_locations,
+)
 from shardembed.cluster.common.messages import (
     Begin,
     Command,
@@ -64,6 +71,7 @@ from shardembed.data.invalid_rows import SkippedRows
 from shardembed.data.listing import list_empty_files
 from shardembed.errors import InvalidInputError, PeerError
 from shardembed.export.baseline import Baseline
+from shardembed.export.location import raise_unavailable
 from shardembed.export.provenance import Provenance
 from shardembed.faults import reach_fault_point
 from shardembed.planner.cluster import format_byte_count
@@ -72,6 +80,7 @@ from shardembed.replication.heads import is_ancestor
 from shardembed.storage.plan import Plan
 from shardembed.storage.shards import has_same_placement
 from shardembed.system.cancellation import Cancellation
+from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import PhaseStartedEvent, PlanChosenEvent, RowSkippedEvent
 from shardembed.telemetry.outcome import Outcome
 from shardembed.telemetry.status import Phase
@@ -155,7 +164,7 @@ class GenerationDriver:
         previous_state = self._load_cluster_state(manifest) if manifest else None
         if commits.head and commits.head != self._state.head:
             self._publish_head(commits.head)  # That of `commit.url`, which has proved usable.
-        if outcome := self._publisher.begin_generation(self._state.head, previous_state):
+        if outcome := self._begin_run(previous_state):
             if previous_state and (self._has_new_url(commits) or self._is_missing_at_url(commits)):
                 self._repeat_commit(commits, previous_state)
             return outcome
@@ -204,6 +213,39 @@ class GenerationDriver:
             progress, starts_with_commit, results, placement, cluster_state, runs_steps
         )
         return self._follow_training(commits, cluster_state)
+
+    def _begin_run(self, previous_state: ClusterState | None) -> Outcome | None:
+        """Return an outcome if the job has nothing to do."""
+        if previous_state is None and not self._host.settings.local_agent_count:
+            self._compare_locations()
+        self._announce_locations(previous_state.provenance if previous_state else None)
+        outcome = self._publisher.begin_generation(
+            self._state.head, previous_state, self.request.is_restart, self._record_activity
+        )
+        self._announce_locations(self._publisher.provenance)
+        return outcome
+
+    def _announce_locations(self, provenance: Provenance | None) -> None:
+        if provenance:
+            self._update_state(run_locations=get_run_locations(self._host.job, provenance))
+
+    def _compare_locations(self) -> None:
+        """A coordinator that lacks a mount of the first members must not create the run."""
+        host, url = self._host, self._host.settings.output
+        own = self._cancellation.get_result(start_thread("survey", survey_locations, host.job, url))
+        others = {address: None for address in self.addresses if address != host.member.address}
+        calls = host.control_rpc.start_calls(
+            "locations", others, LocationSurvey, host.timeouts.host_seconds
+        )
+        replies = self._cancellation.get_result(calls).values()
+        surveys = [own, *(each for each in replies if isinstance(each, LocationSurvey))]
+        if (output_id := select_common_id([each.output_id for each in surveys])) != own.output_id:
+            self._update_state(run_locations=RunLocations(output_id))
+            raise_unavailable(f"--output {url} is not the location that most hosts find there")
+        if not own.has_warm_start and any(each.has_warm_start for each in surveys):
+            raise_unavailable(
+                "other hosts find an export in warm_start.path, but this one does not"
+            )
 
     def _has_new_url(self, commits: CommitCoordinator) -> bool:
         """Readers of the state directories use the `commit.url` that the latest commit names."""
@@ -291,7 +333,7 @@ class GenerationDriver:
         spares = [b for b in request.spares if b.fingerprint == fingerprint and not b.is_leaving]
 
         def is_feasible(hosts: Sequence[Heartbeat]) -> bool:
-            self._update_state(activity_counter=self._state.activity_counter + 1)
+            self._record_activity()
             return len(hosts) >= request.required_host_count and self._planning.has_feasible_plan(
                 hosts[: settings.max_host_count], hardware, previous_state, self._cancellation
             )
@@ -635,9 +677,7 @@ class GenerationDriver:
         dense_layout = self._host.get_prepared_job().dense_layout
         host_commits = [part.commit for part in parts]
         skipped_rows = self._add_skipped_samples(parts)
-        provenance = cluster_state.provenance
-        if provenance:
-            provenance = self._record_end_reason(provenance, host_commits[0].progress.step)
+        provenance = self._record_end_reason(host_commits[0].progress.step)
         content = msgspec.msgpack.encode(
             msgspec.structs.replace(cluster_state, skipped_rows=skipped_rows, provenance=provenance)
         )
@@ -660,13 +700,16 @@ class GenerationDriver:
         )
         self._planning.review_commit(parts, head.step)
 
-    def _record_end_reason(self, provenance: Provenance, step: int) -> Provenance:
+    def _record_end_reason(self, step: int) -> Provenance | None:
         """Let `shardembed export` distinguish the job's result from an intermediate commit."""
         if step >= self._host.get_prepared_job().step_count:
-            return msgspec.structs.replace(provenance, end_reason="completed")
-        # With steps left, only a run that began after the deadline has a `finish_time`.
-        is_stopped = self.deadline_reached.is_set() or provenance.finish_time is not None
-        return msgspec.structs.replace(provenance, end_reason="deadline" if is_stopped else None)
+            self._publisher.end_training("completed")
+        elif self.deadline_reached.is_set():
+            self._publisher.end_training("deadline")
+        return self._publisher.provenance
+
+    def _record_activity(self) -> None:
+        self._update_state(activity_counter=self._state.activity_counter + 1)
 
     def _add_skipped_samples(self, parts: Sequence[CommitPart | EvaluationPart]) -> SkippedRows:
         """Log the rows that `parts` skipped, and return the job's totals including them."""
@@ -696,7 +739,7 @@ class GenerationDriver:
             lambda: self._enter_phase("exporting"),
             self._check_generation,
             self._begin_publication,
-            lambda: self._update_state(activity_counter=self._state.activity_counter + 1),
+            self._record_activity,
         )
         training, deadline = self._host.job.training, self._state.deadline
         if deadline and training.stop_at_deadline:

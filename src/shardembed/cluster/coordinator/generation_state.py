@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from shardembed.checkpoint.format.records import CommitHead, Manifest
 from shardembed.cluster.common.job_metadata import GenerationRecord
+from shardembed.cluster.common.location_checks import RunLocations
 from shardembed.cluster.common.summary import build_summary
 from shardembed.config.deadline import Deadline
 from shardembed.config.progress import TrainingProgress
@@ -42,6 +43,7 @@ class GenerationState(Struct, frozen=True, kw_only=True):
     # Of the members of the latest commit. Empty until its manifest has been read.
     committed_disk_ids: tuple[str, ...] = ()
     fence_name: str = ""  # The file that the coordinator has written to `commit.url`, if any.
+    run_locations: RunLocations | None = None
     link: LinkDescription | None = None
     estimate: Estimate | None = None  # Of the plan.
     # Whether the members may have finished steps that this generation has yet to commit.

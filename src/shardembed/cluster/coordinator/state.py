@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from shardembed.checkpoint.format.records import CommitHead
+from shardembed.cluster.common.location_checks import RunLocations
 from shardembed.cluster.common.messages import AgedHeartbeat, ResultHeader
 from shardembed.cluster.coordinator.agent_registry import AgentRegistry
 from shardembed.cluster.coordinator.exclusions import Exclusions
@@ -95,6 +96,7 @@ class CoordinatorState:
     committed_step: int = -1
     committed_disk_ids: tuple[str, ...] = ()
     fence_name: str = ""  # The latest `GenerationState.fence_name`.
+    run_locations: RunLocations | None = None  # Likewise.
     failed_export_generation: int = 0  # See `HeartbeatResponse`.
     transfer_seconds: float = 0.0
     # Of the last step with all members of the latest commit.
@@ -144,6 +146,7 @@ class CoordinatorState:
             case GenerationChanged(driver, state) if last_monitor and driver is last_monitor.driver:
                 last_monitor.state = state
                 self.fence_name = state.fence_name or self.fence_name
+                self.run_locations = state.run_locations or self.run_locations
                 if state.generation:
                     self.proposed_head = state.proposed_head
                 if state.phase == "training":

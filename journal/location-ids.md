@@ -1,0 +1,19 @@
+# Location IDs
+
+A missing mount, a moved directory and a deleted one all look empty. 0.4.1 told them apart by inode numbers and mount points, and
+only for the warm start. A job missed the rollback of a moved warm start, exported below an empty mount point with status 0,
+and ended on all hosts if only its coordinator lacked a mount.
+
+Now absence never means that nothing was rolled back. It is an outage, so the existing storage checks find the hosts that it affects.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Who creates the ID | The coordinator alone: without its mount, it would exclude all other hosts. Each agent at its start: a late host could not be told from the first | Each first member, after the coordinator, when the run is created |
+| Which ID counts | That of a majority: two mounted hosts of five would never train | That of the largest group. Each bare mount point gets its own ID, so those hosts form none |
+| The identity of a warm start | Its `location.json`: exports of earlier releases and imports have none, it may be read-only, and jobs of earlier releases recorded none | Its publication log has the loaded digest. That outlasts the export's eviction |
+| A host without the location | Leaving it out of training | It only stops being the coordinator, and is left out after an export has failed |
+| A deleted output | Always waiting breaks the documented rerun that exports a finished job again | That rerun restores the ID if the output had no earlier export, so that no rollback was possible |
+
+The last row is a limit: a rerun of such a first job on hosts that all lack the mount exports below the mount point.
+So does a new run there, since nothing has been recorded yet. A copy of an output has its ID, so the check for the
+coordinator's attempt file stays.

@@ -1,0 +1,1 @@
+"""Whether a run may start, and whether its model may be published. See journal/publication.md."""

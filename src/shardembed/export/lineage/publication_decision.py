@@ -1,0 +1,276 @@
+"""Combines the checks that decide whether a trained model replaces the published one."""
+
+from collections import Counter
+from collections.abc import Callable
+from typing import NamedTuple
+
+from shardembed.config.job import Job
+from shardembed.errors import QualityGateError
+from shardembed.export.ancestry import get_result_key, get_result_marker_name, list_lineage
+from shardembed.export.baseline import Baseline, read_recorded_evaluation, starts_as_export
+from shardembed.export.directory import ExportDirectory
+from shardembed.export.history import OutputState, read_output_state
+from shardembed.export.index import ExportIndex, InvalidExportError
+from shardembed.export.lineage.run import read_optional
+from shardembed.export.lineage.start_decision import NAME_REMEDY, is_run_withdrawn
+from shardembed.export.location import check_output_location, raise_unavailable
+from shardembed.export.model_identity import (
+    ModelIdentity,
+    get_marker_name,
+    identify_model,
+    is_same_model,
+)
+from shardembed.export.provenance import Ancestor, Provenance
+from shardembed.export.publication import Precondition
+from shardembed.export.quality_gate import (
+    describe_inactive_gate,
+    describe_unscored_export,
+    find_gate_failure,
+    find_shortfall,
+)
+from shardembed.export.trained_files import load_inherited_files
+from shardembed.export.writer import translate_write_errors
+from shardembed.models.evaluation_result import EvaluationResult
+from shardembed.models.layout import DenseLayout
+from shardembed.outages import is_outage
+from shardembed.telemetry.summary import Summary
+
+# A job that its deadline ends sooner may replace only a model that it began as, or is as good as.
+MIN_TRAINED_FRACTION = 0.5
+
+
+class Candidate(NamedTuple):
+    job: Job
+    dense_layout: DenseLayout
+    provenance: Provenance
+    summary: Summary
+    evaluation: EvaluationResult | None
+    baseline: Baseline | None
+    planned_step_count: int
+
+
+class PublicationDecision(NamedTuple):
+    is_publishable: bool
+    message: str = ""
+    exit_status: int = 0
+    # False if a change of the output, such as a rollback, can lift the refusal.
+    is_final: bool = True
+    reason: str | None = None  # The part of `message` that says why the model is withheld.
+
+
+def withhold_model(reason: str, is_final: bool) -> PublicationDecision:
+    message = (
+        f"The model was not published: {reason}. The commit is kept, and `shardembed export` "
+        "publishes it without this check."
+    )
+    return PublicationDecision(False, message, QualityGateError.exit_status, is_final, reason)
+
+
+def has_export(ancestors: tuple[Ancestor, ...], index: ExportIndex) -> bool:
+    """Two exports of one intermediate commit share only their digest and definition."""
+    own = list_lineage(index)[0]
+    return any(
+        each.model_digest == own.model_digest
+        and (each.result_key == own.result_key or each.definition_hash == own.definition_hash)
+        for each in ancestors
+    )
+
+
+def describe_withdrawn_ancestor(url: str, state: OutputState, provenance: Provenance) -> str | None:
+    """Name a withdrawn ancestor, unless the model at `url` descends from it too."""
+    accepted_counts = Counter(each.result_key for each in list_lineage(state.published))
+    for ancestor in reversed(provenance.ancestors):
+        accepted_counts[ancestor.result_key] -= 1
+        if accepted_counts[ancestor.result_key] < 0 and (
+            get_result_marker_name(ancestor.result_key) in state.publication.marker_names
+            or state.is_withdrawn(ModelIdentity(ancestor.model_digest, ancestor.definition_hash))
+        ):
+            digest = ancestor.model_digest
+            return f"it descends from the model {digest}, which was rolled back in {url}"
+    return None
+
+
+def describe_withdrawn_warm_start(url: str, provenance: Provenance) -> str | None:
+    """Look for a rollback at `url`. Raise LocationUnavailableError if it never had the model."""
+
+    def read_state() -> OutputState:
+        return read_output_state(ExportDirectory(url))
+
+    if provenance.has_oldest_warm_start:
+        # Only a later copy of it can be withdrawn, so the run does not depend on this location.
+        state = read_optional(read_state)
+        return describe_withdrawn_ancestor(url, state, provenance) if state else None
+    try:
+        state = read_state()
+    except InvalidExportError as error:
+        if is_outage(error):
+            raise
+        return f"it is unknown whether its warm start was rolled back: {error}"
+    reason = describe_withdrawn_ancestor(url, state, provenance)
+    if provenance.ancestors and not reason:
+        check_warm_start_location(url, state, provenance.ancestors[0].model_digest)
+    return reason
+
+
+def check_warm_start_location(url: str, state: OutputState, model_digest: str) -> None:
+    digests = {entry.model_digest for entry in state.publication.publication_log}
+    if model_digest not in digests.union(a.model_digest for a in list_lineage(state.published)):
+        raise_unavailable(
+            f"it is unknown whether the warm start was rolled back: warm_start.path {url} has no "
+            f"record of the model {model_digest}. It is not mounted, or was moved or deleted. "
+            "Restore it, or set warm_start.check_rollback = false: add check_rollback = false to "
+            "[warm_start]"
+        )
+
+
+def is_model_withdrawn(candidate: Candidate, state: OutputState) -> bool:
+    """Without a name, a run with another key must not publish a withdrawn model either."""
+    provenance, digest = candidate.provenance, str(candidate.summary.model_digest)
+    publication = state.publication
+    marker_names = identify_model(digest, candidate.job, candidate.dense_layout).get_marker_names()
+    has_key = any(e.run_key and e.model_digest == digest for e in publication.publication_log)
+    is_marked = not set(marker_names[has_key:]).isdisjoint(publication.marker_names)
+    return is_run_withdrawn(provenance, publication) or (is_marked and not provenance.run_name)
+
+
+def is_replaceable(provenance: Provenance, step: int, state: OutputState) -> bool:
+    """Return whether the published export is one that the run has seen, or its own earlier one."""
+    if (published := state.published) is None or has_export(provenance.ancestors, published):
+        return True
+    keys = [entry.result_key for entry in state.publication.publication_log]
+    if not set(keys).isdisjoint(provenance.list_result_keys()):  # It has replaced this result.
+        return False
+    if published.provenance and published.provenance.start_time == provenance.start_time:
+        return published.progress.step <= step
+    output = provenance.output
+    return output is not None and output.published_key == get_result_key(published)
+
+
+def find_conflict(candidate: Candidate, url: str, state: OutputState) -> PublicationDecision | None:
+    """Return why the lineage forbids `candidate` to replace `state` of the output `url`."""
+    job, provenance, summary = candidate.job, candidate.provenance, candidate.summary
+    step, result_keys = summary.committed_step or 0, provenance.list_result_keys()
+    lineage, published = list_lineage(state.published), state.published
+    is_repeated = published is not None and (
+        (lineage[0].result_key in result_keys and published.progress.step <= step)
+        or is_same_model(str(summary.model_digest), job, candidate.dense_layout, published)
+    )
+    # A run without steps can return to the key of one of its own ancestors.
+    is_successor = published is not None and has_export(provenance.ancestors, published)
+    if not (is_repeated or is_successor) and any(a.result_key in result_keys for a in lineage):
+        message = f"The model was not published, because {url} has a later result of this run."
+        return PublicationDecision(False, message)
+    if not is_repeated and is_model_withdrawn(candidate, state):
+        reason = f"it was rolled back in {url}. To publish it again, {NAME_REMEDY}"
+        return withhold_model(reason, is_final=False)
+    conflict = describe_withdrawn_ancestor(url, state, provenance)
+    if not (conflict or is_repeated or is_replaceable(provenance, step, state)):
+        moment = "started" if job.warm_start else "finished"
+        conflict = f"{url} has a model that was published after this job had {moment}"
+        if not job.warm_start:
+            conflict += f". To replace it, {NAME_REMEDY}"
+    if job.warm_start and job.warm_start.check_rollback and not (conflict or is_repeated):
+        if job.warm_start.path != url:
+            conflict = describe_withdrawn_warm_start(job.warm_start.path, provenance)
+        elif provenance.ancestors and not provenance.has_oldest_warm_start:
+            check_warm_start_location(url, state, provenance.ancestors[0].model_digest)
+    return withhold_model(conflict, is_final=False) if conflict else None
+
+
+def describe_replacement(url: str, model_digest: str | None) -> str | None:
+    """Return why a job that has ended with status 0 must leave the output as it is, or None."""
+    state = read_output_state(ExportDirectory(url))
+    if get_marker_name(str(model_digest)) in state.publication.marker_names:
+        reason = f"it was rolled back in {url}"
+    elif state.published and state.published.model_digest != model_digest:
+        if all(each.model_digest != model_digest for each in state.publication.publication_log):
+            return None
+        reason = f"{url} has a model that was published after this job had finished"
+    else:
+        return None
+    return f"The model was not published, because {reason}. `shardembed export` publishes it."
+
+
+def describe_early_stop(candidate: Candidate, published: ExportIndex | None) -> str | None:
+    """Return why a model that `training.deadline` cut short must not replace the published one."""
+    job, summary = candidate.job, candidate.summary
+    is_checked = job.export.max_log_loss_increase != "off"
+    if summary.stop_reason != "deadline" or published is None or not is_checked:
+        return None
+    if has_export(candidate.provenance.ancestors[:1], published) and (
+        candidate.baseline or starts_as_export(job, candidate.dense_layout, published)
+    ):
+        return None
+    step = summary.committed_step or 0
+    # A job may use its deadline as a time budget, and never reach its last step.
+    has_similar_budget = (
+        published.summary.get("stop_reason") == "deadline"
+        and (summary.committed_samples or 0)
+        >= MIN_TRAINED_FRACTION * published.progress.sample_count
+    )
+    if has_similar_budget or step >= MIN_TRAINED_FRACTION * candidate.planned_step_count:
+        return None
+    recorded = read_recorded_evaluation(job, published)
+    problem: str | None
+    if recorded is None or candidate.evaluation is None:
+        problem = "no evaluation compares it with the published model"
+    else:
+        is_same_data = recorded.evaluation_hash == candidate.provenance.evaluation_hash
+        problem = find_shortfall(job, candidate.evaluation, recorded, is_same_data)
+    return problem and (
+        f"training.deadline ended the job at step {step:,} of "
+        f"{candidate.planned_step_count:,}, and {problem}"
+    )
+
+
+def read_run_output(provenance: Provenance, url: str) -> OutputState:
+    """Raise LocationUnavailableError unless `url` is the output that the run has recorded."""
+    state = read_output_state(ExportDirectory(url))
+    if provenance.output:
+        with translate_write_errors(url):
+            check_output_location(url, provenance.output.location_id)
+    return state
+
+
+def decide_replacement(
+    candidate: Candidate, output_url: str, state: OutputState
+) -> PublicationDecision:
+    """Decide whether a model that has passed the quality gate may replace `state`."""
+    job = candidate.job
+    if decision := find_conflict(candidate, output_url, state):
+        return decision
+    if reason := describe_early_stop(candidate, state.published):
+        return withhold_model(reason, is_final=False)
+    message = describe_inactive_gate(job, candidate.baseline is not None)
+    return PublicationDecision(True, message or describe_unscored_export(candidate.baseline) or "")
+
+
+def decide_publication(candidate: Candidate, output_url: str | None) -> PublicationDecision:
+    evaluations = (candidate.evaluation, candidate.baseline)
+    evaluation_hash = candidate.provenance.evaluation_hash
+    if reason := find_gate_failure(candidate.job, *evaluations, evaluation_hash):
+        return withhold_model(reason, is_final=True)
+    if output_url is None:
+        return PublicationDecision(False)
+    state = read_run_output(candidate.provenance, output_url)
+    return decide_replacement(candidate, output_url, state)
+
+
+def publish_candidate(
+    candidate: Candidate,
+    output_url: str | None,
+    export_model: Callable[[str, Provenance, Precondition], None],
+) -> PublicationDecision:
+    """Call `export_model` unless a check forbids it. The last decision is on the replaced state."""
+    decision = decide_publication(candidate, output_url)
+
+    def is_publishable(state: OutputState) -> bool:
+        nonlocal decision
+        decision = decide_replacement(candidate, str(output_url), state)
+        return decision.is_publishable
+
+    if output_url and decision.is_publishable:
+        job, provenance = candidate.job, candidate.provenance
+        waits = job.warm_start is not None and job.warm_start.check_rollback
+        export_model(output_url, load_inherited_files(job, provenance, waits), is_publishable)
+    return decision

@@ -1,0 +1,265 @@
+"""The start, the resume and the last step of a run, for both `reference` and a cluster."""
+
+import contextlib
+from collections.abc import Callable
+from typing import NamedTuple, TypeVar
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from shardembed.config.job import Job
+from shardembed.config.redaction import redact_text
+from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
+from shardembed.export.ancestry import get_result_key, list_lineage
+from shardembed.export.directory import ExportDirectory
+from shardembed.export.history import OutputState, read_output_state
+from shardembed.export.index import INDEX_FILE_NAME, ExportIndex, InvalidExportError
+from shardembed.export.inspection import has_model
+from shardembed.export.lineage.repeated_files import find_repeated_file, identify_files
+from shardembed.export.lineage.run_key import RunInputs, build_provenance, hash_initial_values
+from shardembed.export.lineage.start_decision import (
+    SAME_RUN,
+    StartFacts,
+    decide_start,
+    describe_refusal,
+)
+from shardembed.export.location import check_output_location, create_location_id
+from shardembed.export.migration import is_later_export, migrate_provenance
+from shardembed.export.provenance import EndReason, OutputRecord, Provenance, hash_document
+from shardembed.export.trained_files import (
+    inherit_files,
+    list_stored_indexes,
+    load_inherited_files,
+    read_trained_files,
+)
+from shardembed.export.writer import translate_write_errors
+from shardembed.system.threads import start_thread
+from shardembed.telemetry.summary import Summary
+
+MAX_ANCESTOR_COUNT = 400
+OPTIONAL_READ_TIMEOUT_SECONDS = 3
+
+Result = TypeVar("Result")
+
+
+class EarlierResult(NamedTuple):
+    """The run has nothing left to do. `summary` is that of the export that has its result."""
+
+    message: str
+    summary: Summary
+
+
+class ResumedCommit(NamedTuple):
+    provenance: Provenance | None  # None before release 0.4.0.
+    warm_start_id: str | None
+    commit_time: float
+    end_reason: EndReason | None  # Set if the job, as it is now, has no step left to train.
+    is_copy: bool  # Whether a new job continues the commit of another.
+
+
+def read_published_index(url: str) -> ExportIndex | None:
+    """Return None if `url` has no index. One that cannot be read raises InvalidExportError."""
+    found = ExportDirectory(url).find_index(INDEX_FILE_NAME)
+    return found[1] if found else None
+
+
+def read_optional(read: Callable[[], Result]) -> Result | None:
+    """Return None if the storage fails or is slow, for a read that a run can do without."""
+    with contextlib.suppress(OSError, ShardembedError):  # Includes TimeoutError.
+        return start_thread("optional read", read).result(OPTIONAL_READ_TIMEOUT_SECONDS)
+    return None
+
+
+def check_warm_start_unchanged(job: Job, index: ExportIndex | None) -> None:
+    """Raise RecoverableError if a publication has replaced `index` since the run read it."""
+    if job.warm_start and read_published_index(job.warm_start.path) != index:
+        raise RecoverableError("warm_start.path was replaced while the job read it.")
+
+
+def build_earlier_result(index: ExportIndex, message: str) -> EarlierResult:
+    return EarlierResult(message, msgspec.convert(index.summary, Summary))
+
+
+def hash_url(url: str) -> str:
+    return hash_document(redact_text(url).rstrip("/"))
+
+
+def record_output(url: str, published: ExportIndex | None) -> OutputRecord:
+    with translate_write_errors(url):
+        location_id = create_location_id(ExportDirectory(url))
+    return OutputRecord(
+        hash_url(url), location_id, get_result_key(published) if published else None
+    )
+
+
+def record_warm_start(job: Job, provenance: Provenance, index: ExportIndex) -> Provenance:
+    assert job.warm_start
+    url = job.warm_start.path
+    try:
+        runs = read_trained_files(url, index)
+    except InvalidExportError as error:
+        check_warm_start_unchanged(job, index)
+        raise InvalidJobError(f"warm_start.path: {error}") from error
+    is_oldest = False  # A rollback withdraws only the exports after the one that it publishes.
+    with contextlib.suppress(InvalidExportError):
+        publication = index.publication or read_output_state(ExportDirectory(url)).publication
+        is_oldest = [each.export_id for each in publication.exports[-1:]] == [index.export_id]
+    return replace(
+        provenance,
+        ancestors=list_lineage(index)[:MAX_ANCESTOR_COUNT],
+        has_oldest_warm_start=is_oldest,
+        inherited_files=runs,
+    )
+
+
+def check_start(
+    inputs: RunInputs,
+    provenance: Provenance,
+    state: OutputState | None,
+    warm_start: ExportIndex | None,
+    checks_files: bool,
+    on_progress: Callable[[], None],
+) -> EarlierResult | None:
+    """Raise InvalidJobError if the run is refused, and return None if it must train."""
+    job, url = inputs.job, inputs.output_url
+    published = state.published if state else warm_start  # The result of a run without an output.
+    is_complete = published and (not url or has_model(url, published.summary.get("model_digest")))
+    facts = StartFacts(
+        provenance,
+        has_steps=inputs.step_count > 0,
+        published=list_lineage(published) if is_complete else (),
+        publication=state.publication if state else None,
+        stops_at_deadline=job.training.stop_at_deadline,
+    )
+    own_files, runs = provenance.own_files, provenance.inherited_files
+    if checks_files and own_files and runs and not job.data.allow_repeated_files:
+        facts = facts._replace(
+            repeated_url=find_repeated_file(job, inputs.listing, own_files, runs, on_progress),
+            has_unknown_files=not runs[0].content_hashes,
+        )
+    if (decision := decide_start(facts)) == "train":
+        return None
+    if decision == "finished" and published:
+        location = url or "warm_start.path"
+        message = f"Nothing was trained or published: {location} has the result of {SAME_RUN}."
+        return build_earlier_result(published, message)
+    message = describe_refusal(decision, facts, url)
+    if published and not is_complete:
+        message += f" The export in {url} is incomplete. Restore its files."
+    raise InvalidJobError(message)
+
+
+def start_run(
+    inputs: RunInputs,
+    warm_start: ExportIndex | None,
+    initial_values: NDArray[np.float32],
+    on_progress: Callable[[], None] = lambda: None,
+) -> Provenance | EarlierResult:
+    """Return the provenance of a new run. `initial_values` is the dense table of a new module."""
+    job, url = inputs.job, inputs.output_url
+    provenance = build_provenance(inputs, hash_initial_values(inputs, initial_values))
+    if inputs.step_count:
+        provenance = replace(provenance, own_files=identify_files(job, inputs.listing))
+    if warm_start:
+        provenance = record_warm_start(job, provenance, warm_start)
+    state = read_output_state(ExportDirectory(url)) if url else None
+    if state and state.published not in (None, warm_start):
+        check_warm_start_unchanged(job, warm_start)  # The run must not replace its successor.
+    if result := check_start(inputs, provenance, state, warm_start, True, on_progress):
+        return result
+    if url and state:
+        provenance = replace(provenance, output=record_output(url, state.published))
+    return inherit_files(provenance, provenance.inherited_files)
+
+
+def migrate_commit(inputs: RunInputs, commit: ResumedCommit, current: Provenance) -> Provenance:
+    """Return the provenance that a run before release 0.5.0 would have recorded."""
+    job, url = inputs.job, inputs.output_url
+    stored = commit.provenance or Provenance(current.training_hash, None, commit.commit_time)
+    stored = replace(migrate_provenance(job, stored), end_reason=commit.end_reason)
+    if warm_start := job.warm_start:
+        for index in read_optional(lambda: list_stored_indexes(warm_start.path)) or ():
+            if index.export_id == commit.warm_start_id:
+                stored = replace(stored, ancestors=list_lineage(index)[:MAX_ANCESTOR_COUNT])
+    if url:
+        published = read_published_index(url)
+        is_later = published and is_later_export(published, stored)
+        stored = replace(stored, output=record_output(url, None if is_later else published))
+    is_unchanged = stored.training_hash == current.training_hash
+    return replace(stored, run_key=current.run_key) if is_unchanged else stored
+
+
+def update_output(inputs: RunInputs, provenance: Provenance, is_new_result: bool) -> Provenance:
+    """Record an output that the run did not have so far.
+
+    A result that was finished earlier may be older than that output's export, so it replaces none.
+    """
+    url, stored = inputs.output_url, provenance.output
+    if url is None or (stored and stored.url_hash == hash_url(url)):
+        return provenance
+    output = record_output(url, read_published_index(url) if is_new_result else None)
+    if stored and stored.location_id == output.location_id:  # Only its mount path has changed.
+        output = replace(output, published_key=stored.published_key)
+    return replace(provenance, output=output)
+
+
+def restore_deleted_output(stored: Provenance, url: str) -> None:
+    """Let a finished job be exported again, if its export was the first and so had no rollback."""
+    output = stored.output
+    if (
+        stored.end_reason
+        and output
+        and output.url_hash == hash_url(url)
+        and not output.published_key
+    ):
+        with translate_write_errors(url):
+            create_location_id(ExportDirectory(url), output.location_id)
+
+
+def resume_run(
+    inputs: RunInputs, commit: ResumedCommit, on_progress: Callable[[], None] = lambda: None
+) -> Provenance | EarlierResult:
+    """A run whose key has changed since `commit`, as by more steps, is checked like a new one."""
+    job, url, stored = inputs.job, inputs.output_url, commit.provenance
+    is_keyed = stored and stored.run_key
+    current = build_provenance(inputs, stored.initial_values_hash if stored and is_keyed else None)
+    if not (stored and is_keyed):
+        stored = migrate_commit(inputs, commit, current)
+    has_new_key = current.run_key != stored.run_key
+    own_files = stored.own_files if is_keyed and not has_new_key else None
+    provenance = replace(
+        current,
+        start_time=stored.start_time,
+        ancestors=stored.ancestors,
+        end_reason=None if has_new_key or not commit.end_reason else stored.end_reason,
+        output=None if commit.is_copy else stored.output,
+        has_oldest_warm_start=stored.has_oldest_warm_start,
+        own_files=own_files or identify_files(job, inputs.listing) if inputs.step_count else None,
+        inherited_files=stored.inherited_files,
+        has_all_inherited_files=stored.has_all_inherited_files,
+    )
+    provenance = update_output(inputs, provenance, provenance.end_reason is None)
+    if commit.end_reason:
+        return end_run(job, provenance, url, commit.end_reason)
+    if not has_new_key:
+        return provenance
+    if url and provenance.output:
+        check_output_location(url, provenance.output.location_id)
+    state = read_output_state(ExportDirectory(url)) if url else None
+    checks_files = stored.own_files is None  # The run had no steps so far.
+    checked = load_inherited_files(job, provenance, waits=True) if checks_files else provenance
+    return check_start(inputs, checked, state, None, checks_files, on_progress) or provenance
+
+
+def end_run(job: Job, provenance: Provenance, url: str | None, reason: EndReason) -> Provenance:
+    """Call it before the last step is committed.
+
+    A cold start loses no other run's steps, so it may replace what was published while it trained.
+    """
+    output = provenance.output
+    if url and output and not (job.warm_start or provenance.end_reason):
+        published = read_optional(lambda: read_published_index(url))
+        output = replace(output, published_key=get_result_key(published)) if published else output
+    return replace(provenance, end_reason=reason, output=output)

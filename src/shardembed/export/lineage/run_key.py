@@ -1,0 +1,99 @@
+"""The run key, which identifies the work of a run, whichever attempt does it.
+
+It covers no path, no warm start's ID, no deadline and no result.
+"""
+
+import time
+from typing import NamedTuple
+
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from shardembed.config.identity import describe_arithmetic
+from shardembed.config.job import DataConfig, Job
+from shardembed.data.listing import Listing, get_content_key
+from shardembed.export.model_identity import describe_layout
+from shardembed.export.provenance import Provenance, hash_document
+from shardembed.models.layout import DenseLayout
+
+# Any other setting counts only if it differs from its default, so a new one changes no stored key.
+ALWAYS_HASHED_SETTINGS = frozenset(
+    f"{section}{name}"
+    for section, names in {
+        "": "seed tables",
+        "data.": "label sample_weight dense_features dense_transform eval_fraction shuffle "
+        "shuffle_buffer_size format delimiter header quoting backslash_escapes column_names "
+        "list_separator na_is_null",
+        "training.": "batch_size micro_batch_size micro_batch_order warmup_steps lr_schedule "
+        "max_gradient_norm exchange_bits",
+        "model.": "name factory kwargs loss group_count hidden_sizes bottom_sizes "
+        "cross_layer_count cross_rank",
+        "optimizer.sparse.": "name lr eps betas weight_decay",
+        "optimizer.dense.": "name lr eps betas weight_decay",
+    }.items()
+    for name in names.split()
+)
+
+
+class RunInputs(NamedTuple):
+    job: Job
+    # `describe_arithmetic` of the job as it was loaded, before it took over unrecorded settings.
+    arithmetic: dict[str, str]
+    dense_layout: DenseLayout
+    listing: Listing  # With content checksums, like `eval_listing`.
+    eval_listing: Listing
+    step_count: int
+    output_url: str | None
+
+
+def hash_samples(listing: Listing) -> str:
+    """The result does not depend on the names or the location of the files."""
+    keys = [get_content_key(file) for file in listing.files if file.extent_runs]
+    return hash_document((keys, listing.row_start, listing.row_stop))
+
+
+def select_hashed_settings(arithmetic: dict[str, str]) -> dict[str, str]:
+    defaults = describe_arithmetic(Job(data=DataConfig(train=()), tables=()))
+    return {
+        key: value
+        for key, value in arithmetic.items()
+        if key in ALWAYS_HASHED_SETTINGS or value != defaults.get(key)
+        if key != "training.portable_arithmetic"  # A retry on other CPU types enables it.
+    }
+
+
+def hash_model_code(dense_layout: DenseLayout) -> str:
+    return hash_document(describe_layout(dense_layout).get("code"))
+
+
+def hash_initial_values(inputs: RunInputs, initial_values: NDArray[np.float32]) -> str | None:
+    """The settings determine those of a built-in model, but a factory may read them from a file."""
+    if inputs.job.warm_start or not inputs.job.model.factory:
+        return None
+    values = (tensor.get_stored_values(initial_values) for tensor in inputs.dense_layout.tensors)
+    return hash_document([xxhash.xxh3_64_hexdigest(each.data) for each in values])
+
+
+def build_provenance(inputs: RunInputs, initial_values_hash: str | None) -> Provenance:
+    """Return the part of a run's provenance that its own inputs determine."""
+    job, layout, listings = inputs.job, inputs.dense_layout, (inputs.listing, inputs.eval_listing)
+    train_hash, evaluation_hash = map(hash_samples, listings)
+    train_keys, evaluation_keys = (set(map(get_content_key, each.files)) for each in listings)
+    is_in_sample = not job.data.eval_fraction and train_keys == evaluation_keys
+    settings = select_hashed_settings(inputs.arithmetic)
+    extent = (job.training.epochs, job.training.max_steps, job.warm_start is not None)
+    sources = layout.code.sources if layout.code else {}
+    source_hashes = {name: fingerprint.syntax_hash for name, fingerprint in sources.items()}
+    initializes = job.warm_start is not None and job.warm_start.dense_tensors == "initialize"
+    declarations = (job.training.run_name, sorted(layout.raw_labels), initializes)
+    work_key = hash_document((settings, extent, train_hash, declarations))
+    return Provenance(
+        training_hash=hash_document((settings, extent, source_hashes, train_hash)),
+        evaluation_hash=None if is_in_sample else evaluation_hash,
+        start_time=time.time(),
+        run_key=hash_document((work_key, hash_model_code(layout), initial_values_hash)),
+        work_key=work_key,
+        run_name=job.training.run_name,
+        initial_values_hash=initial_values_hash,
+    )

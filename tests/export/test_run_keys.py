@@ -1,0 +1,174 @@
+"""Which runs are the same work: retries under a deadline, corrections, stages and names."""
+
+import pytest
+
+from shardembed.config.loader import load_job
+from shardembed.errors import InvalidJobError, QualityGateError
+from shardembed.export.rollback import describe_history, restore_previous_export
+from shardembed.reference.trainer import run_reference
+from tests.support.candidates import (
+    offer_result,
+    publish_other_weights,
+    read_index,
+    train_unpublished,
+)
+from tests.support.jobs import allow_repeats
+from tests.support.nights import MODEL_SOURCE, Nights
+
+SOURCE = MODEL_SOURCE.replace(
+    "self.label_names = spec.label_names",
+    """self.label_names = spec.label_names
+        with open(__file__ + ".txt") as file:
+            bias, self.scale = map(float, file.read().split())
+        nn.init.constant_(self.layers[0].bias, bias)""",
+).replace("dense], 1)", "self.scale * dense], 1)")
+DEADLINE = {
+    "deadline": "2999-01-01T00:00:00",
+    "stop_at_deadline": True,
+    "deadline_reserve_seconds": 5,
+}
+FACTORY = {"factory": "nightly_model:Model"}
+WARM_STARTS = [None, {"path": "model"}]
+
+
+def create_nights(directory, **sections):
+    nights = Nights(directory, export={"max_log_loss_increase": "off"}, **sections)
+    (directory / "nightly_model.py").write_text(SOURCE)
+    (directory / "nightly_model.py.txt").write_text("0 1")
+    nights.run_night(sample_count=256)
+    return nights
+
+
+@pytest.fixture
+def nights(tmp_path):
+    return create_nights(tmp_path)
+
+
+def check_refused(nights, job_path, *overrides, match="was rolled back"):
+    history = describe_history(nights.output_directory)
+    job = load_job(job_path, overrides)
+    with pytest.raises(InvalidJobError, match=f'{match}.*run_name = "'):
+        run_reference(job, nights.output_directory, lambda _: pytest.fail("a step was trained"))
+    assert describe_history(nights.output_directory) == history
+
+
+@pytest.mark.parametrize("first_reason", ["deadline", "completed"])
+@pytest.mark.parametrize("is_index_deleted", [False, True])
+def test_rollback_holds_for_an_attempt_that_ends_at_another_step(
+    nights, first_reason, is_index_deleted
+):
+    job_path = nights.write_job(sample_count=256, training=DEADLINE)
+    running = train_unpublished(nights, job_path, "running")
+    publish_other_weights(nights, train_unpublished(nights, job_path, "first"), first_reason)
+    restored_id = restore_previous_export(nights.output_directory)["export_id"]
+    if is_index_deleted:
+        (nights.output_directory / "model.json").unlink()
+        restore_previous_export(nights.output_directory, restored_id)
+    check_refused(nights, job_path)
+    check_refused(nights, job_path, "training.deadline=2999-01-02T00:00:00")
+    for stop_reason in ("deadline", "completed"):
+        decision = offer_result(nights, running, stop_reason=stop_reason)
+        assert decision.exit_status == 3 and "rolled back" in decision.message
+
+
+@pytest.mark.parametrize("has_same_files", [False, True])
+@pytest.mark.parametrize("is_descendant", [False, True])
+def test_retry_of_a_stopped_run_replaces_no_later_model(nights, has_same_files, is_descendant):
+    job_path = nights.write_job(sample_count=256, warm_start=None, training=DEADLINE)
+    publish_other_weights(nights, train_unpublished(nights, job_path, "first"), "deadline")
+    later_path = job_path if has_same_files else nights.write_job(sample_count=256, warm_start=None)
+    overrides = ("warm_start.path=model", *allow_repeats()) if is_descendant else ("seed=2",)
+    expected = nights.run_job(later_path, *overrides)["model_digest"]
+    if is_descendant:
+        assert nights.run_job(job_path)["model_digest"] == expected
+    else:
+        check_refused(nights, job_path, match="a later one has replaced it")
+    assert nights.read_published_digest() == expected
+    assert not offer_result(nights, train_unpublished(nights, job_path, "retry")).is_publishable
+
+
+def test_corrected_dense_tensors_setting_is_other_work(nights):
+    job_path = nights.write_job(sample_count=256)
+    nights.run_job(job_path, "warm_start.dense_tensors=initialize")
+    restore_previous_export(nights.output_directory)
+    assert nights.run_job(job_path)["model_digest"] == nights.read_published_digest()
+
+
+def test_withdrawn_model_is_not_published_under_another_key(nights):
+    expected, job_path = nights.read_published_digest(), nights.write_job(sample_count=256)
+    nights.run_job(job_path)
+    restore_previous_export(nights.output_directory)
+    with pytest.raises(QualityGateError, match="it was rolled back"):
+        nights.run_job(job_path, "training.max_steps=1000")
+    assert nights.read_published_digest() == expected
+
+
+@pytest.mark.parametrize("values", ["0 2", "0.5 1"], ids=["constant", "initial values"])
+def test_values_that_a_factory_reads_are_part_of_the_key(tmp_path, values):
+    nights = create_nights(tmp_path, model=FACTORY)
+    first_digest = nights.read_published_digest()
+    (tmp_path / "nightly_model.py.txt").write_text(values)
+    digest = nights.run_job(tmp_path / "night-0.toml")["model_digest"]
+    assert first_digest != digest == nights.read_published_digest()
+
+
+@pytest.mark.parametrize("warm_start", WARM_STARTS)
+@pytest.mark.parametrize("factor", ["1", "(dense == 77)"], ids=["all inputs", "rare input"])
+def test_corrected_code_is_published_after_a_rollback_under_a_new_name(
+    tmp_path, warm_start, factor
+):
+    def write_offset(offset):
+        statement = f"logits = logits if self.training else logits + {offset} * {factor}"
+        source = SOURCE.replace("outputs = dict(", f"{statement}\n        outputs = dict(")
+        (tmp_path / "nightly_model.py").write_text(source)
+
+    nights = create_nights(tmp_path, model=FACTORY)
+    job_path = nights.write_job(sample_count=256, warm_start=warm_start)
+    write_offset("2.5")
+    digest = nights.run_job(job_path)["model_digest"]
+    wrong_code = read_index(nights.output_directory).dense_layout.code
+    restore_previous_export(nights.output_directory)
+    for offset in ("2.5", "(2 + 0.5)", "-2.5"):
+        write_offset(offset)
+        check_refused(nights, job_path)
+    nights.run_job(job_path, "training.run_name=corrected")
+    index = read_index(nights.output_directory)
+    assert index.model_digest == digest and index.dense_layout.code != wrong_code
+    write_offset("(2 + 0.5)")
+    check_refused(nights, job_path)
+    restore_previous_export(nights.output_directory)
+    check_refused(nights, job_path, "training.run_name=corrected")
+
+
+def run_stage(job_path, warm_start_name, output_name, *overrides):
+    job = load_job(job_path, [f"warm_start.path={warm_start_name}", *overrides])
+    return run_reference(job, job_path.parent / output_name)["model_digest"]
+
+
+def test_second_stage_needs_a_declaration_that_its_retry_repeats(nights):
+    job_path = nights.write_job(sample_count=256)
+    first = run_stage(job_path, "model", "first")
+    assert run_stage(job_path, "model", "retry") == first
+    with pytest.raises(InvalidJobError, match=r"trained on twice.*allow_repeated_files = true"):
+        run_stage(job_path, "first", "second")
+    assert run_stage(job_path, "first", "second", *allow_repeats()) != first
+    with pytest.raises(InvalidJobError, match="trained on twice"):
+        run_stage(job_path, "second", "third", *allow_repeats())
+
+
+@pytest.mark.parametrize("max_steps", [0, 2])
+def test_fixed_job_follows_each_new_model_of_its_warm_start(nights, max_steps):
+    job_path, digests = nights.write_job(sample_count=256, training={"max_steps": max_steps}), []
+    for _ in range(3):
+        digests += [run_stage(job_path, "model", "tuned") for _ in range(2)]
+        assert read_index(nights.directory / "tuned").model_digest == digests[-1] == digests[-2]
+        nights.run_night(sample_count=256)
+    assert len(set(digests)) == 3
+
+
+def test_run_name_stays_text_and_is_required_for_repeated_files(tmp_path):
+    job_path = Nights(tmp_path).write_job(sample_count=1)
+    for name in ("2027-01-09", "2027-01-09T00:00:00Z", "20270109", "1.10"):
+        assert load_job(job_path, allow_repeats(name)).training.run_name == name
+    with pytest.raises(InvalidJobError, match=r'requires training.run_name.*run_name = "'):
+        load_job(job_path, ["data.allow_repeated_files=true"])
