@@ -5,7 +5,7 @@ from shardembed.checkpoint.format.records import Manifest, Piece, Segment, Store
 from shardembed.checkpoint.restore import may_overlap
 from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import build_table_layouts
-from shardembed.redundancy.groups import assign_groups
+from shardembed.redundancy.groups import assign_groups, build_groups
 from tests.support.checkpoints import DENSE_LAYOUT, build_job, build_row_wise_plan, draw_plan
 
 
@@ -52,6 +52,8 @@ def test_per_host_work_does_not_grow_with_1000_hosts():
     assert max(map(len, assign_segments(manifest, build_row_wise_plan(layouts, 999)))) <= 3
     addresses = [str(index) for index in range(1000)]
     storage_hosts = [
-        address for group in assign_groups(addresses, {}).values() for address in group.addresses
+        address
+        for group in assign_groups(build_groups(addresses, {})).values()
+        for address in group.addresses
     ]
     assert set(np.unique(storage_hosts, return_counts=True)[1]) <= set(range(22, 27))

@@ -10,7 +10,7 @@ from shardembed.checkpoint.assignment import PieceIndex, group_pieces
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, Piece, StoredFile
 from shardembed.checkpoint.redundancy.copy_planning import CopyPlanner
 from shardembed.checkpoint.redundancy.tolerance import is_readable
-from shardembed.redundancy.groups import assign_groups
+from shardembed.redundancy.groups import assign_groups, build_groups
 
 FILE_BYTES = 6 * 10**8
 
@@ -18,7 +18,7 @@ FILE_BYTES = 6 * 10**8
 def build_files(addresses, is_striped=True):
     """Return one file per host, placed as a commit places it."""
     files = []
-    for address, group in assign_groups(addresses, {}).items():
+    for address, group in assign_groups(build_groups(addresses, {})).items():
         holders = group.addresses if is_striped else group.addresses[: group.loss_count + 1]
         pieces = tuple(Piece(f"{address}.{i}", holder) for i, holder in enumerate(holders))
         stripe_count = len(holders) - max(1, group.loss_count)

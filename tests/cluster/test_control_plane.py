@@ -64,16 +64,15 @@ def test_probes_of_1000_hosts_are_bounded_and_include_reported_pairs():
     result = probe_network(network, registry.suspected_addresses, {("700", "30")})
     assert ("700", "30") in result.broken_pairs
     assert result.failed_ids == {"999"}
-    # A host has at most 47 targets in this grid, and 12 in its redundancy group.
-    assert max(network.ping_counts.values()) <= 47 + 12
-    assert sum(network.ping_counts.values()) <= 1000 * (MAX_PROBE_TARGET_COUNT + 12)
+    assert max(network.ping_counts.values()) <= 54  # The most targets of one host in this grid.
+    assert sum(network.ping_counts.values()) <= 1000 * 1.1 * MAX_PROBE_TARGET_COUNT
 
 
 def test_grid_is_probed_again_without_excluded_hosts_and_never_all_pairs():
     network = InMemoryNetwork(400, is_silent=False)
     # Hosts 100 and 221 share a column only after host 150 has been excluded.
     links = {frozenset(pair) for pair in [("150", "30"), ("150", "50"), ("100", "221")]}
-    unused_link = frozenset(("5", "258"))
+    unused_link = frozenset(("5", "252"))
     for link in (*links, unused_link):
         network.blocked_pairs.update(itertools.permutations(link))
     result = probe_network(network, {}, (), False)

@@ -8,6 +8,7 @@ import pytest
 
 from shardembed.redundancy.groups import assign_groups, build_groups, rank_hosts
 from shardembed.redundancy.policy import build_loss_policy, measure_tolerance
+from shardembed.redundancy.regrouping import update_groups
 from shardembed.redundancy.repair import plan_repair
 from shardembed.redundancy.tolerance import count_tolerated_losses
 
@@ -96,7 +97,7 @@ def test_groups_tolerate_each_declared_domain(pattern):
 )
 def test_tolerance_counts_hosts_and_domains(pattern, expected_text):
     domains = dict(zip(list_addresses(12), pattern, strict=True))
-    files = map(build_file, assign_groups(domains, domains).values())
+    files = map(build_file, assign_groups(build_groups(domains, domains)).values())
     assert str(measure_tolerance(files, domains)) == expected_text
 
 
@@ -116,7 +117,7 @@ def test_addresses_are_sorted_numerically(addresses):
 @pytest.mark.parametrize("host_count", range(3, 11))
 def test_repair_reaches_the_tolerance_of_the_new_members(host_count):
     addresses = list_addresses(host_count + 3)
-    groups = assign_groups(addresses[:host_count], {})
+    groups = assign_groups(build_groups(addresses[:host_count], {}))
     for lost_count, new_count in itertools.product(range(3), range(4)):
         members = addresses[lost_count : host_count + new_count]
         expected_count = min(len(members) - 1, max(2, math.ceil(len(members) / 3)))
@@ -130,7 +131,7 @@ def test_repair_reaches_the_tolerance_of_the_new_members(host_count):
 def test_loss_of_one_host_moves_only_its_pieces(host_count, spare_count):
     addresses = list_addresses(host_count + spare_count)
     members = addresses[:5] + addresses[6:]
-    for group in assign_groups(addresses[:host_count], {}).values():
+    for group in assign_groups(build_groups(addresses[:host_count], {})).values():
         _, additions = apply_repair(*build_file(group), members, {})
         lost_indices = [i for i, address in enumerate(group.addresses) if address == addresses[5]]
         assert [addition.piece_index for addition in additions] == lost_indices
@@ -144,9 +145,32 @@ def test_join_within_the_tolerance_moves_no_piece(host_count, new_count):
         assert policy.is_satisfied(*build_file(group))
 
 
+@pytest.mark.parametrize("pattern", [[None], "abc", "ab"])
+def test_groups_remain_safe_and_disjoint_after_any_joins_and_losses(pattern):
+    rng, pool = random.Random(0), list_addresses(200)
+    domains, members, groups = dict(zip(pool, itertools.cycle(pattern))), set(pool[:4]), []
+    for _ in range(150):
+        members = set(pool[:4]) | members ^ set(rng.sample(pool, rng.choice([1, 1, 2, 5])))
+        groups = update_groups(sorted(members), domains, groups)
+        assert sorted(each for group in groups for each in group.addresses) == sorted(members)
+        ordered, third = list(rank_hosts(members, domains)), math.ceil(len(members) / 3)
+        losses = [set(ordered[start : start + third]) for start in range(len(members))]
+        losses += [{each for each in members if name and domains[each] == name} for name in pattern]
+        for group in groups:
+            assert max(len(loss & set(group.addresses)) for loss in losses) <= group.loss_count
+
+
+def test_loss_or_join_keeps_most_groups():
+    *addresses, new_address = list_addresses(1001)
+    groups = build_groups(addresses, {})
+    assert update_groups(addresses[::-1], {}, groups) == groups
+    for members in (addresses[1:], [*addresses, new_address]):
+        assert len(set(update_groups(members, {}, groups)) & set(groups)) > len(groups) / 2
+
+
 def test_repair_covers_domains_that_are_declared_later():
     domains = dict(zip(list_addresses(8), "aaaabbbb", strict=True))
-    for group in assign_groups(domains, {}).values():
+    for group in assign_groups(build_groups(domains, {})).values():
         data_stripe_count, holders = build_file(group)
         holders, _ = apply_repair(data_stripe_count, holders, list(domains), domains)
         for loss in (list(domains)[:4], list(domains)[4:]):

@@ -51,6 +51,7 @@ from shardembed.faults import reach_fault_point
 from shardembed.models.layout import DenseLayout
 from shardembed.numerics.digest import format_digest
 from shardembed.redundancy.groups import assign_groups
+from shardembed.redundancy.regrouping import update_groups
 from shardembed.replication.heads import extend_ancestry, is_conflicting
 from shardembed.storage.plan import Plan
 from shardembed.storage.slots import has_relocation
@@ -223,6 +224,7 @@ class CommitCoordinator:
             segments=tuple(segments),
             cluster_state=cluster_state,
             failure_domains=self._domains,
+            redundancy_groups=self._groups,
         )
         self._check_shared_segments(segments)
         head = CommitHead(
@@ -268,7 +270,9 @@ class CommitCoordinator:
             raise ValueError(
                 f"the plan needs the inventories of {plan.host_count} distinct members"
             )
-        self._groups = assign_groups(self._members, self._domains)
+        previous_groups = self.manifest.redundancy_groups if self.manifest else ()
+        self._groups = tuple(update_groups(self._members, self._domains, previous_groups))
+        self._host_groups = assign_groups(self._groups)
         self._repair = FileRepair(
             self._checkpointer,
             self._members,
@@ -319,7 +323,7 @@ class CommitCoordinator:
         checkpointer = self._checkpointer
         name = FileName(checkpointer.job_tag, sequence, self._generation, MANIFEST_LABEL)
         address = checkpointer.locations.address
-        group = self._groups.get(address, self._groups[self._members[0]])
+        group = self._host_groups.get(address, self._host_groups[self._members[0]])
         is_striped = len(content) > MAX_COPIED_MANIFEST_BYTES
         writer = checkpointer.create_writer(name, group, self._cancellation, is_striped)
         return writer.write_file(lambda stream: stream.append(content))
@@ -384,7 +388,7 @@ class CommitCoordinator:
                 degraded_segments=frozenset(rewritten.intersection(item.name for item in segments)),
                 uncached_segments=self._repair.select_uncached_segments(segments),
                 is_degraded=bool(degraded),
-                redundancy_group=self._groups.get(address),
+                redundancy_group=self._host_groups.get(address),
                 non_member_addresses=frozenset() if index is None else non_member_addresses,
                 committed_plan=self.manifest.plan if self.manifest and has_slots else None,
                 member_addresses=tuple(self._members) if has_slots else (),

@@ -107,7 +107,6 @@ def get_traffic_factor(host_count: int, is_striped: bool) -> float:
     return (size - 1) / (size - loss_count) if is_striped else loss_count
 
 
-def assign_groups(addresses: Collection[str], domains: Domains) -> dict[str, RedundancyGroup]:
+def assign_groups(groups: Iterable[RedundancyGroup]) -> dict[str, RedundancyGroup]:
     """Return the group of each host, beginning with that host."""
-    groups = build_groups(addresses, domains)
     return {address: group.start_at(address) for group in groups for address in group.addresses}

@@ -111,6 +111,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     # An encoded `ClusterState`. `name` is that of commit format 1.
     cluster_state: bytes = msgspec.field(name="attachment")
     failure_domains: dict[str, str] = {}  # By address, of the agents that declare one.
+    redundancy_groups: tuple[RedundancyGroup, ...] = ()  # Those of its latest segments.
 
     def __post_init__(self) -> None:
         generations = {self.generation, *(segment.generation for segment in self.segments)}

@@ -469,7 +469,6 @@ class Coordinator:
                 timeout,
                 registry.broken_pairs,
                 self._planning.needs_all_pairs(),
-                {member.address: member.failure_domain for member in members},
             )
             state.probe = start_thread("probe", probe_agents, self._host.control_rpc, *arguments)
             state.probe.add_done_callback(lambda task: self._events.put(ProbeFinished(task)))

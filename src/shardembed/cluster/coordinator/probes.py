@@ -9,7 +9,6 @@ from shardembed.cluster.coordinator.rules.members import find_excluded
 from shardembed.config.host_grid import HostGrid
 from shardembed.errors import PeerError
 from shardembed.planner.cost.access_profile import MAX_ALL_PAIRS_HOST_COUNT
-from shardembed.redundancy.groups import Domains, assign_groups
 
 # Up to this many agents, each probes all others. In more, each pair is probed at most once.
 MAX_PROBE_TARGET_COUNT = 32
@@ -31,19 +30,10 @@ def list_successors(addresses: Sequence[str], index: int) -> list[str]:
 
 
 def list_grid_targets(addresses: Sequence[str], index: int) -> list[str]:
-    """Return the grid peers among `list_successors`."""
+    """Return the grid peers among `list_successors`. Commits avoid broken links by themselves."""
     count = len(addresses)
     peers = HostGrid(count).get_peers(index)
     return [addresses[peer] for peer in peers if (peer - index) % count <= count // 2]
-
-
-def list_used_links(addresses: Sequence[str], domains: Domains) -> dict[str, list[str]]:
-    """Return each host's targets among its grid peers and its redundancy group."""
-    groups = assign_groups(addresses, domains)
-    return {
-        address: list_grid_targets(addresses, index) + list_successors(groups[address].addresses, 0)
-        for index, address in enumerate(addresses)
-    }
 
 
 def select_suspected(suspected: Collection[str], addresses: Collection[str]) -> list[str]:
@@ -130,7 +120,6 @@ def probe_agents(
     timeout: float,
     known_pairs: Collection[tuple[str, ...]] = (),
     needs_all_pairs: bool = True,
-    domains: Domains | None = None,
 ) -> ProbeResult:
     """Ask each agent which of the others it cannot connect to.
 
@@ -139,7 +128,6 @@ def probe_agents(
     `known_pairs` of addresses makes it probe all pairs.
     """
     addresses, prober = list(ids_by_address), Prober(control_rpc, timeout, known_pairs)
-    used_links = list_used_links(addresses, domains or {})
 
     def choose_targets(index: int, address: str) -> list[str]:
         if len(addresses) <= MAX_PROBE_TARGET_COUNT:
@@ -147,7 +135,7 @@ def probe_agents(
         suspected = select_suspected(suspected_addresses.get(address, ()), ids_by_address)
         if len(addresses) <= MAX_ALL_PAIRS_HOST_COUNT:
             return suspected + list_successors(addresses, index)
-        return suspected + used_links[address]
+        return suspected + list_grid_targets(addresses, index)
 
     has_new_pair = prober.probe_targets({a: choose_targets(i, a) for i, a in enumerate(addresses)})
     if len(addresses) <= MAX_ALL_PAIRS_HOST_COUNT:
@@ -163,6 +151,6 @@ def probe_agents(
         remaining = [a for a in addresses if ids_by_address[a] not in excluded_ids]
         if remaining == probed or prober.failed_addresses:  # Those usually return, or are replaced.
             break
-        prober.probe_targets(list_used_links(remaining, domains or {}))
+        prober.probe_targets({a: list_grid_targets(remaining, i) for i, a in enumerate(remaining)})
         probed = remaining
     return prober.build_result(ids_by_address)
