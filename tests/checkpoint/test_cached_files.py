@@ -9,7 +9,7 @@ import pytest
 from shardembed.checkpoint.object_store import ObjectStore
 from shardembed.cluster.agent import cached_files
 from shardembed.cluster.common.settings import Timeouts
-from tests.checkpoint.test_hand_over import check_restore_without, hand_over_files
+from tests.checkpoint.test_decommission import check_restore_without, decommission_hosts
 from tests.support.checkpoints import CheckpointCluster, build_job, flip_byte, inject_faults
 
 
@@ -36,7 +36,7 @@ def test_leaving_host_replaces_a_file_that_is_corrupt_at_the_url(cluster, patter
         cluster.hosts[0].checkpointer.locations.shared_store = store
     contents = {path: path.read_bytes() for path in url.iterdir()}
     flip_byte(next(url.glob(pattern)), 50)
-    assert hand_over_files(cluster, [0], [1, 2]).error_message is None
+    assert decommission_hosts(cluster, [0], [1, 2]).error_message is None
     run_exit_check(cluster)
     assert {path: path.read_bytes() for path in url.iterdir()} == contents
     check_restore_without(cluster, [0])

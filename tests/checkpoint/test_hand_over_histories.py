@@ -4,7 +4,7 @@ import pytest
 
 from shardembed.checkpoint.inspection import verify_commit
 from shardembed.checkpoint.reader import open_commit
-from tests.checkpoint.test_hand_over import check_restore_without, hand_over_files
+from tests.checkpoint.test_decommission import check_restore_without, decommission_hosts
 from tests.support.checkpoints import CheckpointCluster, Host
 
 
@@ -33,7 +33,7 @@ def test_spare_with_a_longer_history_releases_no_member(cluster, host_count, has
     other_head = add_other_history(cluster, 10)
     if not has_stored_head:
         cluster.head = None
-    view = hand_over_files(cluster, range(host_count), [9])
+    view = decommission_hosts(cluster, range(host_count), [9])
     assert "another run" in (view.error_message or "") and not view.has_copied_all
     check_other_history(cluster, other_head)
 
@@ -43,7 +43,7 @@ def test_commit_goes_to_the_spare_without_another_history(cluster, host_count, c
     cluster.begin_generation(range(host_count), spares=[5])
     cluster.train(commit_count, fraction=1.0)
     other_head = add_other_history(cluster, 10)
-    assert hand_over_files(cluster, range(host_count), [9, 5]).error_message is None
+    assert decommission_hosts(cluster, range(host_count), [9, 5]).error_message is None
     check_other_history(cluster, other_head)
     cluster.stop_hosts(9)
     check_restore_without(cluster, range(host_count))
@@ -53,7 +53,7 @@ def test_leaving_host_with_a_longer_history_does_not_displace_the_commit(cluster
     cluster.begin_generation([0], spares=[5])
     cluster.train(fraction=1.0)
     other_head = add_other_history(cluster, 10)
-    view = hand_over_files(cluster, [0, 9], [5])
+    view = decommission_hosts(cluster, [0, 9], [5])
     assert "another run" in (view.error_message or "") and not view.has_copied_all
     check_other_history(cluster, other_head)
     check_restore_without(cluster, [0, 9])
@@ -64,7 +64,7 @@ def test_incomplete_commit_is_copied_without_the_pieces_of_another_history(clust
     cluster.train(fraction=1.0)
     cluster.stop_hosts(2, 3, 4)
     add_other_history(cluster, 10, commit_count=4)
-    view = hand_over_files(cluster, [0, 1, 9], [5])
+    view = decommission_hosts(cluster, [0, 1, 9], [5])
     assert "cannot be restored" in view.error_message and not view.has_copied_all
     cluster.destroy_hosts(0, 1, 3, 4, 9)
     cluster.begin_generation([2, 5])

@@ -1,14 +1,21 @@
-"""A slow hand-over also copies the commit to agents that are not among its receivers."""
+"""An agent that joins during slow copies repeats them, and the running ones continue."""
 
 import threading
 
 import pytest
 
+from shardembed.checkpoint.inspection import verify_commit
+from shardembed.checkpoint.reader import open_commit
 from shardembed.checkpoint.redundancy import piece_copier
-from tests.checkpoint.test_early_copies import EarlyHandOverRun
-from tests.checkpoint.test_hand_over import check_restore_without
-from tests.checkpoint.test_hand_over_storage import TIMEOUT_SECONDS, HandOverRun, block_operations
-from tests.support.checkpoints import check_commit, inject_faults
+from tests.checkpoint.test_decommission import check_restore_without
+from tests.checkpoint.test_decommission_storage import (
+    TIMEOUT_SECONDS,
+    block_operations,
+    is_commit_readable,
+)
+from tests.checkpoint.test_pending_head import start_protection, write_pending_head
+from tests.support.checkpoints import inject_faults
+from tests.support.replication import ReplicationRun, decommission_hosts
 
 
 @pytest.fixture(autouse=True)
@@ -18,53 +25,41 @@ def train_members(cluster, monkeypatch):
     cluster.train(fraction=1.0)
 
 
-def test_early_hand_over_uses_an_agent_that_joins_during_it(cluster):
-    run = EarlyHandOverRun(cluster, "012")
-    with block_operations("commit.create", "host-3"):
-        assert run.observe_agents("0123") == ()
-        run.wait_until_publishable("01234", cluster.head)
-        cluster.destroy_hosts(0, 1, 2)
-    check_restore_without(cluster, [5])
-
-
-def test_joining_agent_copies_within_25_seconds_of_the_early_hand_over(cluster):
-    run, started = EarlyHandOverRun(cluster, "012"), threading.Event()
-
-    def block_first_receiver(name, path=None, **context):
-        if name == "commit.create" and "host-4" in path.parts:
-            started.set()
-        elif name == "commit.create":
-            started.wait(TIMEOUT_SECONDS)
-
-    with inject_faults(block_first_receiver):
-        for agent_ids in ["0123"] * 25 + ["01234"]:
-            run.observe_agents(agent_ids)
-        assert started.wait(TIMEOUT_SECONDS)
-        run.wait_until_publishable("01234", cluster.head)
-
-
-def test_hand_over_is_superseded_once_a_joining_agent_has_the_commit(cluster):
-    run = HandOverRun(cluster, range(3), [3], host_seconds=4)
-    with block_operations("commit.create", "host-3"):
-        run.observe_until(range(5), lambda view: view.is_superseded)
+@pytest.mark.parametrize("has_generation", [True, False])
+def test_joining_agent_makes_the_commit_readable(cluster, has_generation):
+    if has_generation:
+        run = start_protection(cluster, range(3), [3], timeout_seconds=4)
+    else:
+        run = ReplicationRun(cluster, range(3), [3], timeout_seconds=4)
+        run.start_decommission()
+    blocked = threading.Event()
+    with block_operations("commit.create", "host-3", blocked.set):
+        run.run_until(blocked.is_set)
+        run.remaining = [3, 4]
+        run.run_until(lambda: is_commit_readable(cluster, [3, 4]))
         cluster.destroy_hosts(0, 1, 2)
     check_restore_without(cluster, [5])
 
 
 def test_agent_that_joins_after_the_copies_does_not_restart_their_verification(cluster):
-    assert HandOverRun(cluster, range(3), [4]).wait_for_view().error_message is None
-    run = HandOverRun(cluster, range(3), [4], host_seconds=4)
-    unblocked = threading.Event()
+    assert decommission_hosts(cluster, range(3), [4]).error_message is None
+    run = ReplicationRun(cluster, range(3), [4])
+    blocked, unblocked = threading.Event(), threading.Event()
 
     def block_verification(name, path=None, **context):
         if name == "commit.read" and path.match("host-4/commits/*-h[0-9]*"):
+            blocked.set()
             unblocked.wait(TIMEOUT_SECONDS)
 
     with inject_faults(block_verification):
-        view = run.observe_until([0, 1, 2, 4, 5], lambda _: run.has_changed())
-        assert view.is_first_stage and not view.is_superseded
+        run.start_decommission()
+        run.run_until(blocked.is_set)
+        request = run.state.records[run.addresses[4]].running
+        run.remaining, run.clock_offset = [4, 5], 1000
+        run.run_until(lambda: run.state.records[run.addresses[5]].inventory)
+        assert request.request.checks and run.state.records[run.addresses[4]].running == request
         unblocked.set()
-        assert run.wait_for_view().error_message is None
+        assert run.finish_decommission().error_message is None
 
 
 def test_flapping_agent_with_a_blocked_disk_restarts_no_copy(cluster):
@@ -76,38 +71,43 @@ def test_flapping_agent_with_a_blocked_disk_restarts_no_copy(cluster):
             names[directory_name].append(path.name.split(".")[0])
             unblocked[directory_name].wait(TIMEOUT_SECONDS)
 
-    run = EarlyHandOverRun(cluster, "012")
+    run = start_protection(cluster, range(3), [3])
     with inject_faults(block_copy):
-        run.observe_until("0123", lambda _: names["host-3"])
-        run.observe_until("01234", lambda _: names["host-4"])
-        for agent_ids in ["0123", "01234"] * 10:
-            assert run.observe_agents(agent_ids) == ()
+        run.run_until(lambda: names["host-3"])
+        run.remaining, run.clock_offset = [3, 4], 60
+        run.run_until(lambda: names["host-4"])
+        for numbers in [[3], [3, 4]] * 10:
+            run.remaining, run.clock_offset = numbers, run.clock_offset + 15
+            run.run_until(lambda: run.state.records[run.addresses[4]].inventory)
+            assert not run.state.is_restorable
         unblocked["host-3"].set()
-        run.wait_until_publishable("01234", cluster.head)
+        run.run_until(lambda: run.state.is_restorable)
         assert all(len(each) == len(set(each)) for each in names.values())
         unblocked["host-4"].set()
     cluster.stop_hosts(4)
     check_restore_without(cluster, range(3))
 
 
-@pytest.mark.parametrize("has_written_head", [False, True])
-@pytest.mark.parametrize("initial_ids", ["0123", "01234"])
-def test_early_hand_over_is_repeated_after_its_receiver_is_lost(
-    cluster, monkeypatch, initial_ids, has_written_head
+@pytest.mark.parametrize("has_pending_head", [False, True])
+@pytest.mark.parametrize("initial_numbers", [[3], [3, 4]])
+def test_copies_are_repeated_after_their_receiver_is_lost(
+    cluster, initial_numbers, has_pending_head
 ):
-    run, reported_head = EarlyHandOverRun(cluster, "012"), cluster.head
-    with block_operations("commit.create", "host-3"):
-        run.observe_agents(initial_ids)
-        if "4" not in initial_ids:  # A hedge makes the copies.
-            run.wait_until_publishable("01234", reported_head)
-    run.wait_until_publishable("01234", reported_head)
-    if has_written_head:
-        monkeypatch.setattr(cluster.coordinator, "confirm_commit", lambda head: None)
-        cluster.train(fraction=1.0)
-        run.written_head = cluster.head
-        assert run.observe_agents("01234") == (reported_head,)
+    run, reported_head = start_protection(cluster, range(3), initial_numbers), cluster.head
+    blocked = threading.Event()
+    with block_operations("commit.create", "host-3", blocked.set):
+        run.run_until(blocked.is_set)
+        run.remaining, run.fields["timeout_seconds"] = [3, 4], 4
+        run.run_until(lambda: run.state.is_restorable)
+    if has_pending_head:
+        write_pending_head(cluster, run)
+        run.observe_cluster()
     cluster.destroy_hosts(4)
-    assert run.observe_agents("01235") == ()
-    run.wait_until_publishable("01235", reported_head)
-    run.wait_until_publishable("01235", cluster.head)
-    check_commit([cluster.hosts[number].directory for number in (3, 5)], reported_head)
+    run.remaining = [3, 5]
+    run.observe_cluster()
+    assert not (run.state.is_restorable or run.published_heads)
+    run.run_until(lambda: run.published_heads if has_pending_head else run.state.is_restorable)
+    assert is_commit_readable(cluster, [3, 5])
+    with open_commit([str(cluster.hosts[number].directory) for number in (3, 5)]) as commit:
+        assert commit.head == reported_head
+        assert verify_commit(commit)["model_digest"] == reported_head.model_digest

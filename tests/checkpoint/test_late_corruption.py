@@ -8,7 +8,7 @@ import pytest
 from shardembed.checkpoint.errors import CommitWriteError
 from shardembed.checkpoint.inspection import verify_commit
 from shardembed.checkpoint.reader import open_commit
-from tests.checkpoint.test_hand_over import hand_over_files
+from tests.checkpoint.test_decommission import decommission_hosts
 from tests.checkpoint.test_redundancy import CORRUPTIONS, check_two_host_tolerance, fail_disk
 from tests.checkpoint.test_repair import SURVIVORS, check_repaired
 from tests.support.checkpoints import CheckpointCluster, Host, build_job, inject_faults
@@ -53,12 +53,12 @@ def test_lost_pieces_are_copied_although_an_earlier_repair_failed(cluster):
 @pytest.mark.parametrize("corruption", CORRUPTIONS)
 @pytest.mark.parametrize("stripe", ["1of4", "parity"])
 def test_repair_ends_if_a_stripe_is_found_corrupt_while_it_runs(tmp_path, corruption, stripe):
-    rounds = itertools.count()
+    requests = itertools.count()
 
     def corrupt_stripe(name, **context):
         if name == "commit.pieces_copied":
-            index = next(rounds)
-            assert index < 10, "the repair does not end"
+            index = next(requests)
+            assert index < 10 * len(SURVIVORS), "the repair does not end"
             if index == 0:
                 CORRUPTIONS[corruption](cluster.list_files(f"*-h0-*.{stripe}")[0])
                 for host in cluster.members:
@@ -86,7 +86,7 @@ def test_returning_host_deletes_its_obsolete_files_before_a_commit(cluster, foll
     cluster.train(fraction=1.0)
     if follows_hand_over:  # It makes the remaining hosts retain their files.
         cluster.hosts[2] = Host(cluster.job, cluster.layouts, cluster.directory / "host-2")
-        assert hand_over_files(cluster, [3], range(3)).error_message is None
+        assert decommission_hosts(cluster, [3], range(3)).error_message is None
     else:
         cluster.destroy_hosts(3)
     kept_paths = cluster.list_files(host="[01]")

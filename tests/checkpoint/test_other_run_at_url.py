@@ -1,15 +1,17 @@
 """Hosts leave before a generation has refused their job at a `commit.url` that has another run."""
 
+import math
+
 import msgspec
 import pytest
 
 from shardembed.checkpoint import coordinator
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.cluster.agent.departure import is_head_at_url
-from shardembed.cluster.coordinator.absent_holders import is_commit_restorable
 from shardembed.export.provenance import Provenance, ProvenanceSection
-from tests.checkpoint.test_hand_over import hand_over_files
+from tests.checkpoint.test_decommission import decommission_hosts
 from tests.support.checkpoints import CheckpointCluster, Host, build_job, check_commit
+from tests.support.replication import ReplicationRun
 
 
 def train_run(cluster, numbers, commit_count, start_time):
@@ -38,9 +40,9 @@ def other_run(request, cluster, tmp_path, monkeypatch):
 
 
 def test_hand_over_does_not_select_another_run_at_commit_url(cluster, other_run):
-    view = hand_over_files(cluster, [0, 1], [2])
+    view = decommission_hosts(cluster, [0, 1], [2])
     check_commit([cluster.hosts[2].directory], cluster.head)
-    assert view.has_copied_all
+    assert view.error_message is None or view.has_copied_all  # Either lets the job end.
 
 
 def test_other_run_does_not_make_a_disk_expendable(cluster, other_run):
@@ -48,5 +50,6 @@ def test_other_run_does_not_make_a_disk_expendable(cluster, other_run):
 
 
 def test_other_run_does_not_replace_the_absent_hosts_of_a_stopped_job(cluster, other_run):
-    spare = cluster.hosts[2]
-    assert not is_commit_restorable(spare.checkpointer, cluster.head, [spare.server.address], 60)
+    run = ReplicationRun(cluster, [], [2], head=cluster.head, checks_restorability=True)
+    run.run_until(lambda: run.state.is_restorable or run.state.retry_time < math.inf)
+    assert not run.state.is_restorable

@@ -205,13 +205,11 @@ def test_copies_avoid_a_failing_disk(degraded):
     check_repaired(degraded, SURVIVORS)
 
 
-@pytest.mark.parametrize("round_index", [0, 1])
+@pytest.mark.parametrize("is_rebuild", [True, False])
 @pytest.mark.parametrize("lost", [0, 4])
-def test_second_loss_between_the_phases_of_a_repair(degraded, round_index, lost):
-    counter = itertools.count()
-
+def test_second_loss_between_the_phases_of_a_repair(degraded, is_rebuild, lost):
     def interrupt_repair(name, **context):
-        if name == "commit.pieces_copied" and next(counter) == round_index:
+        if name == "commit.pieces_copied" and context["is_rebuild"] == is_rebuild:
             raise PeerError("injected")
 
     with inject_faults(interrupt_repair), pytest.raises(PeerError, match="injected"):
@@ -244,9 +242,7 @@ def test_copies_are_deleted_when_the_lost_host_returns(tmp_path):
         check_repaired(cluster, range(6))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a leaving member takes no copies")
 def test_first_commit_after_a_loss_is_redundant_with_leaving_members(degraded):
-    for number in SURVIVORS[1:]:
-        degraded.hosts[number].checkpointer.piece_copier.close()
+    degraded.signal_hosts(*SURVIVORS[1:])
     degraded.commit()
     check_repaired(degraded, SURVIVORS)

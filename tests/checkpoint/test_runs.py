@@ -6,18 +6,18 @@ import pytest
 from msgspec.structs import replace
 
 from shardembed.checkpoint.errors import CommitUnavailableError
+from shardembed.checkpoint.format.ancestry import (
+    MAX_ANCESTRY_LENGTH,
+    build_run_record,
+    extend_ancestry,
+    is_ancestor,
+)
 from shardembed.checkpoint.format.records import CommitHead, Inventory, Piece, StoredFile
 from shardembed.checkpoint.redundancy.piece_copier import COPY_METHOD, CopyRequest, CopyResult
 from shardembed.cluster.common.job_metadata import JobState
 from shardembed.cluster.coordinator.run_selection import select_run
 from shardembed.config.run_record import RunRecord
 from shardembed.errors import InvalidJobError
-from shardembed.replication.heads import (
-    MAX_ANCESTRY_LENGTH,
-    build_run_record,
-    extend_ancestry,
-    is_ancestor,
-)
 from shardembed.transport.methods import call_method
 from tests.support.checkpoints import CheckpointCluster, check_commit, read_files
 

@@ -68,8 +68,7 @@ def test_commit_is_not_retried_with_leaving_members_that_alone_cannot_write(leav
     ]
     observation = observe_outage(leaving_ids)
     agents = Exclusions().mark_agents(observation.agents, heartbeats, URL_POLICY, 0)
-    remaining_ids = tuple(name for name in IDS if name not in leaving_ids)
-    expected = decisions.HandOverFiles(tuple(leaving_ids), remaining_ids)
+    expected = decisions.Decommission()
     assert decide_action(replace(observation, agents=agents), URL_POLICY) == expected
 
 

@@ -11,15 +11,16 @@ from shardembed.cluster.coordinator import decisions
 from shardembed.cluster.coordinator.observation import (
     AgentView,
     GenerationView,
-    HandOverView,
     Observation,
     Policy,
     ProbeResult,
     RetryState,
 )
 from shardembed.cluster.coordinator.rules.action import decide_action
+from shardembed.cluster.coordinator.rules.copies import add_replication_state, build_cluster_event
 from shardembed.cluster.coordinator.rules.leaving import select_released_ids
 from shardembed.cluster.coordinator.rules.members import find_excluded, select_standby_ids
+from shardembed.replication.state import DecommissionState, ReplicationState
 
 POLICY = Policy(min_host_count=4, required_host_count=3)
 IDS = tuple("abcd")
@@ -180,7 +181,9 @@ def test_signal_ends_the_job_only_if_every_live_host_has_one():
     changes = {name: {"is_leaving": True} for name in IDS}
     assert decide_action(observe(changes=changes), POLICY).stop_reason == "signal"
     changes["d"] = {"heartbeat_age_seconds": 5}
-    assert isinstance(decide_action(observe(changes=changes), POLICY), decisions.Resign)
+    assert isinstance(decide_action(observe(changes=changes), POLICY), decisions.Wait)
+    observation = observe(changes=changes, candidate_ids=frozenset("d"))
+    assert isinstance(decide_action(observation, POLICY), decisions.Resign)
     assert isinstance(decide_action(observe(""), POLICY), decisions.Wait)
 
 
@@ -241,31 +244,37 @@ def observe_leaving(leaving_names, seconds=1.0, **fields):
     return observe("abcde", changes, probe=CLEAN_PROBE, **fields)
 
 
+def add_removable_ids(observation, policy=POLICY):
+    state = ReplicationState(build_cluster_event(observation, policy, ()), observation.decommission)
+    return add_replication_state(observation, state)
+
+
 def list_released(observation):
+    observation = add_removable_ids(observation)
     return "".join(
         sorted(select_released_ids(observation, POLICY, decide_action(observation, POLICY)))
     )
 
 
-def test_hand_over_precedes_a_start_and_a_stop_and_releases_only_after_success():
-    expected = decisions.HandOverFiles(("d", "e"), ("a", "b", "c"))
+def test_decommission_precedes_a_start_and_a_stop_and_releases_only_after_success():
+    expected = decisions.Decommission()
     assert decide_action(observe_leaving("de"), POLICY) == expected
     assert decide_action(observe_leaving("de", is_stop_requested=True), POLICY) == expected
-    finished = HandOverView(frozenset("cde"), frozenset("ab"))
-    assert list_released(observe_leaving("cde", hand_over=finished)) == "cde"
-    for hand_over in (
+    finished = DecommissionState(frozenset("cde"), frozenset("ab"))
+    assert list_released(observe_leaving("cde", decommission=finished)) == "cde"
+    for decommission in (
         None,
         replace(finished, is_running=True),
         replace(finished, error_message="no space"),
         replace(finished, leaving_ids=frozenset("de"), remaining_ids=frozenset("abc")),
         replace(finished, remaining_ids=frozenset("abf")),
     ):
-        assert list_released(observe_leaving("cde", 100, hand_over=hand_over)) == ""
+        assert list_released(observe_leaving("cde", 100, decommission=decommission)) == ""
 
 
 def test_leaving_host_stays_a_bounded_time_for_the_repair():
-    hand_over = HandOverView(frozenset("e"), frozenset(IDS))
-    fields = {"hand_over": hand_over, "generation": GenerationView(IDS, is_redundant=False)}
+    decommission = DecommissionState(frozenset("e"), frozenset(IDS))
+    fields = {"decommission": decommission, "generation": GenerationView(IDS, is_redundant=False)}
     assert decide_action(observe_leaving("e", **fields), POLICY) == decisions.Continue()
     assert list_released(observe_leaving("e", **fields)) == ""
     assert list_released(observe_leaving("e", 21, **fields)) == "e"

@@ -13,7 +13,7 @@ def test_peer_replaces_the_corrupt_files_of_an_agent_that_cannot_read_the_url(ha
     harness.add_step_delay()
     faults.add_rule("release", "agent.launched", "predict_slow_transfers")
     faults.add_rule("step", "cluster.step", "delay", step=3)
-    faults.add_rule("hand-over", "cluster.hand_over", "block")
+    faults.add_rule("hand-over", "cluster.decommission", "block")
     # A restore would read the files before the leaving agent has exited.
     faults.add_rule("restore", "cluster.phase", "block", phase="restoring", after_rule="hand-over")
     coordinator = harness.start_agent("a", etcd, 2)

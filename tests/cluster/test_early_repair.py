@@ -4,8 +4,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from shardembed.cluster.coordinator.early_repair import select_repairing_addresses
 from shardembed.cluster.coordinator.observation import GenerationView
+from shardembed.cluster.coordinator.rules.copies import select_repairing_addresses
 from tests.cluster.test_decisions import IDS, POLICY, observe
 
 UNREACHABLE = {"heartbeat_age_seconds": 3.0, "is_port_open": None}

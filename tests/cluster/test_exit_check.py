@@ -15,7 +15,6 @@ from shardembed.cluster.coordinator.agent_registry import AgentRegistry
 from shardembed.cluster.coordinator.generation_state import GenerationState
 from shardembed.cluster.coordinator.observation import (
     GenerationView,
-    HandOverView,
     Observation,
     RetryState,
     SilentAgent,
@@ -23,11 +22,12 @@ from shardembed.cluster.coordinator.observation import (
 from shardembed.cluster.coordinator.rules.action import decide_action
 from shardembed.cluster.coordinator.state import CoordinatorState
 from shardembed.cluster.coordinator.store_watcher import StoreSnapshot
+from shardembed.replication.state import DecommissionState
 from shardembed.telemetry.outcome import Outcome
 from tests.cluster.test_decisions import POLICY, list_released, observe, observe_leaving
 from tests.support.checkpoints import CheckpointCluster, build_job
 
-FINISHED = HandOverView(frozenset("cde"), frozenset("ab"))
+FINISHED = DecommissionState(frozenset("cde"), frozenset("ab"))
 RETRY_STATE = RetryState("a worker crashed", None, frozenset("abcde"), 1, True)
 ENDS = {
     "stop": {"is_stop_requested": True},
@@ -45,20 +45,23 @@ def is_end(decision):
 
 
 @pytest.mark.parametrize("end", ENDS)
-def test_job_ends_only_after_the_hand_over(end):
-    attempt = decisions.HandOverFiles(tuple("cde"), tuple("ab"))
+def test_job_ends_only_after_the_decommission(end):
+    attempt = decisions.Decommission()
     failed = replace(FINISHED, error_message="no space")
     assert decide("cde", **ENDS[end]) == attempt
-    assert decide("cde", hand_over=replace(failed, ended_seconds=2), **ENDS[end]) == attempt
-    for hand_over, reason in ((replace(FINISHED, is_running=True), "c, d"), (failed, "no space")):
-        observation = observe_leaving("cde", 5000, hand_over=hand_over, **ENDS[end])
+    assert decide("cde", decommission=replace(failed, is_retry_due=True), **ENDS[end]) == attempt
+    for decommission, reason in (
+        (replace(FINISHED, is_running=True), "c, d"),
+        (failed, "no space"),
+    ):
+        observation = observe_leaving("cde", 5000, decommission=decommission, **ENDS[end])
         assert reason in decide_action(observation, POLICY).reason
         assert list_released(observation) == ""
-    assert is_end(decide("cde", hand_over=FINISHED, **ENDS[end]))
-    assert is_end(decide("cde", hand_over=replace(failed, has_copied_all=True), **ENDS[end]))
+    assert is_end(decide("cde", decommission=FINISHED, **ENDS[end]))
+    assert is_end(decide("cde", decommission=replace(failed, has_copied_all=True), **ENDS[end]))
 
 
-def test_fatal_error_ends_the_generation_before_the_hand_over():
+def test_fatal_error_ends_the_generation_before_the_decommission():
     failures = (("a", Failure(kind="fatal", message="invalid ID", exit_status=2)),)
     fields = {"generation": GenerationView(tuple("abcde"), failures=failures), "has_outcome": True}
     assert isinstance(decide("cde", **fields), decisions.Pause)
@@ -121,16 +124,9 @@ def test_only_a_proven_copy_at_the_url_replaces_an_absent_member():
         assert isinstance(decide_action(observation, policy), expected_type)
 
 
-def test_another_signal_cancels_only_the_optional_copies():
-    running = HandOverView(frozenset("de"), frozenset("abc"), is_running=True, is_first_stage=True)
-    assert isinstance(decide("cde", hand_over=running), decisions.Wait)
-    assert list_released(observe_leaving("cde", 100, hand_over=running)) == ""
-    for hand_over in (
-        replace(running, is_first_stage=False),
-        replace(running, remaining_ids=frozenset("c")),
-        replace(running, remaining_ids=frozenset("abf")),
-    ):
-        assert isinstance(decide("cde", hand_over=hand_over), decisions.HandOverFiles)
+def test_outcome_waits_for_the_repair_by_leaving_members():
+    assert "repair" in decide("abcde", has_outcome=True, is_repairing=True).reason
+    assert decide("abcde", has_outcome=True) == decisions.PublishOutcome()
 
 
 def test_one_long_generation_without_steps_does_not_use_up_the_wait_timeout():
@@ -265,23 +261,20 @@ def test_leaving_coordinator_without_a_successor_releases_the_other_hosts(
     changes = {key: {"is_leaving": True, "leaving_seconds": 8} for key in "abc"}
     changes |= {key: {"heartbeat_age_seconds": 9} for key in cut_off_ids}
     changes["d"] = {"worker_count": worker_count}
-    hand_over = HandOverView(frozenset("abc"), frozenset("d"))
-    observation = observe(f"abcd{cut_off_ids}", changes, hand_over=hand_over)
+    decommission = DecommissionState(frozenset("abc"), frozenset("d"))
+    observation = observe(f"abcd{cut_off_ids}", changes, decommission=decommission)
+    if len(cut_off_ids) > 1:  # They reach each other, and so pass the check of a candidate.
+        observation = replace(observation, candidate_ids=frozenset(cut_off_ids))
     assert isinstance(decide_action(observation, POLICY), decisions.Resign) == has_successor
     if not has_successor:
         assert list_released(observation) == "bc"
         assert is_end(decide_action(replace(observation, idle_seconds=5000), POLICY))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bug-leaving-coordinators-repeat-hand-over.md",
-)
 def test_one_cut_off_host_is_no_successor_even_if_it_could_train_alone():
     changes = {key: {"is_leaving": True, "leaving_seconds": 8} for key in "abc"}
     changes |= {"d": {"worker_count": 0}, "e": {"heartbeat_age_seconds": 9}}
-    hand_over = HandOverView(frozenset("abc"), frozenset("d"))
-    observation = observe("abcde", changes, hand_over=hand_over)
+    decommission = DecommissionState(frozenset("abc"), frozenset("d"))
+    observation = observe("abcde", changes, decommission=decommission)
     policy = replace(POLICY, required_host_count=1)
     assert isinstance(decide_action(observation, policy), decisions.Wait)

@@ -34,7 +34,7 @@ def test_members_repair_a_loss_if_all_are_leaving(harness, etcd):
         "restore", "cluster.phase", "block", phase="training", after_rule="barrier"
     )
     # No agent is released between the first signal and the last.
-    harness.faults.add_rule("hand-over", "cluster.hand_over", "block", is_repeated=True)
+    harness.faults.add_rule("hand-over", "cluster.decommission", "block", is_repeated=True)
     agents = {name: harness.start_agent(name, etcd, 5) for name in "abcde"}
     blocked_pid = harness.wait_for_fault("barrier")
     harness.wait_for_event("step_committed", step=8)

@@ -6,7 +6,7 @@ import pytest
 
 from shardembed.checkpoint.inspection import verify_commit
 from shardembed.checkpoint.reader import open_commit
-from shardembed.cluster.agent.peer_hand_over import PeerReport, select_driver_id
+from shardembed.cluster.agent.peer_decommission import PeerReport, select_driver_id
 from shardembed.cluster.common.job_metadata import MemberRecord
 from shardembed.cluster.common.messages import Heartbeat
 from shardembed.cluster.coordinator.responses import select_spare_addresses

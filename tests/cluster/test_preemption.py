@@ -153,7 +153,7 @@ def test_no_host_leaves_while_the_remaining_disk_is_full(harness, etcd):
 
 
 def test_hand_over_survives_its_coordinator_and_a_corrupt_piece(harness, etcd):
-    harness.faults.add_rule("hand-over", "cluster.hand_over", "pause")
+    harness.faults.add_rule("hand-over", "cluster.decommission", "pause")
     agents = start_job(harness, etcd, "abcde", *OPTIONS)
     coordinator_name, names = harness.get_coordinator_name(), list_others(harness, "abcde")
     leaving = send_notice(agents, names[:3])
@@ -253,7 +253,7 @@ def test_signal_to_all_agents_needs_no_hand_over_even_before_they_train(harness,
 
 
 def test_repair_precedes_the_first_step_after_a_failed_hand_over(harness, etcd):
-    harness.faults.add_rule("hand-over", "cluster.hand_over", "delay")
+    harness.faults.add_rule("hand-over", "cluster.decommission", "block")
     options = {"after_rule": "hand-over", "is_repeated": True}
     harness.faults.add_rule("full", "commit.create", "fill_disk", path="/state/a", **options)
     harness.faults.add_rule("planning", "cluster.phase", "block", phase="planning", **options)
@@ -265,6 +265,10 @@ def test_repair_precedes_the_first_step_after_a_failed_hand_over(harness, etcd):
     step = harness.wait_for_event("training_started", host_count=4)["step"]
     harness.wait_for_event("step_committed", lambda event: event["step"] > step)
     leaving = send_notice(agents, "bcd")
+    harness.wait_for_fault("hand-over")
+    for path in harness.state_directory.glob("[bcd]/commits/*-h[0-9]*"):  # The earlier copies.
+        (harness.state_directory / "a" / "commits" / path.name).unlink(missing_ok=True)
+    harness.faults.release("hand-over")
     harness.wait_for_fault("planning")
     assert harness.faults.has_fired("full") and not harness.read_events("files_handed_over")
     head = read_latest_head(harness.state_directory / "a" / "commits")

@@ -6,16 +6,17 @@ from dataclasses import replace
 import pytest
 
 from shardembed.cluster.coordinator import decisions
-from shardembed.cluster.coordinator.observation import HandOverView, RetryState
+from shardembed.cluster.coordinator.observation import RetryState
 from shardembed.cluster.coordinator.rules.action import decide_action
 from shardembed.cluster.coordinator.rules.leaving import select_released_ids
 from shardembed.launcher.control import read_directory_status
-from tests.cluster.test_decisions import CLEAN_PROBE, IDS, POLICY, observe
+from shardembed.replication.state import DecommissionState
+from tests.cluster.test_decisions import CLEAN_PROBE, IDS, POLICY, add_removable_ids, observe
 from tests.cluster.test_preemption import send_notice
 from tests.support.clusters import wait_until
 
 URL_POLICY = replace(POLICY, has_shared_storage=True)
-FINISHED = HandOverView(frozenset("d"), frozenset("abc"))
+FINISHED = DecommissionState(frozenset("d"), frozenset("abc"))
 
 
 def observe_outage(leaving_ids, seconds=1.0, is_expendable=True, is_retry_due=True, **fields):
@@ -36,17 +37,17 @@ def test_members_retry_the_commit_of_their_finished_steps(leaving_ids):
 
 def test_last_copies_are_handed_over_before_the_retry():
     decision = decide_action(observe_outage("d", is_expendable=False), URL_POLICY)
-    assert decision == decisions.HandOverFiles(("d",), tuple("abc"))
-    for hand_over in (FINISHED, replace(FINISHED, error_message="commit.url is down")):
-        observation = observe_outage("d", is_expendable=False, hand_over=hand_over)
+    assert decision == decisions.Decommission()
+    for decommission in (FINISHED, replace(FINISHED, error_message="commit.url is down")):
+        observation = observe_outage("d", is_expendable=False, decommission=decommission)
         assert decide_action(observation, URL_POLICY) == decisions.Start(IDS, False)
 
 
 @pytest.mark.parametrize(("seconds", "expected_ids"), [(119, set()), (121, {"d"})])
 def test_member_is_released_only_after_the_retries(seconds, expected_ids):
-    observation = observe_outage("d", seconds, is_retry_due=False, hand_over=FINISHED)
+    observation = observe_outage("d", seconds, is_retry_due=False, decommission=FINISHED)
     decision = decide_action(observation, URL_POLICY)
-    assert select_released_ids(observation, URL_POLICY, decision) == expected_ids
+    assert select_released_ids(add_removable_ids(observation), URL_POLICY, decision) == expected_ids
 
 
 @pytest.mark.parametrize("is_readable", [True, False])

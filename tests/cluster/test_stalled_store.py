@@ -4,12 +4,14 @@ from types import SimpleNamespace
 
 import pytest
 
-from shardembed.cluster.common.job_metadata import GenerationRecord, MemberRecord
+from shardembed.cluster.common.job_metadata import GenerationRecord, JobState, MemberRecord
 from shardembed.cluster.common.messages import Heartbeat
-from shardembed.cluster.coordinator import control_loop, decisions
+from shardembed.cluster.coordinator import control_loop
 from shardembed.cluster.coordinator.agent_registry import AgentRegistry
 from shardembed.cluster.coordinator.generation_state import GenerationState
+from shardembed.cluster.coordinator.rules.copies import build_cluster_event
 from shardembed.cluster.coordinator.state import CoordinatorState, GenerationChanged
+from shardembed.cluster.coordinator.store_watcher import StoreSnapshot
 from tests.cluster.test_decisions import POLICY
 
 GENERATION = GenerationRecord(1, "nonce", 3, 0)
@@ -21,8 +23,8 @@ def build_heartbeat(name, **fields):
 
 
 @pytest.mark.parametrize(("generation", "expected_head"), [(None, "pending"), (GENERATION, None)])
-def test_hand_over_gets_the_pending_head_until_a_generation_has_fenced_it(
-    monkeypatch, generation, expected_head
+def test_decommission_gets_the_pending_head_until_a_generation_has_fenced_it(
+    generation, expected_head
 ):
     state = CoordinatorState(AgentRegistry(None), 0.0, 0.0)
     for changed in (
@@ -31,11 +33,10 @@ def test_hand_over_gets_the_pending_head_until_a_generation_has_fenced_it(
     ):
         state.last_monitor = SimpleNamespace(driver=object(), state=GenerationState())
         state.apply_event(GenerationChanged(state.last_monitor.driver, changed), 0.0)
-    monkeypatch.setattr(control_loop, "HandOver", lambda *arguments: arguments[4])
-    coordinator = SimpleNamespace(_state=state, _host=None, _metadata=None)
-    coordinator._early_hand_over = SimpleNamespace(cancel=lambda: None)
-    control_loop.Coordinator._start_hand_over(coordinator, decisions.HandOverFiles((), ()))
-    assert state.hand_over == expected_head
+    state.snapshot = StoreSnapshot(JobState(None, None, None, None, {"stop": 0}), frozenset())
+    state.last_monitor = None
+    event = build_cluster_event(state.observe_cluster("a", 0.0), POLICY, ())
+    assert event.proposed_head == expected_head
 
 
 @pytest.mark.parametrize(

@@ -2,6 +2,7 @@
 
 import contextlib
 import socket
+from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
@@ -14,10 +15,11 @@ from shardembed.cluster.common.job_metadata import (
 )
 from shardembed.cluster.common.late_agents import keeps_stored_outcome
 from shardembed.cluster.coordinator.decisions import End, Wait
+from shardembed.cluster.coordinator.rules.stopping import confirm_stop, decide_without_members
 from shardembed.cluster.coordinator.stop_confirmation import (
     StopConfirmation,
-    decide_without_members,
 )
+from shardembed.cluster.coordinator.store_watcher import StoreSnapshot
 from shardembed.metadata.etcd import EtcdStore
 from shardembed.telemetry.outcome import Outcome
 from tests.cluster.test_decisions import POLICY, observe
@@ -30,6 +32,12 @@ from tests.cluster.test_run_outcomes import (
 from tests.support.clusters import JOB_ID, wait_until
 
 STOP_END = End(75, "A stop was requested.", "stopped")
+
+
+def decide_stop(confirmation, state, names):
+    observation = observe(names, is_stop_requested=True, is_restorable=True)
+    view = confirmation.build_view(StoreSnapshot(state, frozenset()), observation, POLICY, True, 0)
+    return confirm_stop(STOP_END, replace(observation, stop=view), POLICY)
 
 
 def wait_for_delayed_stop(harness, agent, reason):
@@ -103,8 +111,10 @@ def test_restarted_member_confirms_the_stop_while_the_first_one_hangs(names):
     with socket.create_server(("127.0.0.1", 0)) as hung_port:
         address = f"127.0.0.1:{hung_port.getsockname()[1]}"
         others = (address,) * 3 if names == "e" else ("b:1", "c:1", "d:1")
-        state = JobState(None, GenerationRecord(1, "n", 4, 0, 0, address, others), None, None, {})
-        decision = confirmation.confirm_end(STOP_END, state, observe(names), POLICY, True, 0.0)
+        state = JobState(
+            None, GenerationRecord(1, "n", 4, 0, 0, address, others), None, None, {"stop": 1}
+        )
+        decision = decide_stop(confirmation, state, names)
     assert (decision == STOP_END) == (names != "e")  # That one is a spare.
 
 
@@ -113,6 +123,8 @@ def test_closed_port_of_any_member_confirms_the_stop():
     with socket.create_server(("127.0.0.1", 0)) as hung_port, socket.socket() as closed_port:
         closed_port.bind(("127.0.0.1", 0))
         hung, closed = (f"127.0.0.1:{each.getsockname()[1]}" for each in (hung_port, closed_port))
-        state = JobState(None, GenerationRecord(1, "n", 2, 0, 0, hung, (closed,)), None, None, {})
-        arguments = (STOP_END, state, observe("e"), POLICY, True, 0.0)
-        wait_until(lambda: confirmation.confirm_end(*arguments) == STOP_END, "the confirmation")
+        state = JobState(
+            None, GenerationRecord(1, "n", 2, 0, 0, hung, (closed,)), None, None, {"stop": 1}
+        )
+        arguments = (confirmation, state, "e")
+        wait_until(lambda: decide_stop(*arguments) == STOP_END, "the confirmation")

@@ -5,6 +5,7 @@ import os
 import signal
 import socket
 import threading
+from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
@@ -12,15 +13,15 @@ import pytest
 from shardembed.cluster.agent import stopped_job
 from shardembed.cluster.agent.stopped_job import DeferredRefusal
 from shardembed.cluster.common.job_metadata import AgentRecord, JobMetadata, JobState, MemberRecord
-from shardembed.cluster.common.messages import Heartbeat
 from shardembed.cluster.common.settings import Timeouts
-from shardembed.cluster.coordinator.absent_holders import AbsentHolders
+from shardembed.cluster.coordinator.rules.stopping import confirm_stop
+from shardembed.cluster.coordinator.stop_confirmation import StopConfirmation
 from shardembed.cluster.coordinator.store_watcher import StoreSnapshot, StoreWatcher
 from shardembed.errors import JobStoppedError
 from shardembed.metadata.embedded import EmbeddedStore
 from shardembed.metadata.etcd import EtcdStore
 from shardembed.telemetry.outcome import Outcome
-from tests.cluster.test_decisions import POLICY
+from tests.cluster.test_decisions import POLICY, observe
 from tests.cluster.test_preemption import send_notice, start_job
 from tests.cluster.test_preemption_at_the_end import (
     check_receiver_has_commit,
@@ -28,8 +29,10 @@ from tests.cluster.test_preemption_at_the_end import (
     wait_for_reason,
 )
 from tests.cluster.test_run_outcomes import start_control_command
+from tests.cluster.test_stop_confirmation import STOP_END
 from tests.support.checkpoints import CheckpointCluster
 from tests.support.clusters import JOB_ID, wait_until
+from tests.support.replication import ReplicationRun
 
 MEMBER = MemberRecord("a", "a:1", "a", "restarted")
 
@@ -131,20 +134,29 @@ def test_stop_waits_only_for_absent_agents_with_last_copies(
             MemberRecord(str(n), host.server.address, str(n), str(n))
             for n, host in cluster.hosts.items()
         ]
-        connected = [Heartbeat(member=each, worker_count=1) for each in agents[:connected_count]]
         state = JobState(None, None, cluster.head, None, {"stop": 5})
         snapshot = StoreSnapshot(state, frozenset(), tuple(agents))
-        holders = AbsentHolders(cluster.hosts[0].checkpointer)
+        names = [agent.name for agent in agents[:connected_count]]
+        changes = {agent.name: {"address": agent.address} for agent in agents}
+        observation = observe(names, changes, is_stop_requested=True)
+        confirmation = StopConfirmation(None, "")
+        fields = {"head": cluster.head, "checks_restorability": True}
+        run = ReplicationRun(cluster, [], range(connected_count), **fields)
 
         def find_delay(now):
-            return holders.find_delay(snapshot, connected, POLICY, now)
+            run.observe_cluster()
+            view = confirmation.build_view(snapshot, observation, POLICY, True, now)
+            changed = replace(observation, stop=view, is_restorable=run.state.is_restorable)
+            decision = confirm_stop(STOP_END, changed, POLICY)
+            return None if decision == STOP_END else decision
 
         assert "the absent host" in find_delay(0).reason
         if is_restorable:
             wait_until(lambda: find_delay(0) is None, "the check of the commit")
         else:
             wait_until(lambda: find_delay(119), "the probes of the open ports")
-            assert holders._check.result() is False and find_delay(119)
+            run.run_until(lambda: run.state.retry_time < float("inf"))
+            assert find_delay(119)
             assert find_delay(120) is None
 
 

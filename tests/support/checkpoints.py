@@ -34,6 +34,7 @@ from shardembed.system.arena import Arena
 from shardembed.system.threads import map_in_threads
 from shardembed.transport.rpc import RpcClient
 from shardembed.transport.server import Server
+from tests.support.replication import repair_files
 
 JOB_ID = "test-job"
 DENSE_LAYOUT = DenseLayout((DenseTensor("weight", (5, 128), "float32", 0, 5),), 5, 5, 5)
@@ -175,6 +176,7 @@ class CheckpointCluster:
         self.hosts = {}
         self.domains = {}  # By host number.
         self.members = []
+        self.leaving_numbers = set()
         self.head = None
         self.generation = 0
         self.fence = None
@@ -193,6 +195,11 @@ class CheckpointCluster:
     def stop_hosts(self, *numbers):
         for number in numbers:
             self.hosts.pop(number).close()
+
+    def signal_hosts(self, *numbers):
+        self.leaving_numbers.update(numbers)
+        for number in numbers:
+            self.hosts[number].checkpointer.piece_copier.close()
 
     def destroy_hosts(self, *numbers):
         self.stop_hosts(*(number for number in numbers if number in self.hosts))
@@ -223,7 +230,11 @@ class CheckpointCluster:
         plan = plan or build_row_wise_plan(self.layouts, len(numbers))
         inventories = [host.checkpointer.get_inventory() for host in self.hosts.values()]
         self.coordinator = CommitCoordinator(
-            self.members[0].checkpointer, self.head, inventories, self.fence
+            self.members[0].checkpointer,
+            self.head,
+            inventories,
+            self.fence,
+            repair_files=functools.partial(repair_files, self),
         )
         addresses = [host.server.address for host in self.members]
         self.coordinator.begin_generation(self.generation, plan, addresses)

@@ -13,12 +13,14 @@ from shardembed.checkpoint.assignment import (
     group_pieces,
     merge_segments,
 )
+from shardembed.checkpoint.degraded_files import DegradedFiles, RepairFunction
 from shardembed.checkpoint.errors import (
     CommitUnavailableError,
     CommitWriteError,
     DigestMismatchError,
 )
 from shardembed.checkpoint.fencing import RunFence
+from shardembed.checkpoint.format.ancestry import extend_ancestry, is_conflicting
 from shardembed.checkpoint.format.names import MANIFEST_LABEL, FileName, get_move_marker_name
 from shardembed.checkpoint.format.records import (
     SHARED_ADDRESS,
@@ -42,7 +44,6 @@ from shardembed.checkpoint.redundancy.retention import (
     select_job_files,
     write_head,
 )
-from shardembed.checkpoint.repair import FileRepair
 from shardembed.checkpoint.shared_location import check_mount, find_mount, list_absent_files
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_job
@@ -52,7 +53,6 @@ from shardembed.models.layout import DenseLayout
 from shardembed.numerics.digest import format_digest
 from shardembed.redundancy.groups import assign_groups
 from shardembed.redundancy.regrouping import update_groups
-from shardembed.replication.heads import extend_ancestry, is_conflicting
 from shardembed.storage.plan import Plan
 from shardembed.storage.slots import has_relocation
 from shardembed.system.cancellation import Cancellation
@@ -72,7 +72,8 @@ class CommitCoordinator:
     """Only this object has the manifest. Each agent receives the part that concerns it.
 
     `cancellation` ends its calls. `on_stored` gets each head that has become durable without the
-    metadata store, before any agent reports it.
+    metadata store, before any agent reports it. Without `repair_files`, degraded files are only
+    rewritten.
     """
 
     def __init__(
@@ -83,6 +84,7 @@ class CommitCoordinator:
         fence: RunFence | None = None,
         cancellation: Cancellation | None = None,
         on_stored: Callable[[CommitHead], object] = lambda head: None,
+        repair_files: RepairFunction = lambda head, files, corrupt_names: (),
     ) -> None:
         """Read the manifest of `head`, and check that all of its files can be read."""
         self.head = head
@@ -93,6 +95,7 @@ class CommitCoordinator:
         self._fence = fence
         self._nonce = secrets.token_hex(8)  # In the ancestry of its commits.
         self._on_stored = on_stored
+        self._repair_files = repair_files
         # False while `commit.url` lacks a file of `head`, which only the next commit puts there.
         self._is_head_stored = False
         self._logged_step = max((each.logged_step for each in inventories), default=-1)
@@ -273,12 +276,12 @@ class CommitCoordinator:
         previous_groups = self.manifest.redundancy_groups if self.manifest else ()
         self._groups = tuple(update_groups(self._members, self._domains, previous_groups))
         self._host_groups = assign_groups(self._groups)
-        self._repair = FileRepair(
+        self._repair = DegradedFiles(
             self._checkpointer,
             self._members,
             self._domains,
             self._corrupt_files,
-            self._cancellation,
+            self._repair_files,
         )
 
     def _check_readable(self, head: CommitHead, written_url: str | None) -> None:

@@ -22,6 +22,12 @@ from shardembed.checkpoint.errors import (
     LocalSnapshotError,
 )
 from shardembed.checkpoint.files import Bytes, FileStore, ManagedFileStore
+from shardembed.checkpoint.format.ancestry import (
+    build_run_record,
+    is_conflicting,
+    is_location_usable,
+    select_latest_head,
+)
 from shardembed.checkpoint.format.names import FileName, get_job_tag
 from shardembed.checkpoint.format.records import (
     CommitHead,
@@ -65,6 +71,7 @@ from shardembed.checkpoint.redundancy.retention import (
     select_job_files,
     write_head,
 )
+from shardembed.checkpoint.redundancy.suspension import CommitSuspension
 from shardembed.checkpoint.redundancy.tolerance_tracker import ToleranceTracker
 from shardembed.checkpoint.redundancy.writer import RedundantWriter
 from shardembed.checkpoint.relocation.all_to_all import AllToAll, MessageHeader
@@ -82,12 +89,6 @@ from shardembed.config.tables import DENSE_TABLE_NAME
 from shardembed.errors import AbortedError, PeerError
 from shardembed.export.rows import RowChunk
 from shardembed.redundancy.groups import RedundancyGroup
-from shardembed.replication.heads import (
-    build_run_record,
-    is_conflicting,
-    is_location_usable,
-    select_latest_head,
-)
 from shardembed.storage.commit_sizes import (
     MIN_SNAPSHOT_BYTES,
     get_snapshot_budget,
@@ -144,6 +145,7 @@ class HostCheckpointer:
         if shared_store:
             check_separate_location(shared_store, Path(state_directory))
         self.locations = Locations(server.address, self._directory, shared_store, client)
+        self.suspension = CommitSuspension()
         self.maintainer = FileMaintainer(self._directory)
         self.local_snapshots = LocalSnapshotStore(
             Path(state_directory), self.job_tag, sharing_host_count
@@ -490,7 +492,13 @@ class HostCheckpointer:
     ) -> RedundantWriter:
         is_striped &= self.is_striped
         return RedundantWriter(
-            self.locations, group, is_striped, name, cancellation, self._count_activity
+            self.locations,
+            group,
+            is_striped,
+            name,
+            cancellation,
+            self._count_activity,
+            self.suspension,
         )
 
     def _begin_restore(self, generation: int) -> HostView:

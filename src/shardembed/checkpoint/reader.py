@@ -12,6 +12,7 @@ from shardembed.checkpoint.assignment import PieceIndex
 from shardembed.checkpoint.directory import CommitDirectory
 from shardembed.checkpoint.errors import CommitReplacedError, CommitUnavailableError
 from shardembed.checkpoint.files import ManagedFileStore
+from shardembed.checkpoint.format.ancestry import is_conflicting, is_ordered, select_latest_head
 from shardembed.checkpoint.format.names import get_job_tag
 from shardembed.checkpoint.format.records import (
     SHARED_ADDRESS,
@@ -35,7 +36,6 @@ from shardembed.checkpoint.redundancy.tolerance import describe_missing_pieces, 
 from shardembed.config.tables import TableLayout, build_table_layouts
 from shardembed.errors import InvalidInputError
 from shardembed.export.provenance import decode_provenance
-from shardembed.replication.heads import is_conflicting, is_ordered, select_latest_head
 from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME, IDENTITY_FILE_NAME
 
 ALL_SEQUENCES = 2**62

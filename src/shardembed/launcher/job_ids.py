@@ -13,6 +13,7 @@ from shardembed.checkpoint.branching import copy_commit
 from shardembed.checkpoint.errors import CommitUnavailableError
 from shardembed.checkpoint.fencing import RunToken, acquire_run_token
 from shardembed.checkpoint.files import ManagedFileStore
+from shardembed.checkpoint.format.ancestry import select_latest_head
 from shardembed.checkpoint.format.names import HEAD_LABEL, get_job_tag
 from shardembed.checkpoint.format.records import CommitHead, Manifest
 from shardembed.checkpoint.object_store import open_store
@@ -47,7 +48,6 @@ from shardembed.export.lineage.run import read_published_index
 from shardembed.export.quality_gate import describe_inactive_gate
 from shardembed.models.layout import PROBE_KEY, ModelDescription
 from shardembed.outages import is_outage
-from shardembed.replication.heads import select_latest_head
 from shardembed.system.arena import Arena
 from shardembed.workers.pool import WorkerPool
 

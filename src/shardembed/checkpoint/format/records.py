@@ -8,13 +8,13 @@ import xxhash
 from msgspec import Meta, Struct, field
 
 from shardembed.checkpoint.errors import CorruptFileError
+from shardembed.checkpoint.format.ancestry import Ancestry
 from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress, migrate_progress
 from shardembed.config.run_record import RunRecord
 from shardembed.config.stored_job import migrate_job
 from shardembed.models.layout import DenseLayout
 from shardembed.redundancy.groups import RedundancyGroup
-from shardembed.replication.heads import Ancestry
 from shardembed.storage.plan import Plan
 
 Count = Annotated[int, Meta(ge=0)]

@@ -76,6 +76,7 @@ class CopyResult(Struct, frozen=True):
     # Set if this host's disk has failed, or the copies have stalled.
     error_message: str | None = None
     is_leaving: bool = False  # Whether that is the cause of the error.
+    is_canceled: bool = False  # Whether another request has replaced this one.
 
 
 class PieceCopier:
@@ -128,6 +129,8 @@ class PieceCopier:
                     raise PeerError(f"no byte was copied for {STALL_SECONDS:g} s")
             return task.result()
         except (OSError, RecoverableError) as error:
+            if cancellation is not self._cancellation:
+                return CopyResult(is_canceled=True)
             cancellation.cancel()
             return CopyResult(
                 error_message=f"{self._locations.address}: {error}", is_leaving=self._is_closed

@@ -28,6 +28,7 @@ from shardembed.checkpoint.redundancy.locations import (
     PiecePlacement,
 )
 from shardembed.checkpoint.redundancy.stripes import MAX_TRANSFER_BYTES, encode_block
+from shardembed.checkpoint.redundancy.suspension import CommitSuspension
 from shardembed.errors import PeerError
 from shardembed.redundancy.groups import RedundancyGroup
 from shardembed.system.cancellation import Cancellation
@@ -148,7 +149,9 @@ class RedundantWriter:
         name: FileName,
         cancellation: Cancellation,
         report_sent_bytes: Callable[[int], object],
+        suspension: CommitSuspension,
     ) -> None:
+        self._suspension = suspension
         self._locations = locations.route_calls() if name.label == MANIFEST_LABEL else locations
         self._group = group
         self._is_striped = is_striped
@@ -285,6 +288,8 @@ class RedundantWriter:
             arrays = self.byte_queue.take(stop - offset) or self._read_copy(offset, stop)
             block = arrays[0] if len(arrays) == 1 else np.concatenate(arrays)
             hasher.update(block.data)
+            # The full copy continues without the queue.
+            self._suspension.wait_for_end(self._cancellation, self.byte_queue.close)
             yield block
             offset = stop
         with attribute_disk_errors(self._copy):

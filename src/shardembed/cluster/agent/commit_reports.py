@@ -2,8 +2,8 @@
 
 from pathlib import Path
 
+from shardembed.checkpoint.format.ancestry import build_run_record
 from shardembed.cluster.common.host import Host
-from shardembed.replication.heads import build_run_record
 from shardembed.telemetry.events import EventLog, HistoryArchivedEvent, StepCommittedEvent
 from shardembed.telemetry.status import read_latest_status
 

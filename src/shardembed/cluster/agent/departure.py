@@ -4,13 +4,13 @@ import threading
 from collections.abc import Callable
 
 from shardembed.checkpoint.coordinator import CommitCoordinator
+from shardembed.checkpoint.format.ancestry import is_ancestor
 from shardembed.checkpoint.format.records import get_next_sequence
 from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.checkpoint.redundancy.retention import get_proven_sequence, select_job_files
 from shardembed.cluster.agent.heartbeat_client import HeartbeatClient
 from shardembed.cluster.common.host import Host
 from shardembed.errors import RESUMABLE_EXIT_STATUS, ShardembedError
-from shardembed.replication.heads import is_ancestor
 from shardembed.telemetry.outcome import Outcome
 
 POLL_SECONDS = 2.0

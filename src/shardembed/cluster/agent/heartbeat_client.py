@@ -291,6 +291,8 @@ class HeartbeatClient:
         self.heartbeat_response = heartbeat_response
         self.contact_time = self._host.clock.get_time()
         self._record_peers(heartbeat_response)
+        seconds = heartbeat_response.is_commit_suspended * self._host.timeouts.host_seconds
+        self._host.checkpointer.suspension.set_duration(seconds)
         checkpointer, step = self._host.checkpointer, heartbeat_response.status.committed_step
         if heartbeat_response.run:
             checkpointer.join_run(heartbeat_response.run)

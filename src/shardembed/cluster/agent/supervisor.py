@@ -8,6 +8,7 @@ from typing import Any
 
 import msgspec
 
+from shardembed.checkpoint.format.ancestry import build_run_record, is_ancestor, is_head_of_run
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.cluster.agent.agent_recorder import AgentRecorder
 from shardembed.cluster.agent.cached_files import register_check_methods
@@ -15,7 +16,7 @@ from shardembed.cluster.agent.commit_reports import load_reported_commit
 from shardembed.cluster.agent.departure import Departure
 from shardembed.cluster.agent.heartbeat_client import HeartbeatClient
 from shardembed.cluster.agent.open_step import STEP_COUNT_METHOD
-from shardembed.cluster.agent.peer_hand_over import PeerHandOver
+from shardembed.cluster.agent.peer_decommission import PeerDecommission
 from shardembed.cluster.agent.status_reporter import StatusReporter
 from shardembed.cluster.agent.stopped_job import DeferredRefusal
 from shardembed.cluster.agent.superseded_records import load_nonces, store_nonces
@@ -54,7 +55,6 @@ from shardembed.cluster.coordinator.planning import Planning
 from shardembed.errors import RESUMABLE_EXIT_STATUS, InvalidJobError, PeerError
 from shardembed.faults import reach_fault_point
 from shardembed.metadata.store import MetadataUnavailableError
-from shardembed.replication.heads import build_run_record, is_ancestor, is_head_of_run
 from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import ProgressEvent
 from shardembed.telemetry.outcome import Outcome, build_error_outcome
@@ -108,8 +108,9 @@ class Supervisor:
             self._find_reported_commit,
         )
         self._departure = Departure(host, self._heartbeat_client, leave_requested)
+        self._membership.leave_requested = leave_requested
         self._membership.is_outcome_refuted = self._departure.is_outcome_refuted
-        self._peer_hand_over = PeerHandOver(host, self._heartbeat_client)
+        self._peer_decommission = PeerDecommission(host, self._heartbeat_client)
         self._refusal = DeferredRefusal(host, metadata)
         self._watchdog: Watchdog | None = None
         self._checks: dict[str, Future[None]] = {}
@@ -137,7 +138,7 @@ class Supervisor:
         start_thread(
             "departure", self._departure.announce_signal, self._is_coordinating, self._ended
         ).add_done_callback(self._check_task)
-        copies = start_thread("peer-hand-over", self._peer_hand_over.run_attempts, self._ended)
+        copies = start_thread("decommission", self._peer_decommission.run_attempts, self._ended)
         copies.add_done_callback(self._check_task)
         arguments = (self._ended, self.get_status, self._log_progress)
         reports = start_thread("status", self._reporter.report_until, *arguments)

@@ -18,12 +18,12 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from shardembed.checkpoint.fencing import RunToken
+from shardembed.checkpoint.format.ancestry import build_run_record
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.config.run_record import RunRecord
 from shardembed.errors import AbortedError, InvalidJobError, RecoverableError, ShardembedError
 from shardembed.faults import reach_fault_point
 from shardembed.metadata.store import MetadataStore, MetadataUnavailableError
-from shardembed.replication.heads import build_run_record
 from shardembed.telemetry.outcome import Outcome
 
 ROOT_PREFIX = "/shardembed/"
@@ -136,6 +136,7 @@ class JobMetadata:
         self.state_prefix = f"{self.prefix}state/"
         self.member_prefix = f"{self.prefix}members/"
         self.agent_prefix = f"{self.prefix}agents/"
+        self.candidate_prefix = f"{self.prefix}candidates/"
         self.startup_wait_prefix = f"{self.prefix}startup-waits/"
         self._write_failure: WriteFailure | None = None
         # All that this process has learned of. `read_state` ignores the records that have one.
@@ -205,6 +206,17 @@ class JobMetadata:
         """Return the agents that have commit files and are not known to have exited."""
         records = self.list_agent_records()
         return [each for each in records if each.has_commit_files and each.exit_status is None]
+
+    def publish_candidacy(self, agent_id: str, is_electable: bool, lease: int) -> None:
+        """Store whether an agent that cannot reach the coordinator could replace it."""
+        key = self.candidate_prefix + agent_id
+        if is_electable != (self.store.get(key) is not None):
+            puts, deletes = ({key: b"true"}, []) if is_electable else ({}, [key])
+            self.store.transact({}, puts, deletes, lease)
+
+    def list_candidate_ids(self) -> frozenset[str]:
+        keys = self.store.list_prefix(self.candidate_prefix)
+        return frozenset(key.removeprefix(self.candidate_prefix) for key in keys)
 
     def publish_startup_wait(self, reason: str, lease: int) -> None:
         """Store why an agent cannot register yet. Only `status` and `stop` read it."""

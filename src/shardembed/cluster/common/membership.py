@@ -101,6 +101,7 @@ class Membership:
         self.fingerprints: tuple[str, ...] | None = ()
         # Set by the agent: whether it disproves the cause of a stored outcome.
         self.is_outcome_refuted: Callable[[Outcome], bool] = lambda outcome: False
+        self.leave_requested = threading.Event()  # Replaced by that of the agent.
         self.refusal: Refusal | None = None
         # Each new term restarts the wait timeout, so these happen once for each head: a
         # resignation in favor of a minority, and an election by one.
@@ -246,8 +247,9 @@ class Membership:
                 timeout /= LEADERLESS_POLLS_PER_WATCH
             elif time.monotonic() - self._answer_time > self._watch_seconds + self._lease_seconds:
                 # The link to `coordinator` may be broken, and no reply has named other agents.
-                self._control_rpc.router.intermediaries = self._list_addresses()
+                addresses = self._control_rpc.router.intermediaries = self._list_addresses()
                 self._answer_time = time.monotonic()
+                self._publish_candidacy(state.head, addresses, lease)
             timeout = min(timeout, delay_seconds) if delay_seconds > 0 else timeout
             self._metadata.store.wait_for_change(self._metadata.state_prefix, revision, timeout)
 
@@ -272,9 +274,19 @@ class Membership:
     def _list_addresses(self) -> list[str]:
         return [member.address for member in self._metadata.list_members()]
 
+    def _publish_candidacy(self, head: CommitHead | None, addresses: list[str], lease: int) -> None:
+        """A leaving coordinator that hears no successor resigns only to a published candidate."""
+        arguments = (addresses, self._lease_seconds / 4, self._count_sufficient_voters(head, True))
+        is_electable = self._is_candidate() and not self.leave_requested.is_set()
+        if is_electable:
+            is_electable = is_reached_by_most(self._control_rpc, self._member.address, *arguments)
+        self._metadata.publish_candidacy(self._member.agent_id, is_electable, lease)
+
     def _stand_for_election(self, state: JobState, lease: int) -> None:
         addresses, timeout = self._list_addresses(), self._lease_seconds / 4
-        sufficient_count = self._count_sufficient_voters(state.head)
+        seconds = time.monotonic() - (self._leaderless_start_time or math.inf)
+        is_overdue = seconds > MINORITY_LEASE_COUNT * self._lease_seconds + self._jitter_seconds
+        sufficient_count = self._count_sufficient_voters(state.head, is_overdue)
         self.is_isolated = not is_reached_by_most(
             self._control_rpc, self._member.address, addresses, timeout, sufficient_count
         )
@@ -284,10 +296,8 @@ class Membership:
             is_by_minority = sufficient_count < MAX_VOTER_COUNT
             self._minority_head = state.head if is_by_minority else self._minority_head
 
-    def _count_sufficient_voters(self, head: CommitHead | None) -> int:
+    def _count_sufficient_voters(self, head: CommitHead | None, is_overdue: bool) -> int:
         """The hosts with the commit may be a minority, beside spares that are cut off."""
-        seconds = time.monotonic() - (self._leaderless_start_time or math.inf)
-        is_overdue = seconds > MINORITY_LEASE_COUNT * self._lease_seconds + self._jitter_seconds
         if head and head != self._minority_head and is_overdue and self.has_head:
             return min(REDUNDANT_HOST_COUNT, head.host_count) - 1
         return MAX_VOTER_COUNT

@@ -148,6 +148,7 @@ class HeartbeatResponse(Struct, frozen=True, kw_only=True):
     pause_reason: str = ""
     # The generation that must commit and stop.
     stopping_generation_id: str | None = None
+    is_commit_suspended: bool = False  # See `ReplicationState`.
     # The members that are or just were silent. The coordinator decides whether they are lost.
     silent_addresses: tuple[str, ...] = ()
     # For a successor, if the coordinator is a member: its address and the cost of replacing it.

@@ -1,8 +1,8 @@
 """The refusal of a state directory with the commits of another run."""
 
+from shardembed.checkpoint.format.ancestry import is_location_usable
 from shardembed.checkpoint.format.records import CommitHead, Inventory
 from shardembed.config.run_record import RunRecord
-from shardembed.replication.heads import is_location_usable
 
 REFUSAL_METHOD = "refuse_disk"
 FROM_COMMIT_COMMAND = "`shardembed resume --from-commit COMMIT_ID`"

@@ -135,6 +135,8 @@ class AgentRegistry:
             view = AgentView(
                 agent_id=member.agent_id,
                 name=member.name,
+                address=member.address,
+                disk_blocked_seconds=heartbeat.disk_blocked_seconds,
                 worker_count=heartbeat.worker_count,
                 fingerprint=heartbeat.fingerprint,
                 heartbeat_age_seconds=now

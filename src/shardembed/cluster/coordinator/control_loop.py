@@ -12,6 +12,7 @@ from concurrent.futures import wait
 
 import msgspec
 
+from shardembed.checkpoint.format.ancestry import is_head_of_run, select_latest_head
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.job_metadata import RETRY_SECONDS, FencedError, JobMetadata
@@ -26,17 +27,12 @@ from shardembed.cluster.common.messages import (
 )
 from shardembed.cluster.common.summary import apply_latest_commit, build_summary
 from shardembed.cluster.coordinator import decisions
-from shardembed.cluster.coordinator.absent_holders import AbsentHolders
 from shardembed.cluster.coordinator.adopting_driver import AdoptingDriver
 from shardembed.cluster.coordinator.agent_registry import AgentRegistry
 from shardembed.cluster.coordinator.capacity import UndersizedHostsError
-from shardembed.cluster.coordinator.early_hand_over import EarlyHandOver
-from shardembed.cluster.coordinator.early_repair import EarlyRepair
 from shardembed.cluster.coordinator.exclusions import delay_suspect_joins
-from shardembed.cluster.coordinator.final_repair import FinalRepair
 from shardembed.cluster.coordinator.generation_driver import GenerationDriver, GenerationRequest
 from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor, is_recovery
-from shardembed.cluster.coordinator.hand_over import HandOver
 from shardembed.cluster.coordinator.job_status import build_job_status, shorten_status
 from shardembed.cluster.coordinator.observation import (
     AgentView,
@@ -50,17 +46,18 @@ from shardembed.cluster.coordinator.observation import (
 from shardembed.cluster.coordinator.planning import Planning
 from shardembed.cluster.coordinator.port_probes import PortProbes
 from shardembed.cluster.coordinator.probes import probe_agents
+from shardembed.cluster.coordinator.replicator import Replicator
 from shardembed.cluster.coordinator.responses import (
     ResponseTable,
     assign_relays,
     select_spare_addresses,
 )
 from shardembed.cluster.coordinator.rules.action import decide_action
-from shardembed.cluster.coordinator.rules.adoption import Adoption, decide_adoption
+from shardembed.cluster.coordinator.rules.adoption import Adoption
+from shardembed.cluster.coordinator.rules.copies import add_replication_state, build_cluster_event
 from shardembed.cluster.coordinator.rules.leaving import select_released_ids
 from shardembed.cluster.coordinator.rules.members import select_standby_ids
 from shardembed.cluster.coordinator.rules.resignation import (
-    announce_resignation,
     may_others_have_commit,
 )
 from shardembed.cluster.coordinator.rules.returning import (
@@ -87,11 +84,13 @@ from shardembed.config.run_record import RunRecord
 from shardembed.errors import RecoverableError
 from shardembed.faults import reach_fault_point
 from shardembed.planner.search import InfeasiblePlanError
-from shardembed.replication.heads import is_head_of_run, select_latest_head
+from shardembed.replication.commands import LogDecommission, PublishHead
+from shardembed.replication.events import DecommissionRequested, Event
 from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import (
     CoordinatorElectedEvent,
     CoordinatorResignedEvent,
+    FilesHandedOverEvent,
     StopRequestedEvent,
     WaitingEvent,
 )
@@ -138,7 +137,6 @@ class Coordinator:
         self._settings_hash = settings_hash
         self._events: queue.SimpleQueue[ControlEvent] = queue.SimpleQueue()
         self.is_closed = False
-        self._yield_time = math.inf  # Since when it is due to resign in favor of a minority.
         self.tick_time = now = host.clock.get_time()
         self._state = CoordinatorState(AgentRegistry(host.clock), now, now)
         if predecessor_cost:
@@ -153,12 +151,11 @@ class Coordinator:
             HeartbeatResponse(status=self.status, receivers=tuple(receivers))
         )
         self._stop_confirmation = StopConfirmation(self._state.registry, settings_hash)
-        self._absent_holders = AbsentHolders(host.checkpointer)
-        self._early_hand_over = EarlyHandOver(
-            host.checkpointer, self._state.registry, lambda: self._events.put(None)
+        self._replicator = Replicator(
+            host.checkpointer,
+            lambda: self._events.put(None),
+            lambda canceled: metadata.fence_generation(host.member, canceled),
         )
-        self._early_repair = EarlyRepair(host)
-        self._final_repair = FinalRepair(host.checkpointer)
         self._watcher = StoreWatcher(metadata, self._events.put)
         shorten_switch_interval()
         threading.Thread(target=self._run_loop, name="coordinator", daemon=True).start()
@@ -216,13 +213,9 @@ class Coordinator:
             self._on_outcome(build_error_outcome(error, is_job_ended=False))
         finally:
             self.close()
-            self._early_hand_over.cancel()
-            self._early_repair.cancel()
-            self._final_repair.cancel()
+            self._replicator.cancel_fence()
             if state.monitor:
                 state.monitor.driver.abort()
-            if state.hand_over:
-                state.hand_over.cancel()
 
     def _receive_events(self) -> None:
         """Apply events until a pass is due and the queue is empty."""
@@ -256,52 +249,40 @@ class Coordinator:
         self._stragglers.remove_recovered(connected, time.time())
         for agent in select_silent_members(observation, policy):
             state.registry.record_silence(agent.agent_id, policy.timeouts.probe_seconds)
-        self._early_repair.observe_cluster(observation, policy, connected)
-        self._advance_early_hand_over(observation, policy)
+        has_ready_agent = bool(state.ready_time or state.last_monitor)
+        driver_head = state.last_monitor.state.head if state.last_monitor else None
+        observation = dataclasses.replace(
+            observation,
+            head=select_latest_head([self._get_head(), driver_head, state.snapshot.state.head]),
+            is_store_unreadable=self._is_store_unreadable(policy, connected),
+            stop=self._stop_confirmation.build_view(
+                state.snapshot, observation, policy, has_ready_agent, self.tick_time
+            ),
+        )
+        self._advance_replication(build_cluster_event(observation, policy, connected))
+        observation = add_replication_state(observation, self._replicator.state)
         generation = (
             None if state.last_monitor or state.pending_outcome else state.snapshot.state.generation
         )
-        decision: decisions.Decision | None
-        decision = decide_adoption(observation, policy, generation, connected)
-        decision = decision or decide_action(observation, policy)
-        if isinstance(decision, decisions.End) and decision.stop_reason == "stopped":
-            has_ready_agent = bool(state.ready_time or state.last_monitor)
-            decision = self._stop_confirmation.confirm_end(
-                decision, state.snapshot.state, observation, policy, has_ready_agent, self.tick_time
-            )
-            delay = self._absent_holders.find_delay(
-                state.snapshot, connected, policy, self.tick_time
-            )
-            decision = delay if delay and isinstance(decision, decisions.End) else decision
-        decision = self._final_repair.delay_outcome(decision, observation, policy, connected)
-        if self._is_store_unreadable(policy, connected):
-            decision = decisions.Resign("it cannot read the metadata store")
-        if isinstance(decision, decisions.Resign) and may_others_have_commit(
-            observation, select_connected(observation, policy)
-        ):
-            self._yield_time = min(self._yield_time, self.tick_time)
-            decision = announce_resignation(decision, self.tick_time - self._yield_time, policy)
-            if isinstance(decision, decisions.Resign):
-                self._membership.yielded_head = state.snapshot.state.head
-        else:
-            self._yield_time = math.inf
+        decision = decide_action(observation, policy, generation, connected)
         self._apply_decision(decision, connected, policy)
-        if state.hand_over:
-            state.hand_over.observe_receivers(
-                connected, observation.agents, observation.transfer_seconds
-            )
         if not isinstance(decision, decisions.PublishOutcome):
             self._publish_responses(connected, observation, policy, decision)
         elif not (state.outcome or state.is_outcome_settled):
             self._update_shared_response(has_lease=self._has_lease(policy))
         self.has_read_store = True
 
-    def _advance_early_hand_over(self, observation: Observation, policy: Policy) -> None:
-        monitor, early_hand_over = self._state.monitor, self._early_hand_over
-        heads = self._get_head(), monitor.state.written_head if monitor else None
-        early_hand_over.observe_cluster(observation, policy, *heads, self.tick_time)
-        if monitor:
-            monitor.driver.restrict_publication(early_hand_over.get_publishable_heads())
+    def _advance_replication(self, event: Event) -> None:
+        state = self._state
+        for command in self._replicator.advance(event, self.tick_time):
+            match command:
+                case PublishHead(head) if state.monitor:
+                    state.monitor.driver.allow_publication(head)
+                case LogDecommission(agent_ids, copied_bytes, seconds):
+                    names = sorted(b.member.name for b in state.registry.get_heartbeats(agent_ids))
+                    self._host.events.append(FilesHandedOverEvent(names, copied_bytes, seconds))
+        if self._replicator.state.is_restorable:
+            reach_fault_point("cluster.commit_protected")
 
     def _get_head(self) -> CommitHead | None:
         """Return the latest head that may be reported. The store's snapshot may lag behind."""
@@ -416,9 +397,11 @@ class Coordinator:
                 self._host.events.append(StopRequestedEvent(reason=description))
                 state.monitor.request_stop(stop_reason)
                 state.waiting_for = f"a commit, because {description}"
-            case decisions.HandOverFiles():
-                self._start_hand_over(decision)
-            case decisions.Resign(reason):
+            case decisions.Decommission():
+                self._advance_replication(DecommissionRequested())
+            case decisions.Resign(reason, yields_to_minority):
+                if yields_to_minority and state.snapshot:
+                    self._membership.yielded_head = state.snapshot.state.head
                 self._host.events.append(CoordinatorResignedEvent(reason=reason))
                 self._membership.has_resigned_after_export |= state.failed_export_generation > 0
                 self.end_term()
@@ -473,30 +456,15 @@ class Coordinator:
             state.probe = start_thread("probe", probe_agents, self._host.control_rpc, *arguments)
             state.probe.add_done_callback(lambda task: self._events.put(ProbeFinished(task)))
 
-    def _start_hand_over(self, decision: decisions.HandOverFiles) -> None:
-        state = self._state
-        self._early_hand_over.cancel()
-        if state.hand_over:
-            state.hand_over.cancel()
-        leaving, remaining = (
-            [beat.member for beat in state.registry.get_heartbeats(agent_ids)]
-            for agent_ids in (decision.leaving_ids, decision.remaining_ids)
-        )
-        head = state.proposed_head
-        state.hand_over = HandOver(
-            self._host, self._metadata, leaving, remaining, head, lambda: self._events.put(None)
-        )
-
     def _start_generation(
         self, decision: decisions.Start, connected: tuple[Heartbeat, ...], policy: Policy
     ) -> None:
         state, registry = self._state, self._state.registry
         members, member_ids = registry.get_heartbeats(decision.agent_ids), set(decision.agent_ids)
-        previous, is_repair_urgent = state.last_monitor, False
-        if state.hand_over:
-            has_failed = state.hand_over.build_view().error_message is not None
-            is_repair_urgent = has_failed and any(beat.is_leaving for beat in connected)
-            state.hand_over.cancel()
+        previous, decommission = state.last_monitor, self._replicator.state.decommission
+        has_failed = decommission is not None and decommission.error_message is not None
+        self._replicator.cancel_fence()
+        state.generation_count += 1
         for agent_id in set(previous.driver.agent_ids if previous else ()) - member_ids:
             registry.count_failure(agent_id, tolerated_failure_count=1)
         state.available_ids = frozenset(beat.member.agent_id for beat in connected)
@@ -526,7 +494,8 @@ class Coordinator:
             is_coordinator_dedicated=policy.coordinator_host_count > 0
             and self._host.member.agent_id not in member_ids,
             required_host_count=policy.required_host_count,
-            is_repair_urgent=is_repair_urgent,
+            is_repair_urgent=has_failed and any(beat.is_leaving for beat in connected),
+            key=state.generation_count,
         )
         driver: GenerationDriver = (
             AdoptingDriver if isinstance(decision, Adoption) else GenerationDriver
@@ -534,6 +503,7 @@ class Coordinator:
             self._host,
             self._metadata,
             self._planning,
+            self._replicator,
             request,
             lambda changed: self._events.put(GenerationChanged(driver, changed)),
         )
@@ -632,6 +602,8 @@ class Coordinator:
         is_stopping = monitor and monitor.is_stopping
         relay_addresses = assign_relays(connected, member.agent_id)
         agent_count = max(len(observation.agents), len(snapshot.registered_ids))
+        is_deferring = may_others_have_commit(observation, select_connected(observation, policy))
+        state.deferral_time = min(state.deferral_time, self.tick_time) if is_deferring else math.inf
         shared = HeartbeatResponse(
             status=shorten_status(self.status),
             run=run,
@@ -652,9 +624,8 @@ class Coordinator:
                 connected, frozenset(monitor.driver.agent_ids if monitor else ())
             ),
             standby_ids=select_standby_ids(observation, policy),
-            defers_to_minority=may_others_have_commit(
-                observation, select_connected(observation, policy)
-            ),
+            defers_to_minority=is_deferring,
+            is_commit_suspended=self._replicator.state.is_commit_suspended,
             requests_storage_checks=self._needs_storage_checks(connected),
             fence_name=state.fence_name,
             failed_export_generation=state.failed_export_generation,

@@ -66,11 +66,8 @@ class Stop:
 
 
 @dataclass(frozen=True)
-class HandOverFiles:
+class Decommission:
     """Copy to the remaining agents what the latest commit needs from the leaving ones."""
-
-    leaving_ids: tuple[str, ...]
-    remaining_ids: tuple[str, ...]
 
 
 @dataclass(frozen=True)
@@ -82,6 +79,7 @@ class Refuse:
 @dataclass(frozen=True)
 class Resign:
     reason: str
+    yields_to_minority: bool = False  # See `Observation.may_yield`.
 
 
 @dataclass(frozen=True)
@@ -108,7 +106,7 @@ Decision = (
     | Start
     | Pause
     | Stop
-    | HandOverFiles
+    | Decommission
     | Refuse
     | Resign
     | End

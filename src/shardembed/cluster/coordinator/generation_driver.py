@@ -3,7 +3,7 @@
 import contextlib
 import threading
 import time
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -13,7 +13,14 @@ from shardembed.checkpoint.coordinator import CommitCoordinator
 from shardembed.checkpoint.errors import CommitUnavailableError
 from shardembed.checkpoint.fencing import RunFence, RunToken, create_run_token, read_fences
 from shardembed.checkpoint.files import ManagedFileStore
-from shardembed.checkpoint.format.records import SHARED_ADDRESS, CommitHead, Inventory, Manifest
+from shardembed.checkpoint.format.ancestry import is_ancestor
+from shardembed.checkpoint.format.records import (
+    SHARED_ADDRESS,
+    CommitHead,
+    Inventory,
+    Manifest,
+    StoredFile,
+)
 from shardembed.checkpoint.reader import ALL_SEQUENCES, CommitPin, StoredCommit
 from shardembed.cluster.common.cluster_state import ClusterState, decode_cluster_state
 from shardembed.cluster.common.commit_interval import merge_histories
@@ -60,6 +67,7 @@ from shardembed.cluster.coordinator.capacity import UndersizedHostsError, find_u
 from shardembed.cluster.coordinator.generation_state import GenerationState
 from shardembed.cluster.coordinator.model_publisher import ModelPublisher
 from shardembed.cluster.coordinator.planning import Hardware, MemberPlacement, Planning
+from shardembed.cluster.coordinator.replicator import Replicator
 from shardembed.cluster.coordinator.result_collector import ResultCollector
 from shardembed.cluster.coordinator.run_selection import RunSelection, select_run
 from shardembed.config.deadline import Deadline, get_stop_time
@@ -76,7 +84,7 @@ from shardembed.export.provenance import Provenance
 from shardembed.faults import reach_fault_point
 from shardembed.planner.cluster import format_byte_count
 from shardembed.planner.search import InfeasiblePlanError
-from shardembed.replication.heads import is_ancestor
+from shardembed.replication.events import RepairRequested
 from shardembed.storage.plan import Plan
 from shardembed.storage.shards import has_same_placement
 from shardembed.system.cancellation import Cancellation
@@ -101,8 +109,9 @@ class GenerationRequest:
     pause_reason: str
     is_coordinator_dedicated: bool
     required_host_count: int = 1
-    # Set after a failed hand-over, when leaving hosts may still have the only copies of files.
+    # Set after a failed decommission, when leaving hosts may still have the only copies of files.
     is_repair_urgent: bool = False
+    key: int = 0  # See `GenerationStatus`.
 
 
 class TrainingRecord(msgspec.Struct, frozen=True):
@@ -121,12 +130,14 @@ class GenerationDriver:
         host: Host,
         metadata: JobMetadata,
         planning: Planning,
+        replicator: Replicator,
         request: GenerationRequest,
         on_change: Callable[[GenerationState], None],
     ) -> None:
         self._host = host
         self._metadata = metadata
         self._planning = planning
+        self._replicator = replicator
         self._on_change = on_change
         self.request = request
         self.agent_ids = tuple(heartbeat.member.agent_id for heartbeat in request.members)
@@ -140,7 +151,7 @@ class GenerationDriver:
         self._is_from_local_snapshot = False
         self._fence: RunFence | None = None
         self._run_id = ""
-        self._publishable_heads: Collection[CommitHead] | None = None
+        self._publishable_head: CommitHead | None = None
 
     @property
     def _trusts_snapshots(self) -> bool:
@@ -150,9 +161,9 @@ class GenerationDriver:
     def abort(self) -> None:
         self._cancellation.cancel()
 
-    def restrict_publication(self, heads: Collection[CommitHead] | None) -> None:
-        """From any thread, make a new commit wait until its head is in `heads`. None allows all."""
-        self._publishable_heads = heads
+    def allow_publication(self, head: CommitHead) -> None:
+        """Execute `PublishHead`. Call it from any thread."""
+        self._publishable_head = head
         self._cancellation.notify()
 
     def run(self) -> Outcome | None:
@@ -531,12 +542,24 @@ class GenerationDriver:
         """Read the manifest, and take over its ID rules for later manifests and the export."""
         host = self._host
         commits = CommitCoordinator(
-            host.checkpointer, head, inventories, self._fence, self._cancellation, self._report_head
+            host.checkpointer,
+            head,
+            inventories,
+            self._fence,
+            self._cancellation,
+            self._report_head,
+            self._repair_files,
         )
         if commits.manifest:
             names = list_unrecorded_settings(commits.manifest.job)
             host.job = adopt_unrecorded_settings(host.job, names)
         return commits
+
+    def _repair_files(
+        self, head: CommitHead, files: tuple[StoredFile, ...], corrupt_names: frozenset[str]
+    ) -> Sequence[StoredFile]:
+        request = RepairRequested(self.request.key, head, files, self.addresses, corrupt_names)
+        return self._cancellation.get_result(self._replicator.request_repair(request))
 
     def _read_records(self) -> JobState:
         self._update_state(store_call_time=time.monotonic())
@@ -642,7 +665,7 @@ class GenerationDriver:
         self._metadata.publish_head(
             self._get_generation(), self._state.head, head, self._cancellation.canceled
         )
-        self._update_state(head=head, store_call_time=None)
+        self._update_state(head=head, pending_head=None, store_call_time=None)
 
     def _report_head(self, head: CommitHead) -> None:
         """Every report of a commit follows this call, and `status` shows only such heads."""
@@ -684,10 +707,8 @@ class GenerationDriver:
         head = commits.write_manifest(
             host_commits, self._host.job, dense_layout, content, self._run_id
         )
-        self._update_state(written_head=head)
-        self._cancellation.wait_until(
-            lambda: (heads := self._publishable_heads) is None or head in heads
-        )
+        self._update_state(pending_head=head)
+        self._cancellation.wait_until(lambda: self._publishable_head == head)
         self._publish_head(head)
         self._update_state(skipped_rows=skipped_rows)
         commits.confirm_commit(head)

@@ -148,6 +148,8 @@ class GenerationMonitor:
             preloaded_ids=self._preloaded_ids,
             is_deadline_due=deadline_seconds <= 0,
             deadline_seconds=deadline_seconds,
+            key=self.driver.request.key,
+            pending_head=self.state.pending_head,
         )
 
     def is_deadline_due(self) -> bool:

@@ -37,7 +37,7 @@ class GenerationState(Struct, frozen=True, kw_only=True):
     confirmed_manifest: Manifest | None = None
     # Whether `confirmed_head` has its full redundancy on the members alone.
     is_redundant: bool = False
-    written_head: CommitHead | None = None  # Of the latest commit whose files are all written.
+    pending_head: CommitHead | None = None  # Its files are written, and it is not stored yet.
     # The head of the latest attempt to store one. After a timeout it may still be applied.
     proposed_head: CommitHead | None = None
     # Of the members of the latest commit. Empty until its manifest has been read.

@@ -4,12 +4,14 @@ import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
+from shardembed.checkpoint.format.records import CommitHead
 from shardembed.checkpoint.redundancy.locations import REDUNDANT_HOST_COUNT
 from shardembed.checkpoint.shared_location import LocationView
 from shardembed.cluster.common.messages import Failure
 from shardembed.cluster.common.settings import AgentSettings, Timeouts
 from shardembed.config.job import Job
 from shardembed.planner.cost.memory import HOSTS_PER_COORDINATOR_HOST
+from shardembed.replication.state import DecommissionState
 from shardembed.telemetry.resource_usage import Straggler
 from shardembed.telemetry.status import Phase
 
@@ -61,6 +63,8 @@ class AgentView:
     has_other_location: bool = False  # Than most hosts, or than the job's commits.
     straggler: Straggler | None = None  # Set while it is penalized.
     waiting_for: str = ""
+    address: str = ""
+    disk_blocked_seconds: float = 0.0
 
     @property
     def is_replaceable(self) -> bool:
@@ -111,23 +115,9 @@ class GenerationView:
     preloading_ids: tuple[str, ...] = ()
     # The same, once those hosts have loaded enough for training to stop.
     preloaded_ids: tuple[str, ...] = ()
-
-
-@dataclass(frozen=True)
-class HandOverView:
-    """The latest attempt to make the commit independent of the agents `leaving_ids`."""
-
-    leaving_ids: frozenset[str]
-    remaining_ids: frozenset[str]
-    is_running: bool = False
-    error_message: str | None = None
-    ended_seconds: float = 0.0
-    # Whether it is still making the commit readable, rather than redundant.
-    is_first_stage: bool = False
-    # Whether an agent that is not among its receivers has made the commit readable before them.
-    is_superseded: bool = False
-    # Whether it failed although the remaining hosts have every intact piece of the leaving ones.
-    has_copied_all: bool = False
+    # See `GenerationStatus`.
+    key: int = 0
+    pending_head: CommitHead | None = None
 
 
 @dataclass(frozen=True)
@@ -138,6 +128,18 @@ class SilentAgent:
     silent_seconds: float  # Since its last heartbeat, or its exit if a probe saw that later.
     is_port_open: bool | None = None  # See `AgentView`.
     is_leaving: bool = False
+
+
+@dataclass(frozen=True)
+class StopView:
+    """What the end of a job with a stop request depends on."""
+
+    # Whether the previous run has finished the job, and no agent has compared the input yet.
+    may_be_finished: bool = False
+    # While no member of the last generation is connected: `is_port_open`, and the probes' age.
+    member_probe: tuple[bool | None, float] | None = None
+    returned_seconds: float = math.inf  # Since that has ended.
+    absent_agents: tuple[SilentAgent, ...] = ()  # Those that are not known to have exited.
 
 
 @dataclass(frozen=True)
@@ -206,7 +208,22 @@ class Observation:
     probe: ProbeResult | None = None
     # If the previous coordinator was a member: the cost of replacing it, and `is_port_open`.
     predecessor: tuple[float, bool | None] | None = None
-    hand_over: HandOverView | None = None
+    # See `ClusterObserved`.
+    head: CommitHead | None = None
+    proposed_head: CommitHead | None = None
+    # From `ReplicationState`.
+    decommission: DecommissionState | None = None
+    removable_ids: frozenset[str] = frozenset()
+    pending_head_error: str | None = None
+    is_repairing: bool = False
+    is_restorable: bool = False
+    stop: StopView = StopView()
+    # The agents that cannot reach the coordinator, and have found that they could be elected.
+    candidate_ids: frozenset[str] = frozenset()
+    # Whether another agent can read the metadata store, and the coordinator cannot.
+    is_store_unreadable: bool = False
+    # For this long, heartbeat responses have told the agents to let a minority elect first.
+    deferral_seconds: float = math.inf
     # Empty unless a host is leaving. They include agents that only a previous coordinator heard.
     silent_agents: tuple[SilentAgent, ...] = ()
     # Whether the job's outcome has been determined, and the agents have yet to receive it.

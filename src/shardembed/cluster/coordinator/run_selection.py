@@ -7,18 +7,18 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from shardembed.checkpoint.errors import CommitUnavailableError
+from shardembed.checkpoint.format.ancestry import (
+    build_run_record,
+    is_location_usable,
+    is_obsolete,
+    select_latest_head,
+)
 from shardembed.checkpoint.format.records import CommitHead, Inventory, collect_reported_steps
 from shardembed.cluster.common.job_metadata import JobState
 from shardembed.cluster.common.runs import FROM_COMMIT_COMMAND, find_disk_refusal
 from shardembed.config.run_record import RunRecord
 from shardembed.errors import InvalidJobError
-from shardembed.replication.heads import (
-    build_run_record,
-    is_location_usable,
-    is_obsolete,
-    select_latest_head,
-    select_restored_head,
-)
+from shardembed.replication.heads import select_restored_head
 
 
 class RunSelection(NamedTuple):

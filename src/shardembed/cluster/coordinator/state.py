@@ -14,7 +14,6 @@ from shardembed.cluster.coordinator.failure_history import FailureHistory
 from shardembed.cluster.coordinator.generation_driver import GenerationDriver
 from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor
 from shardembed.cluster.coordinator.generation_state import GenerationState
-from shardembed.cluster.coordinator.hand_over import HandOver
 from shardembed.cluster.coordinator.input_errors import InputErrors
 from shardembed.cluster.coordinator.locations import exclude_other_locations
 from shardembed.cluster.coordinator.observation import (
@@ -84,7 +83,8 @@ class CoordinatorState:
     last_monitor: GenerationMonitor | None = None
     # Until the first generation of this term, if the previous coordinator was a member.
     predecessor: tuple[float, PortProbes] | None = None
-    hand_over: HandOver | None = None
+    generation_count: int = 0
+    deferral_time: float = math.inf  # See `Observation.deferral_seconds`.
     # The latest `GenerationState.proposed_head`, until a later generation has fenced its update.
     proposed_head: CommitHead | None = None
     probe: Future[ProbeResult] | None = None
@@ -196,7 +196,9 @@ class CoordinatorState:
             live_ids=self._list_live_ids(),
             uncommitted_ids=self._list_uncommitted_ids(),
             probe=self.probe_result,
-            hand_over=self.hand_over.build_view() if self.hand_over else None,
+            proposed_head=self.proposed_head,
+            candidate_ids=snapshot.candidate_ids,
+            deferral_seconds=now - self.deferral_time,
             has_outcome=self.pending_outcome is not None,
             retry_state=self.history.get_retry_state(now),
             is_stop_requested=snapshot.state.is_stop_requested,

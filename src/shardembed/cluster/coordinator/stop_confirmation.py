@@ -1,29 +1,22 @@
-"""Delays the end of a stopped job until the coordinator knows what `stop` has to report."""
+"""Observes the members and the absent agents of a job that has a stop request."""
 
-from shardembed.cluster.common.job_metadata import GenerationRecord, JobState
+from dataclasses import replace
+
+from shardembed.cluster.common.job_metadata import GenerationRecord, list_agent_addresses
 from shardembed.cluster.common.late_agents import may_have_same_settings
 from shardembed.cluster.coordinator.agent_registry import AgentRegistry
-from shardembed.cluster.coordinator.decisions import End, Wait
-from shardembed.cluster.coordinator.observation import Observation, Policy, select_connected
+from shardembed.cluster.coordinator.observation import (
+    Observation,
+    Policy,
+    SilentAgent,
+    StopView,
+    select_connected,
+)
 from shardembed.cluster.coordinator.port_probes import (
-    SILENT_AGENT_SECONDS,
     PortProbes,
     combine_member_ports,
 )
-from shardembed.cluster.coordinator.rules.leaving import MAX_OPTIONAL_STAY_SECONDS
-
-
-def decide_without_members(
-    end: End, is_port_open: bool | None, elapsed_seconds: float, timeout: float
-) -> End | Wait:
-    """Members train without etcd and a coordinator. Only a closed port proves that they do not."""
-    if is_port_open is False:
-        return end
-    if elapsed_seconds < (timeout if is_port_open else min(timeout, SILENT_AGENT_SECONDS)):
-        return Wait("the members of the last generation, which may still train, to stop")
-    # Without a summary, `stop` fails.
-    message = "No member has confirmed it. Members that are cut off train until they reach etcd."
-    return End(end.exit_status, f"{end.message} {message}")
+from shardembed.cluster.coordinator.store_watcher import StoreSnapshot
 
 
 class StopConfirmation:
@@ -32,36 +25,62 @@ class StopConfirmation:
         self._probed_generation: GenerationRecord | None = None
         self._probes: list[PortProbes] = []
         self._start_time = self._absence_time = 0.0
+        self._stop_revision = 0
+        # By address, with the time of the first probe.
+        self._agent_probes: dict[str, tuple[PortProbes, float]] = {}
 
-    def confirm_end(
+    def build_view(
         self,
-        end: End,
-        state: JobState,
+        snapshot: StoreSnapshot,
         observation: Observation,
         policy: Policy,
         has_ready_agent: bool,
         now: float,
-    ) -> End | Wait:
-        """Return `end`, which a stop request has caused, or the decision that replaces it."""
-        generation, timeouts = state.generation, policy.timeouts
-        if state.outcome:  # Of the previous run, so no generation runs.
-            is_unknown = (
-                state.outcome.phase == "finished"
-                and may_have_same_settings(state.outcome, self._settings_hash)
-                and not has_ready_agent
-                and not any(agent.is_leaving for agent in observation.agents)
+    ) -> StopView:
+        if observation.generation or observation.has_outcome or not observation.is_stop_requested:
+            return StopView()
+        if outcome := snapshot.state.outcome:  # Of the previous run, so no generation runs.
+            is_same = may_have_same_settings(outcome, self._settings_hash) and not has_ready_agent
+            view = StopView(may_be_finished=outcome.phase == "finished" and is_same)
+        else:
+            view = self._observe_members(snapshot.state.generation, observation, policy, now)
+        agents = self._probe_absent_agents(snapshot, observation, policy, now)
+        return replace(view, absent_agents=agents)
+
+    def _probe_absent_agents(
+        self, snapshot: StoreSnapshot, observation: Observation, policy: Policy, now: float
+    ) -> tuple[SilentAgent, ...]:
+        connected = select_connected(observation, policy)
+        if policy.fixed_agent_count or all(agent.is_leaving for agent in connected):
+            return ()
+        if (revision := snapshot.state.revisions["stop"]) != self._stop_revision:
+            self._stop_revision, self._agent_probes = revision, {}
+        names = list_agent_addresses(snapshot.recorded_agents, snapshot.state)
+        for agent in connected:
+            names.pop(agent.address, None)
+            self._agent_probes.pop(agent.address, None)
+        agents = []
+        for address, name in names.items():
+            probes, start_time = self._agent_probes.setdefault(
+                address, (PortProbes(address, policy.timeouts.probe_seconds), now)
             )
-            if is_unknown and observation.idle_seconds < timeouts.wait_seconds:
-                return Wait("the input listing, which shows whether the finished job has changed")
-            return end
+            probes.advance(now)
+            agents.append(SilentAgent(name, now - start_time, probes.result, is_leaving=True))
+        return tuple(agents)
+
+    def _observe_members(
+        self,
+        generation: GenerationRecord | None,
+        observation: Observation,
+        policy: Policy,
+        now: float,
+    ) -> StopView:
+        timeouts = policy.timeouts
         if not (generation and generation.member_address):
-            return end
+            return StopView()
         if self._has_ending_member(generation, observation, policy):
-            # Members return one by one, and only all together can commit their finished steps.
-            is_returning = self._probed_generation == generation
-            if is_returning and now - self._absence_time < 2 * timeouts.host_seconds:
-                return Wait("the members of the running generation")
-            return end
+            was_absent = self._probed_generation == generation
+            return StopView(returned_seconds=now - self._absence_time) if was_absent else StopView()
         self._absence_time = now
         if self._probed_generation != generation:
             addresses = generation.member_addresses
@@ -70,9 +89,7 @@ class StopConfirmation:
         for probes in self._probes:
             probes.advance(now)
         is_port_open = combine_member_ports([probes.result for probes in self._probes])
-        is_leaving = all(agent.is_leaving for agent in select_connected(observation, policy))
-        timeout = MAX_OPTIONAL_STAY_SECONDS if is_leaving else timeouts.wait_seconds
-        return decide_without_members(end, is_port_open, now - self._start_time, timeout)
+        return StopView(member_probe=(is_port_open, now - self._start_time))
 
     def _has_ending_member(
         self, generation: GenerationRecord, observation: Observation, policy: Policy

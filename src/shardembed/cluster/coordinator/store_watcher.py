@@ -24,6 +24,7 @@ class StoreSnapshot:
     registered_ids: frozenset[str]
     # See `JobMetadata.list_recorded_agents`. Empty unless a stop is requested.
     recorded_agents: tuple[MemberRecord, ...] = ()
+    candidate_ids: frozenset[str] = frozenset()
 
 
 class StoreWatcher:
@@ -45,7 +46,8 @@ class StoreWatcher:
                 members, state = metadata.list_members(), metadata.read_state()
                 registered_ids = frozenset(member.agent_id for member in members)
                 agents = tuple(metadata.list_recorded_agents()) if state.is_stop_requested else ()
-                self._on_change(StoreSnapshot(state, registered_ids, agents))
+                candidate_ids = metadata.list_candidate_ids() & registered_ids
+                self._on_change(StoreSnapshot(state, registered_ids, agents, candidate_ids))
                 metadata.delete_superseded_records(state)
                 self._delete_obsolete_agents(state)
                 time.sleep(PAUSE_SECONDS_PER_MEMBER * len(members))

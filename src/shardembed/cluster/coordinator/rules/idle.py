@@ -129,7 +129,7 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
     if partition := handle_partition(observation, policy, connected, seconds_since_change):
         return partition
     if any(a.is_leaving and a.agent_id == observation.coordinator_id for a in connected):
-        return resign_after_signal(observation, policy, connected)
+        return resign_after_signal(observation, connected)
     for agent in connected:
         if agent.agent_id == observation.coordinator_id and agent.lacks_storage:
             return Resign(agent.exclusion_reason)

@@ -1,6 +1,6 @@
 """What happens to hosts that received a signal: commit, hand over their files, and release them.
 
-Their disks may be deleted when they exit. See journal/hand-over.md.
+Their disks may be deleted when they exit. See journal/replication.md.
 """
 
 from collections.abc import Iterable, Sequence
@@ -9,7 +9,7 @@ from shardembed.cluster.common.messages import Failure, FailureKind
 from shardembed.cluster.coordinator.decisions import (
     Continue,
     Decision,
-    HandOverFiles,
+    Decommission,
     Pause,
     Resign,
     Stop,
@@ -18,7 +18,6 @@ from shardembed.cluster.coordinator.decisions import (
 from shardembed.cluster.coordinator.observation import (
     AgentView,
     GenerationView,
-    HandOverView,
     Observation,
     Policy,
     SilentAgent,
@@ -30,13 +29,13 @@ from shardembed.cluster.coordinator.rules.live_state import (
     interrupt_evaluation,
     retry_blocked_commit,
 )
+from shardembed.replication.state import DecommissionState
 
-# After the hand-over, a host still adds redundancy until the others have restored theirs. It stays
+# After its copies, a host still adds redundancy until the others have restored theirs. It stays
 # for that until this long after its signal, since two of three large clouds give 30 s of notice.
 MAX_OPTIONAL_STAY_SECONDS = 20.0
 # With longer transfers, a commit, a restore and a repair do not end in that time.
 MAX_QUICK_TRANSFER_SECONDS = MAX_OPTIONAL_STAY_SECONDS / 5
-HAND_OVER_RETRY_SECONDS = 1.0
 
 
 def select_leaving(connected: Sequence[AgentView]) -> list[AgentView]:
@@ -54,26 +53,27 @@ def get_silence_timeout(policy: Policy) -> float:
     return max(policy.timeouts.progress_seconds, MAX_OPTIONAL_STAY_SECONDS)
 
 
-def find_current_hand_over(
+def find_current_decommission(
     observation: Observation, connected: Sequence[AgentView]
-) -> HandOverView | None:
-    """Return the last hand-over, unless another host is leaving or a remaining one is lost."""
-    hand_over = observation.hand_over
-    leaving_ids = {agent.agent_id for agent in select_leaving(connected)}
-    remaining_ids = {agent.agent_id for agent in connected if not agent.is_leaving}
-    if hand_over and leaving_ids <= hand_over.leaving_ids:
-        return hand_over if hand_over.remaining_ids <= remaining_ids else None
-    return None
+) -> DecommissionState | None:
+    """Return the last decommission, unless another host is leaving or a remaining one is lost."""
+    decommission = observation.decommission
+    leaving_ids = frozenset(agent.agent_id for agent in select_leaving(connected))
+    remaining_ids = frozenset(agent.agent_id for agent in connected if not agent.is_leaving)
+    is_current = decommission and decommission.is_current(leaving_ids, remaining_ids)
+    return decommission if is_current else None
 
 
 def handle_leaving_hosts(
     observation: Observation, generation: GenerationView, policy: Policy
 ) -> Stop | Pause | Resign | Continue | None:
     """End `generation` if it depends on a leaving host, or its commit may."""
+    if error := observation.pending_head_error:
+        return Pause(Failure(kind="peer", message=f"the last commit needs leaving hosts: {error}"))
     connected = select_connected(observation, policy)
     leaving = select_leaving(connected)
     required_ids = {observation.coordinator_id, *generation.agent_ids}
-    is_protected = generation.is_redundant or find_current_hand_over(observation, connected)
+    is_protected = generation.is_redundant or find_current_decommission(observation, connected)
     if is_protected and not any(agent.agent_id in required_ids for agent in leaving):
         return None
     if not leaving or generation.phase == "finished":
@@ -91,7 +91,7 @@ def handle_leaving_hosts(
     has_receiver = not all(agent.is_leaving for agent in connected)
     if has_receiver:
         is_overdue = is_endangered and generation.store_seconds > policy.timeouts.host_seconds
-    else:  # No hand-over is delayed, but the agents must exit long before the wait timeout.
+    else:  # No decommission is delayed, but the agents must exit long before the wait timeout.
         is_overdue = generation.store_seconds > policy.timeouts.progress_seconds
     if is_overdue:
         return Pause(Failure(kind="peer", message=f"{description}, and the metadata store is down"))
@@ -105,33 +105,22 @@ def handle_leaving_hosts(
     return interrupt_evaluation(generation) or Continue()
 
 
-def decide_hand_over(
+def decide_decommission(
     observation: Observation, policy: Policy, is_blocked: bool
-) -> HandOverFiles | Wait | None:
-    """Between generations. A failed hand-over is repeated only while the job `is_blocked`."""
+) -> Decommission | Wait | None:
+    """Between generations. A failed decommission is repeated only while the job `is_blocked`."""
     connected = select_connected(observation, policy)
     leaving = select_leaving(connected)
-    remaining_ids = tuple(agent.agent_id for agent in connected if not agent.is_leaving)
-    if not leaving or not remaining_ids:
+    if not leaving or all(agent.is_leaving for agent in connected):
         return None
-    hand_over = find_current_hand_over(observation, connected)
-    if hand_over is None and is_first_stage_advancing(observation, connected):
-        hand_over = observation.hand_over
-    if (
-        hand_over is None
-        or hand_over.is_superseded
-        or (
-            is_blocked
-            and hand_over.error_message
-            and hand_over.ended_seconds > HAND_OVER_RETRY_SECONDS
-        )
-    ):
-        return HandOverFiles(tuple(agent.agent_id for agent in leaving), remaining_ids)
-    if hand_over.is_running:
+    decommission = find_current_decommission(observation, connected)
+    if decommission is None or (is_blocked and decommission.is_retry_due):
+        return Decommission()
+    if decommission.is_running:
         return Wait(f"the hand-over of the commit files of {format_names(leaving)}")
-    if is_blocked and hand_over.error_message:
+    if is_blocked and decommission.error_message:
         names = format_names(leaving)
-        return Wait(f"a host that can take the files of {names}: {hand_over.error_message}")
+        return Wait(f"a host that can take the files of {names}: {decommission.error_message}")
     return None
 
 
@@ -142,20 +131,10 @@ def decide_before_departure(observation: Observation, policy: Policy) -> Decisio
     retry = retry_blocked_commit(observation, policy) if is_needed else None
     if retry and not select_holders(connected):
         return retry
-    return decide_hand_over(observation, policy, is_blocked=False) or retry
+    return decide_decommission(observation, policy, is_blocked=False) or retry
 
 
-def is_first_stage_advancing(observation: Observation, connected: Sequence[AgentView]) -> bool:
-    """A new attempt cancels the running copies, so one per signal might never finish a piece."""
-    hand_over = observation.hand_over
-    if hand_over is None or not hand_over.is_first_stage:
-        return False
-    receivers = [agent for agent in connected if agent.agent_id in hand_over.remaining_ids]
-    is_connected = len(receivers) == len(hand_over.remaining_ids)
-    return is_connected and not all(agent.is_leaving for agent in receivers)
-
-
-def find_exit_delay(observation: Observation, policy: Policy) -> HandOverFiles | Wait | None:
+def find_exit_delay(observation: Observation, policy: Policy) -> Decommission | Wait | None:
     """Return None if the job may end: no leaving host has a last copy that an agent can take."""
     connected = select_connected(observation, policy)
     holders = select_holders(connected)
@@ -163,9 +142,9 @@ def find_exit_delay(observation: Observation, policy: Policy) -> HandOverFiles |
         for agent in observation.silent_agents:
             if agent.is_leaving and is_return_expected(agent, agent.silent_seconds, policy):
                 return Wait(f"the silent host {agent.name}, which has to hand over its files")
-        hand_over = find_current_hand_over(observation, connected)
-        if holders and not (hand_over and hand_over.has_copied_all):
-            return decide_hand_over(observation, policy, is_blocked=True)
+        decommission = find_current_decommission(observation, connected)
+        if holders and not (decommission and decommission.has_copied_all):
+            return decide_decommission(observation, policy, is_blocked=True)
     if not holders or not observation.has_head:
         return None
     if receiver := describe_expected_receiver(observation, policy):
@@ -208,22 +187,17 @@ def describe_expected_receiver(observation: Observation, policy: Policy) -> str 
 def select_released_ids(
     observation: Observation, policy: Policy, decision: Decision
 ) -> frozenset[str]:
-    """Return the leaving agents that may exit. A coordinator resigns first."""
-    connected, generation = select_connected(observation, policy), observation.generation
-    leaving = [a for a in select_leaving(connected) if a.agent_id != observation.coordinator_id]
-    remaining_ids = {agent.agent_id for agent in connected if not agent.is_leaving}
+    """Return the removable agents that have no other reason to stay. A coordinator resigns."""
     if observation.has_outcome:  # They exit with it.
         return frozenset()
-    if generation and not remaining_ids.issuperset(generation.agent_ids):
-        return frozenset()
-    if leaving and retry_blocked_commit(observation, policy):
-        leaving = [a for a in leaving if a.agent_id not in observation.uncommitted_ids]
-    if not (generation and generation.is_redundant):
-        hand_over = find_current_hand_over(observation, connected)
-        if hand_over is None or hand_over.is_running or hand_over.error_message:
-            return frozenset()
-        # A host that exits at once may be back before the others have restored the commit.
-        is_repair_quick = observation.transfer_seconds < MAX_QUICK_TRANSFER_SECONDS
-        if is_repair_quick and not isinstance(decision, Wait):
-            leaving = [a for a in leaving if a.leaving_seconds > MAX_OPTIONAL_STAY_SECONDS]
-    return frozenset(agent.agent_id for agent in leaving)
+    agent_ids = observation.removable_ids - {observation.coordinator_id}
+    if agent_ids and retry_blocked_commit(observation, policy):
+        agent_ids = agent_ids.difference(observation.uncommitted_ids)
+    is_redundant = observation.generation and observation.generation.is_redundant
+    # A host that exits at once may be back before the others have restored the commit.
+    is_repair_quick = observation.transfer_seconds < MAX_QUICK_TRANSFER_SECONDS
+    if is_redundant or not is_repair_quick or isinstance(decision, Wait):
+        return agent_ids
+    return agent_ids.intersection(
+        a.agent_id for a in observation.agents if a.leaving_seconds > MAX_OPTIONAL_STAY_SECONDS
+    )

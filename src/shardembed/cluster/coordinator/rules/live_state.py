@@ -36,8 +36,8 @@ def resume_live_members(observation: Observation, policy: Policy) -> Start | Pro
         if agent.fingerprint in fingerprints and not (agent.is_backing_off or agent.delays_commits)
         if is_ending or not agent.has_failed_disk
     }
-    if observation.hand_over:  # These hosts may have been released.
-        usable_ids -= observation.hand_over.leaving_ids
+    if observation.decommission:  # These hosts may have been released.
+        usable_ids -= observation.decommission.leaving_ids
     agent_ids = observation.live_ids
     if not agent_ids or not usable_ids.issuperset((*agent_ids, coordinator_id)):
         return None
@@ -52,8 +52,8 @@ def retry_blocked_commit(observation: Observation, policy: Policy) -> Decision |
     connected = select_connected(observation, policy)
     if any(agent.leaving_seconds >= policy.timeouts.progress_seconds for agent in connected):
         return None
-    # A hand-over releases no member while this function returns a decision.
-    retry = resume_live_members(replace(observation, live_ids=agent_ids, hand_over=None), policy)
+    # A decommission releases no member while this function returns a decision.
+    retry = resume_live_members(replace(observation, live_ids=agent_ids, decommission=None), policy)
     if retry and not retry_state.is_retry_due:
         return Wait(f"the last commit: {retry_state.message}")
     return retry

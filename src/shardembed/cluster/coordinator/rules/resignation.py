@@ -10,7 +10,6 @@ from shardembed.cluster.coordinator.observation import (
     Policy,
     select_ready,
 )
-from shardembed.cluster.coordinator.rules.leaving import find_current_hand_over
 from shardembed.redundancy.groups import MIN_LOSS_COUNT, get_cluster_loss_count
 
 MIN_UNAVAILABLE_ATTEMPT_COUNT = 2
@@ -76,16 +75,12 @@ def may_others_have_commit(observation: Observation, connected: Sequence[AgentVi
     )
 
 
-def resign_after_signal(
-    observation: Observation, policy: Policy, connected: Sequence[AgentView]
-) -> Resign | Wait:
-    """A successor that is leaving too would only repeat the hand-over, and release no host."""
-    hand_over = find_current_hand_over(observation, connected)
-    has_successor = any(agent.worker_count and not agent.is_leaving for agent in connected)
-    has_successor |= count_unconnected_agents(observation, connected) >= policy.required_host_count
-    if hand_over and not hand_over.error_message and not has_successor:
-        return Wait("a host with workers and no signal, which can replace the leaving coordinator")
-    return Resign("the coordinator received a signal")
+def resign_after_signal(observation: Observation, connected: Sequence[AgentView]) -> Resign | Wait:
+    """A successor that is leaving too would only repeat the decommission, and release no host."""
+    cut_off_ids = observation.candidate_ids - {agent.agent_id for agent in connected}
+    if cut_off_ids or any(agent.worker_count and not agent.is_leaving for agent in connected):
+        return Resign("the coordinator received a signal")
+    return Wait("a host with workers and no signal, which can replace the leaving coordinator")
 
 
 def announce_resignation(resignation: Resign, due_seconds: float, policy: Policy) -> Resign | Wait:

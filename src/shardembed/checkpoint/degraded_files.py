@@ -1,10 +1,10 @@
-"""Restores the redundancy of a commit's files, by copies of pieces or by a rewrite of their rows.
+"""Finds the degraded files of a commit, and chooses between copies and a rewrite of their rows.
 
 See journal/piece-repair.md.
 """
 
 import functools
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
@@ -17,9 +17,7 @@ from shardembed.checkpoint.format.records import (
     StoredFile,
 )
 from shardembed.checkpoint.host import HostCheckpointer
-from shardembed.checkpoint.piece_transfer import PieceTransfer
 from shardembed.checkpoint.redundancy.copy_planning import CopyPlanner
-from shardembed.checkpoint.redundancy.remote import WRITE_TIMEOUT_SECONDS
 from shardembed.checkpoint.redundancy.tolerance import (
     drop_surplus_copies,
     get_layout,
@@ -27,10 +25,14 @@ from shardembed.checkpoint.redundancy.tolerance import (
 )
 from shardembed.redundancy.groups import Domains, get_traffic_factor
 from shardembed.redundancy.policy import build_loss_policy
-from shardembed.system.cancellation import Cancellation
+
+# See `RepairRequested` and `CompleteRepair`. The arguments are the head, files and corrupt names.
+RepairFunction = Callable[
+    [CommitHead, tuple[StoredFile, ...], frozenset[str]], Sequence[StoredFile]
+]
 
 
-class FileRepair:
+class DegradedFiles:
     """For the members of one generation. The caller adds to `corrupt_names`; a repair removes."""
 
     def __init__(
@@ -39,7 +41,7 @@ class FileRepair:
         member_addresses: Sequence[str],
         domains: Domains,
         corrupt_names: set[str],
-        cancellation: Cancellation,
+        repair_files: RepairFunction,
     ) -> None:
         self._checkpointer = checkpointer
         self._members, self._member_set = member_addresses, set(member_addresses)
@@ -49,7 +51,7 @@ class FileRepair:
             functools.partial(has_full_redundancy, member_addresses=self._member_set, policy=policy)
         )
         self._corrupt_names = corrupt_names
-        self._cancellation = cancellation
+        self._repair_files = repair_files
         self._is_shared = checkpointer.locations.shared_store is not None
         self._has_peers = not self._is_shared and len(member_addresses) > 1
         # Each commit would otherwise repeat copies that have failed.
@@ -96,13 +98,9 @@ class FileRepair:
         ]
         if not files:
             return list(segments)
-        transfer = PieceTransfer(
-            self._checkpointer, self._members, (), WRITE_TIMEOUT_SECONDS, self._cancellation
-        )
-        transfer.collect_inventories()
         repaired = {
             file.name: file
-            for file in transfer.repair_files(files, head, self._corrupt_names)
+            for file in self._repair_files(head, tuple(files), frozenset(self._corrupt_names))
             if self._has_full_redundancy(get_layout(file))
         }
         for file in repaired.values():  # Its addresses are now only those of intact pieces.

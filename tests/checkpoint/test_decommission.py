@@ -1,40 +1,14 @@
-"""A hand-over succeeds only if the remaining hosts keep intact files that restore the commit."""
+"""A decommission succeeds only if the remaining hosts keep intact files that restore the commit."""
 
 import errno
 import threading
-import time
-from types import SimpleNamespace
 
 import pytest
 
 from shardembed.checkpoint.redundancy.maintenance import FileMaintainer
-from shardembed.cluster.common.job_metadata import MemberRecord
-from shardembed.cluster.common.settings import Timeouts
-from shardembed.cluster.coordinator.hand_over import HandOver
 from tests.checkpoint.test_redundancy import CORRUPTIONS, BrokenLinkClient, fail_disk
 from tests.support.checkpoints import flip_byte, inject_faults
-
-
-def hand_over_files(cluster, leaving, remaining):
-    """Run one attempt on the first leaving host, and return its view."""
-
-    def list_members(numbers):
-        return [MemberRecord(str(n), cluster.hosts[n].server.address, "", str(n)) for n in numbers]
-
-    host = SimpleNamespace(
-        checkpointer=cluster.hosts[leaving[0]].checkpointer,
-        timeouts=Timeouts(host_seconds=60),
-        clock=SimpleNamespace(get_time=time.monotonic),
-        member=None,
-        events=[],
-    )
-    metadata = SimpleNamespace(fence_generation=lambda *_: cluster.head)
-    changed = threading.Semaphore(0)
-    members = list_members(leaving), list_members(remaining)
-    hand_over = HandOver(host, metadata, *members, None, changed.release)
-    while (view := hand_over.build_view()).is_running:
-        assert changed.acquire(timeout=120)
-    return view
+from tests.support.replication import decommission_hosts
 
 
 def check_restore_without(cluster, leaving):
@@ -57,7 +31,7 @@ def test_undetected_corruption_on_the_remaining_hosts_is_replaced(
     for number in remaining[:2]:
         for path in cluster.list_files("*-h[0-9]*", number):
             flip_byte(path, 50)
-    assert hand_over_files(cluster, leaving, remaining).error_message is None
+    assert decommission_hosts(cluster, leaving, remaining).error_message is None
     check_restore_without(cluster, leaving)
 
 
@@ -65,11 +39,11 @@ def test_undetected_corruption_on_the_remaining_hosts_is_replaced(
 def test_corrupt_copy_does_not_hide_the_intact_one(cluster, corruption):
     cluster.begin_generation([0], spares=[1])
     cluster.train(fraction=1.0)
-    assert hand_over_files(cluster, [0], [1]).error_message is None
+    assert decommission_hosts(cluster, [0], [1]).error_message is None
     cluster.begin_generation([0], spares=[1])
     CORRUPTIONS[corruption](cluster.list_files("*-h0-*", 1)[0])
     cluster.hosts[1].checkpointer.maintainer.verify_files()
-    assert hand_over_files(cluster, [0], [1]).error_message is None
+    assert decommission_hosts(cluster, [0], [1]).error_message is None
     check_restore_without(cluster, [0])
 
 
@@ -83,14 +57,14 @@ def test_disk_that_corrupts_every_copy_does_not_count(cluster):
     for path in cluster.list_files("*-h[0-9]*", 1):
         flip_byte(path, 50)
     with inject_faults(corrupt_copy):
-        view = hand_over_files(cluster, [0], [1])
+        view = decommission_hosts(cluster, [0], [1])
     assert "corrupt" in view.error_message and not view.has_copied_all
 
 
 def test_copies_that_a_pending_deletion_removes_do_not_count(cluster, monkeypatch):
     cluster.begin_generation(range(3), spares=[3])
     cluster.train(fraction=1.0)
-    assert hand_over_files(cluster, range(3), [3]).error_message is None
+    assert decommission_hosts(cluster, range(3), [3]).error_message is None
     cluster.stop_hosts(3)
     may_delete, retain_files = threading.Event(), FileMaintainer.retain_files
 
@@ -106,7 +80,7 @@ def test_copies_that_a_pending_deletion_removes_do_not_count(cluster, monkeypatc
     with inject_faults(block_deletion):
         try:
             cluster.begin_generation(range(3), spares=[3])  # The spare's copies are surplus.
-            assert hand_over_files(cluster, range(3), [3]).error_message is None
+            assert decommission_hosts(cluster, range(3), [3]).error_message is None
         finally:
             may_delete.set()
     check_restore_without(cluster, range(3))
@@ -120,16 +94,16 @@ def test_broken_link_to_a_source_is_avoided(cluster, host_count, has_detour):
     locations.client = BrokenLinkClient(locations.client, cluster.members[-1].server.address, True)
     if not has_detour:
         locations.router = locations.client
-    assert hand_over_files(cluster, range(host_count), [9]).error_message is None
+    assert decommission_hosts(cluster, range(host_count), [9]).error_message is None
     check_restore_without(cluster, range(host_count))
 
 
-def test_only_source_without_a_route_fails_the_hand_over(cluster):
+def test_only_source_without_a_route_fails_the_decommission(cluster):
     cluster.begin_generation([0], spares=[1])
     cluster.train()
     locations, address = cluster.hosts[1].checkpointer.locations, cluster.members[0].server.address
     locations.client = locations.router = BrokenLinkClient(locations.client, address, True)
-    view = hand_over_files(cluster, [0], [1])
+    view = decommission_hosts(cluster, [0], [1])
     assert address in view.error_message and not view.has_copied_all
 
 
@@ -138,9 +112,9 @@ def test_incomplete_commit_is_copied_for_the_return_of_an_absent_host(cluster):
     cluster.train(fraction=1.0)
     cluster.stop_hosts(2, 3, 4)
     with fail_disk(5, "commit.write", errno.ENOSPC):
-        view = hand_over_files(cluster, [0, 1], [5])
+        view = decommission_hosts(cluster, [0, 1], [5])
     assert view.error_message and not view.has_copied_all
-    view = hand_over_files(cluster, [0, 1], [5])
+    view = decommission_hosts(cluster, [0, 1], [5])
     assert "cannot be restored" in view.error_message and view.has_copied_all
     cluster.destroy_hosts(0, 1, 3, 4)
     cluster.begin_generation([2, 5])

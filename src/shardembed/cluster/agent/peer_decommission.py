@@ -7,14 +7,19 @@ See journal/bug-hand-over-without-coordinator.md.
 import logging
 import threading
 from collections.abc import Sequence
-from concurrent.futures import wait
 
 from msgspec import Struct
 
 from shardembed.cluster.agent.heartbeat_client import HeartbeatClient
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.messages import Heartbeat
-from shardembed.cluster.coordinator.hand_over import HandOver
+from shardembed.cluster.coordinator.replicator import Replicator
+from shardembed.replication.events import (
+    STORAGE_TIMEOUT_COUNT,
+    ClusterObserved,
+    DecommissionRequested,
+    HostStatus,
+)
 
 REPORT_METHOD = "peer_report"
 # Of the host timeout. With a working metadata store, an election has ended by then.
@@ -40,11 +45,12 @@ def select_driver_id(reports: Sequence[PeerReport]) -> str | None:
     return driver.heartbeat.member.agent_id
 
 
-class PeerHandOver:
+class PeerDecommission:
     def __init__(self, host: Host, heartbeat_client: HeartbeatClient) -> None:
         self._host = host
         self._client = heartbeat_client
-        self._hand_over: HandOver | None = None
+        self._replicator: Replicator | None = None
+        self._has_reply = threading.Event()
         self._logged_message = ""
         host.control_rpc.register_method(REPORT_METHOD, type(None), lambda _: self._build_report())
 
@@ -52,17 +58,21 @@ class PeerHandOver:
         host, client = self._host, self._client
         interval = host.timeouts.heartbeat_interval_seconds
         poll_time = 0.0
-        try:
-            while not ended.wait(interval):
-                now = host.clock.get_time()
-                if not self._is_attempt_due():
-                    self._cancel_attempt()
-                elif now >= poll_time:
-                    addresses = client.list_peer_addresses()
-                    poll_time = now + host.timeouts.get_watch_interval(len(addresses))
-                    self._advance_attempt(self._fetch_reports(addresses))
-        finally:
-            self._cancel_attempt()
+        while not ended.is_set():
+            self._has_reply.wait(interval)
+            self._has_reply.clear()
+            now = host.clock.get_time()
+            self._apply_replies()
+            if self._is_attempt_due() and now >= poll_time:
+                addresses = client.list_peer_addresses()
+                poll_time = now + host.timeouts.get_watch_interval(len(addresses))
+                self._advance_attempt(self._fetch_reports(addresses))
+
+    def _apply_replies(self) -> None:
+        if not self._is_attempt_due():  # A coordinator is about to request copies.
+            self._replicator = None
+        elif replicator := self._replicator:
+            replicator.advance(replicator.state.cluster, self._host.clock.get_time())
 
     def _has_last_copies(self) -> bool:
         client = self._client
@@ -85,7 +95,7 @@ class PeerHandOver:
             has_coordinator=client.heartbeat_response is not None
             and now - client.contact_time < host.timeouts.host_seconds,
             has_last_copies=self._has_last_copies(),
-            has_attempt=self._hand_over is not None,
+            has_attempt=self._replicator is not None,
             peer_count=len(client.list_peer_addresses()),
         )
 
@@ -93,44 +103,49 @@ class PeerHandOver:
         """Return this agent's report, and those of the `addresses` that answer."""
         host = self._host
         # Copies fill the links, and a receiver that does not answer restarts them.
-        timeout = host.timeouts.host_seconds if self._hand_over else host.timeouts.probe_seconds
+        timeout = host.timeouts.host_seconds if self._replicator else host.timeouts.probe_seconds
         requests = dict.fromkeys(addresses)
         calls = host.control_rpc.start_calls(REPORT_METHOD, requests, PeerReport, timeout)
-        while wait([calls], host.timeouts.heartbeat_interval_seconds).not_done:
-            if not self._is_attempt_due():  # A coordinator is about to request copies.
-                self._cancel_attempt()
+        calls.add_done_callback(lambda _: self._has_reply.set())
+        while not calls.done():
+            self._has_reply.wait(host.timeouts.heartbeat_interval_seconds)
+            self._has_reply.clear()
+            self._apply_replies()
         replies = [reply for reply in calls.result().values() if isinstance(reply, PeerReport)]
         return [self._build_report(), *replies]
 
     def _advance_attempt(self, reports: Sequence[PeerReport]) -> None:
-        heartbeats = [report.heartbeat for report in reports]
-        leaving = [beat.member for beat in heartbeats if beat.is_leaving]
-        remaining = [beat.member for beat in heartbeats if not beat.is_leaving]
-        if not remaining or select_driver_id(reports) != self._host.member.agent_id:
-            self._cancel_attempt()
+        timeout, now = self._host.timeouts.host_seconds, self._host.clock.get_time()
+        cluster = ClusterObserved(
+            tuple(
+                HostStatus(
+                    beat.member.agent_id,
+                    beat.member.address,
+                    beat.is_leaving,
+                    is_disk_blocked=beat.disk_blocked_seconds > STORAGE_TIMEOUT_COUNT * timeout,
+                )
+                for beat in (report.heartbeat for report in reports)
+            ),
+            is_coordinator=False,
+            has_shared_storage=bool(self._host.job.commit.url),
+            timeout_seconds=timeout,
+        )
+        if not cluster.remaining_ids or select_driver_id(reports) != self._host.member.agent_id:
+            self._replicator = None
             return
-        if self._hand_over:
-            self._hand_over.observe_receivers(heartbeats, ())
-            view = self._hand_over.build_view()
-            # As on a coordinator, a further signal does not cancel the copies of the first stage.
-            receivers = [*remaining, *leaving] if view.is_first_stage else remaining
-            is_current = view.remaining_ids <= {member.agent_id for member in receivers}
-            is_current &= {m.agent_id for m in leaving} <= view.leaving_ids | view.remaining_ids
-            if view.error_message:
-                self._log_message(f"cannot take the commit yet: {view.error_message}")
-            elif is_current and not view.is_superseded:
-                if not view.is_running:
+        replicator = self._replicator or Replicator(self._host.checkpointer, self._has_reply.set)
+        self._replicator = replicator
+        replicator.advance(cluster, now)
+        if attempt := replicator.state.decommission:
+            if attempt.error_message:
+                self._log_message(f"cannot take the commit yet: {attempt.error_message}")
+            elif attempt.is_current(cluster.leaving_ids, cluster.remaining_ids):
+                if not attempt.is_running:
                     self._log_message("have copied the commit")
                 return
             else:
                 self._log_message("have changed, and copy the commit again")
-        self._cancel_attempt()
-        self._hand_over = HandOver(self._host, None, leaving, remaining, None, lambda: None)
-
-    def _cancel_attempt(self) -> None:
-        if self._hand_over:
-            self._hand_over.cancel()
-        self._hand_over = None
+        replicator.advance(DecommissionRequested(), now)
 
     def _log_message(self, message: str) -> None:
         if message != self._logged_message:

@@ -1,0 +1,59 @@
+# One replication state machine
+
+## Problem
+
+In 0.4.1, eight modules requested copies of commit files, although a request cancels its receiver's previous one. The
+control loop could replace its pure decision in five places, and two of those modules acted without a decision. All four
+known ways to lose data were in that code. Each fix had added a module: the [hand-over](hand-over.md), an early
+hand-over, hedged copies, an early and a final [repair](piece-repair.md), and a wait for absent holders.
+
+The order was wrong too. With 5 of 10 hosts leaving, 0.31 GB of changed rows per host, 100 Mbit/s and 30 s of notice,
+the model was lost. The notice went to a commit that could not finish, and the reported one needed 1.5 s of the links.
+
+## Design
+
+`replication/` is a pure function, `apply_event(state, event, now)`. The docstring of `replication/machine.py` has its
+events, commands and invariants. `cluster/coordinator/replicator.py` executes the commands.
+
+It is level-triggered. After each change it lists its goals in the order of their priority, and plans one round of
+requests for the first that the inventories do not satisfy. No attempt is therefore restarted or superseded: a further
+signal, a lost receiver and a corrupt piece only change the next plan. A hedge is a round that begins while overdue
+requests continue. An agent without a coordinator runs the same machine, in which no host becomes removable.
+
+| Question | Options | Choice |
+|---|---|---|
+| The last commit during the copies of the reported one | Share the links, as 0.4.1 did once it was overdue: lost the commit in four of four runs with a [slow outbound link](bug-slow-outbound-link-delays-copies.md). End it: replays steps that a longer notice saves. Suspend it | Suspend it. The members still write their full copies. The suspension is a lease in the heartbeat response, so it ends with its coordinator |
+| A timeout for the pending head | Publish after it: the reported commit then depends on disks that are about to be deleted. None | None while copies advance. After three failed plans the generation ends, and its steps are replayed |
+| A full disk on the only receiver | 0.4.1 published the head, even if that replaced a protected commit | Publish only if the inventories show that the stored commit is unprotected too |
+| Checksums before the commit point | Reads all committed rows once more within the notice | Only before the release. New pieces were hashed as they were written, and a corrupt old one affects both commits |
+| The repair in a commit with leaving members | Refuse it: [the commit lacks its tolerance](bug-leaving-members-prevent-repair.md). After the pending head's copies: the manifest would not list the repaired pieces. Before the manifest | Before the manifest. It can cost a replay but no reported step, since priority 1 precedes it |
+| Suspending a copy of lower priority | Resumable partial pieces, or cancellation | Cancellation. A receiver loses at most its 8 unfinished pieces |
+| The thread | Its own, or that of the control loop | The control loop's, so a decision never sees an older replication state than its observation. Each commit point waits for one pass |
+| The start of the proof | Automatic, or by a decision | The `Decommission` decision. Its fence would end a generation that is committing the steps of a fault |
+
+The machine decides deletions indirectly. A host deletes only after the confirmation of a head, and not up to the
+sequence that a request has told it to retain. A piece counts only if it was listed after that request.
+
+## Resignation
+
+A leaving coordinator counted cut-off hosts to guess whether one could succeed it. If none could, the leaving hosts
+[elected each other in turn](bug-leaving-coordinators-repeat-hand-over.md). An agent that cannot reach the coordinator
+now runs the election's reachability check, and stores the result under its lease. The coordinator resigns only to such
+a candidate, or to a connected agent with workers and no signal.
+
+## Measurements
+
+Real agents and etcd in network namespaces, on 5 cores of a shared machine, one run each. The notice is 30 s.
+
+| Case | 0.4.1 | State machine |
+|---|---|---|
+| 5 of 10 hosts leave, 0.31 GB per host, 100 Mbit/s | The model is lost | Resumes from the reported step, 36 s after the signal |
+
+## Wrong guesses
+
+- The [first design](hand-over.md#order) put the last commit first, because it replaces most of the copied files. That
+  holds only if it finishes.
+- Every goal first waited for the inventories of all connected hosts. The repair during the wait for an unreachable
+  member then never began: that member counts as connected until the wait ends.
+- "The copies of the stored commit have failed" did not imply that it was unprotected. A coordinator that could reach
+  no inventory published the pending head. That now requires the inventory of every remaining host.

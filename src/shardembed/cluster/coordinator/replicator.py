@@ -1,0 +1,160 @@
+"""Executes the commands of the replication state machine, each in its own thread."""
+
+import contextlib
+import queue
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future
+
+from shardembed.checkpoint.format.records import SHARED_ADDRESS, CommitHead, Inventory, StoredFile
+from shardembed.checkpoint.host import HostCheckpointer
+from shardembed.checkpoint.optional_store import OptionalStore
+from shardembed.checkpoint.reader import read_manifest
+from shardembed.checkpoint.redundancy.piece_copier import (
+    COPY_METHOD,
+    INVENTORY_METHOD,
+    CopyRequest,
+    CopyResult,
+)
+from shardembed.checkpoint.redundancy.remote import WRITE_TIMEOUT_SECONDS
+from shardembed.errors import PeerError, RecoverableError
+from shardembed.faults import reach_fault_point
+from shardembed.replication import commands, events
+from shardembed.replication.machine import apply_events
+from shardembed.replication.state import ReplicationState
+from shardembed.system.threads import start_thread
+from shardembed.transport.methods import call_method
+
+# A receiver ends its copies by itself if they stall.
+COPY_TIMEOUT_SECONDS = 1800
+
+
+class Replicator:
+    """One thread calls `advance`: periodically, and after each call of `on_event`.
+
+    `fence_generation` returns the stored head. It must not write once its argument is set.
+    """
+
+    def __init__(
+        self,
+        checkpointer: HostCheckpointer,
+        on_event: Callable[[], object],
+        fence_generation: Callable[[threading.Event], CommitHead | None] | None = None,
+    ) -> None:
+        self.state = ReplicationState()
+        self._checkpointer = checkpointer
+        self._reading_checkpointer = checkpointer  # Its reads of `commit.url` have a timeout.
+        self._on_event = on_event
+        self._fence_generation = fence_generation
+        self._fence_canceled = threading.Event()
+        self._replies: queue.SimpleQueue[Future[events.Event]] = queue.SimpleQueue()
+        self._repairs: dict[int, Future[tuple[StoredFile, ...]]] = {}  # By generation key.
+
+    def advance(self, event: events.Event, now: float) -> list[commands.Command]:
+        """Apply `event` and the queued replies. Return the commands that concern the caller."""
+        replies = [self._replies.get().result() for _ in range(self._replies.qsize())]
+        self.state, results = apply_events(self.state, [event, *replies], now)
+        return [command for command in results if not self._execute_command(command)]
+
+    def request_repair(self, request: events.RepairRequested) -> Future[tuple[StoredFile, ...]]:
+        """Call it from any thread. The result is never set if the generation ends first."""
+        result: Future[tuple[StoredFile, ...]] = Future()
+        self._repairs[request.generation_key] = result
+        self._start_call(lambda: request)
+        return result
+
+    def cancel_fence(self) -> None:
+        """Call it before a generation starts, which a delayed fence would end."""
+        self._fence_canceled.set()
+
+    def _execute_command(self, command: commands.Command) -> bool:
+        match command:
+            case commands.FenceGeneration(request_id):
+                self.cancel_fence()
+                canceled = self._fence_canceled = threading.Event()
+                self._start_call(lambda: self._call_fence(request_id, canceled))
+            case commands.FetchInventory():
+                self._start_call(lambda: self._fetch_inventory(command))
+            case commands.ReadManifest():
+                self._start_call(lambda: self._read_manifest(command))
+            case commands.CopyPieces():
+                self._start_call(lambda: self._copy_pieces(command))
+            case commands.StopCopies(address):
+                start_thread("replication", self._stop_copies, address)
+            case commands.CompleteRepair(request, files):
+                self._repairs.pop(request.generation_key).set_result(files)
+            case commands.RecordLocations(head, files):
+                self._checkpointer.tolerance_tracker.record_files(head, files, ())
+            case _:
+                return False
+        return True
+
+    def _start_call(self, function: Callable[[], events.Event]) -> None:
+        def queue_reply(reply: Future[events.Event]) -> None:
+            self._replies.put(reply)
+            self._on_event()
+
+        start_thread("replication", function).add_done_callback(queue_reply)
+
+    def _call_fence(self, request_id: int, canceled: threading.Event) -> events.GenerationFenced:
+        assert self._fence_generation
+        try:
+            reach_fault_point("cluster.decommission")
+            return events.GenerationFenced(request_id, self._fence_generation(canceled))
+        except RecoverableError as error:
+            return events.GenerationFenced(request_id, error_message=str(error))
+
+    def _fetch_inventory(self, command: commands.FetchInventory) -> events.InventoryReceived:
+        address, router = command.address, self._checkpointer.locations.router
+        try:
+            if address == SHARED_ADDRESS:
+                inventory = self._list_shared_store()
+            else:
+                arguments = (INVENTORY_METHOD, None, Inventory, WRITE_TIMEOUT_SECONDS)
+                inventory = call_method(router, address, *arguments)
+        except RecoverableError as error:
+            return events.InventoryReceived(command.request_id, address, error_message=str(error))
+        return events.InventoryReceived(command.request_id, address, inventory)
+
+    def _list_shared_store(self) -> Inventory:
+        assert self._checkpointer.locations.shared_store
+        timeout = events.STORAGE_TIMEOUT_COUNT * self.state.cluster.timeout_seconds
+        store = OptionalStore(self._checkpointer.locations.shared_store, timeout)
+        checkpointer = self._reading_checkpointer = self._checkpointer.replace_shared_store(store)
+        head, sizes = checkpointer.read_shared_head(), checkpointer.list_shared_files()
+        if store.error:
+            raise PeerError(f"cannot read commit.url: {store.error}")
+        return Inventory(
+            address=SHARED_ADDRESS,
+            instance_id="",
+            generation=-1,
+            head=head,
+            files=sizes,
+            corrupt_files=frozenset(),
+        )
+
+    def _read_manifest(self, command: commands.ReadManifest) -> events.ManifestRead:
+        head, reader = command.head, self._reading_checkpointer.create_reader()
+        try:
+            manifest = read_manifest(reader, head, command.located_file)
+        except RecoverableError as error:
+            return events.ManifestRead(head, error_message=str(error))
+        return events.ManifestRead(head, (head.manifest, *(s.file for s in manifest.segments)))
+
+    def _copy_pieces(self, command: commands.CopyPieces) -> events.CopyFinished:
+        request = command.request
+        try:
+            result = self._send_request(command.address, request)
+        except PeerError as error:
+            result = CopyResult(error_message=str(error))
+        if request.copies or request.rebuilds:
+            reach_fault_point("commit.pieces_copied", is_rebuild=bool(request.rebuilds))
+        return events.CopyFinished(command.request_id, command.address, result)
+
+    def _stop_copies(self, address: str) -> None:
+        with contextlib.suppress(PeerError):
+            self._send_request(address, CopyRequest([], [], None, 0))
+
+    def _send_request(self, address: str, request: CopyRequest) -> CopyResult:
+        router = self._checkpointer.locations.router
+        return call_method(router, address, COPY_METHOD, request, CopyResult, COPY_TIMEOUT_SECONDS)

@@ -1,0 +1,228 @@
+"""Chooses the next requests for one goal, from the inventories and the errors so far."""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Sequence
+from typing import NamedTuple
+
+from shardembed.checkpoint.assignment import PieceIndex
+from shardembed.checkpoint.format.ancestry import is_conflicting
+from shardembed.checkpoint.format.records import SHARED_ADDRESS, Inventory, StoredFile
+from shardembed.checkpoint.redundancy.copy_planning import CopyPlanner, get_piece_key
+from shardembed.checkpoint.redundancy.piece_copier import CopyRequest, PieceCopy
+from shardembed.replication.state import Goal, ReplicationState
+
+
+class CopyPlan(NamedTuple):
+    requests: dict[str, CopyRequest]  # By the address of the receiver.
+    is_feasible: bool = True  # Without `requests`, whether the goal is satisfied.
+
+
+def list_addresses(state: ReplicationState) -> list[str]:
+    """Return those of the connected agents, and that of `commit.url` if it is set."""
+    return [*state.cluster.hosts_by_address, *[SHARED_ADDRESS] * state.cluster.has_shared_storage]
+
+
+def list_inventories(state: ReplicationState) -> dict[str, Inventory]:
+    records = ((address, state.records.get(address)) for address in list_addresses(state))
+    return {address: each.inventory for address, each in records if each and each.inventory}
+
+
+def list_piece_keys(files: Iterable[StoredFile]) -> set[tuple[str, int]]:
+    return {get_piece_key(file, index) for file in files for index in range(len(file.pieces))}
+
+
+def select_avoided_addresses(state: ReplicationState, goal: Goal) -> set[str]:
+    """Return the hosts with blocked disks, unless no other can receive or a commit needs all."""
+    hosts = state.cluster.hosts_by_address
+    has_receiver = any(
+        (address in goal.addresses if goal.addresses else not host.is_leaving)
+        and not (host.is_disk_blocked or state.records[address].receiver_error)
+        for address, host in hosts.items()
+    )
+    if goal.repair or not has_receiver:
+        return set()
+    return {address for address, host in hosts.items() if host.is_disk_blocked}
+
+
+class PieceLocations:
+    """The intact pieces that `goal` can use, and the role of each location.
+
+    The pieces of `holders` count, and the other locations are only sources. `receivers` are the
+    holders that can store more.
+    """
+
+    def __init__(self, state: ReplicationState, goal: Goal) -> None:
+        hosts, records = state.cluster.hosts_by_address, state.records
+        addresses, avoided = set(goal.addresses), select_avoided_addresses(state, goal)
+        self.inventories = {
+            address: inventory
+            for address, inventory in list_inventories(state).items()
+            if address in addresses or not addresses
+            if not (records[address].source_error or is_conflicting(inventory.head, state.head))
+        }
+        self.listings = {address: dict(each.files) for address, each in self.inventories.items()}
+        for address, sizes in self.listings.items():
+            for piece in records[address].unreadable_pieces:
+                sizes.pop(piece.name, None)
+        self.holders = [
+            address
+            for address in self.inventories
+            if addresses
+            or address == SHARED_ADDRESS
+            or not (hosts[address].is_leaving or records[address].is_source_only)
+            if addresses or address not in avoided
+        ]
+        self.receivers = [
+            address
+            for address in self.holders
+            if not (address == SHARED_ADDRESS or records[address].receiver_error)
+            if address not in avoided
+        ]
+
+    def create_planner(
+        self, receivers: Sequence[str], holders: Collection[str] | None = None
+    ) -> CopyPlanner:
+        sources = self.listings.keys() - (self.holders if holders is None else holders)
+        domains = {address: each.failure_domain for address, each in self.inventories.items()}
+        return CopyPlanner(self.listings, sources, receivers, domains)
+
+    def are_readable(self, files: Sequence[StoredFile], holders: Collection[str]) -> bool:
+        return self.create_planner((), holders).protect_files(files, tolerates_loss=False)
+
+    def locate_files(self, files: Sequence[StoredFile]) -> tuple[StoredFile, ...]:
+        keys = list_piece_keys(files)  # A truncated piece has another size.
+        listings = ((a, dict(sizes.items() & keys)) for a, sizes in self.listings.items())
+        return tuple(map(PieceIndex(listings).locate_file, files))
+
+
+def has_remaining_head(state: ReplicationState, locations: PieceLocations) -> bool:
+    heads = (locations.inventories[address].head for address in locations.holders)
+    return state.head is None or state.head in heads
+
+
+def is_retained(state: ReplicationState, goal: Goal, files: Sequence[StoredFile]) -> bool:
+    """Return whether the holders have the head, and `files` in pieces that they do not delete."""
+    locations, sequence = PieceLocations(state, goal), get_sequence(goal)
+    holders = [
+        address
+        for address in locations.holders
+        if address == SHARED_ADDRESS or state.records[address].retained_sequence >= sequence
+    ]
+    return has_remaining_head(state, locations) and locations.are_readable(files, holders)
+
+
+def get_sequence(goal: Goal) -> int:
+    return goal.head.sequence if goal.head else 0
+
+
+def plan_copies(state: ReplicationState, goal: Goal, files: Sequence[StoredFile]) -> CopyPlan:
+    """Return the next round of requests for `goal`. Plan again after their replies.
+
+    Each reply adds a piece, or removes a piece, a source or a receiver, so the rounds end.
+    """
+    locations = PieceLocations(state, goal)
+    planner = locations.create_planner(select_receivers(state, goal, locations))
+    if goal.kind in ("verified", "repaired"):
+        checks = list_suspects(state, goal, locations, files)
+        if goal.kind == "verified":
+            verified = {p for record in state.records.values() for p in record.verified_pieces}
+            checks += planner.list_checks(files, verified)
+        if checks or goal.kind == "verified":
+            return CopyPlan(build_check_requests(goal, checks))
+    is_feasible = True
+    if goal.kind == "repaired":
+        planner = plan_repair(state, locations, files)
+    elif goal.kind == "all_pieces":
+        is_feasible = planner.protect_all_pieces(goal.min_sequence)
+        hosts = state.cluster.hosts_by_address
+        is_feasible &= all(a in locations.listings for a, host in hosts.items() if host.is_leaving)
+    else:
+        is_feasible = planner.protect_files(files, goal.kind == "tolerant")
+    requests = build_copy_requests(state, goal, locations, planner)
+    needs_running_copies, sequence = bool(requests) or not is_feasible, get_sequence(goal)
+    for address in locations.holders if goal.kind == "readable" else ():
+        needs_retention = state.records[address].retained_sequence < sequence
+        is_available = not (needs_running_copies and is_busy(state, goal, address))
+        if address != SHARED_ADDRESS and needs_retention and is_available:
+            requests.setdefault(address, CopyRequest([], [], None, sequence))
+    return CopyPlan(requests, is_feasible and has_remaining_head(state, locations))
+
+
+def is_busy(state: ReplicationState, goal: Goal, address: str) -> bool:
+    """Return whether a request to `address` would cancel one that also serves `goal`."""
+    running = state.records[address].running
+    return running is not None and running.goal == goal
+
+
+def select_receivers(state: ReplicationState, goal: Goal, locations: PieceLocations) -> list[str]:
+    hosts = state.cluster.hosts_by_address
+    idle = [address for address in locations.receivers if not is_busy(state, goal, address)]
+    fast = [a for a in idle if not (hosts[a].is_slow or state.records[a].is_slow)]
+    return fast if goal.is_urgent and fast else idle
+
+
+def plan_repair(
+    state: ReplicationState, locations: PieceLocations, files: Sequence[StoredFile]
+) -> CopyPlanner:
+    """Leaving hosts receive copies only if the others cannot give the loss tolerance."""
+    hosts, files = state.cluster.hosts_by_address, sorted(files, key=lambda f: -f.byte_count)
+    remaining = [address for address in locations.receivers if not hosts[address].is_leaving]
+    for receivers in (remaining, locations.receivers):
+        planner = locations.create_planner(receivers)
+        byte_counts = [planner.repair_file(file) for file in files]
+        if None not in byte_counts or receivers == locations.receivers:
+            break
+    return planner
+
+
+def list_suspects(
+    state: ReplicationState, goal: Goal, locations: PieceLocations, files: Sequence[StoredFile]
+) -> list[PieceCopy]:
+    """Return the holders' unverified pieces whose names were reported as corrupt on any host."""
+    names = set(goal.repair.corrupt_names if goal.repair else ())
+    for address, inventory in locations.inventories.items():
+        names.update(inventory.corrupt_files)
+        names.update(piece.name for piece in state.records[address].replaced_pieces)
+    keys = {key for key in list_piece_keys(files) if key[0] in names}
+    pieces = (
+        PieceCopy(name, size, address)
+        for address in locations.holders
+        if address != SHARED_ADDRESS
+        for name, size in sorted(locations.listings[address].items() & keys)
+    )
+    return [p for p in pieces if p not in state.records[p.source_address].verified_pieces]
+
+
+def build_check_requests(goal: Goal, pieces: Iterable[PieceCopy]) -> dict[str, CopyRequest]:
+    checks: defaultdict[str, list[PieceCopy]] = defaultdict(list)
+    for piece in dict.fromkeys(pieces):
+        checks[piece.source_address].append(piece)
+    return {
+        address: CopyRequest([], [], None, get_sequence(goal), each, goal.kind == "repaired")
+        for address, each in checks.items()
+    }
+
+
+def build_copy_requests(
+    state: ReplicationState, goal: Goal, locations: PieceLocations, planner: CopyPlanner
+) -> dict[str, CopyRequest]:
+    """If pieces must be rebuilt, only that is requested, and the next plan copies them.
+
+    Receivers store `state.head`, and never a head that has not passed its commit point.
+    """
+    rebuilds, sequence = planner.rebuilds, get_sequence(goal)
+    copies = {} if rebuilds else planner.copies
+    requests = {}
+    spreads_head = goal.kind != "readable" or not has_remaining_head(state, locations)
+    for address in locations.receivers:
+        head = None if locations.inventories[address].head == state.head else state.head
+        needs_head = head and spreads_head and not is_busy(state, goal, address)
+        if address in copies or address in rebuilds or needs_head:
+            requests[address] = CopyRequest(
+                copies.get(address, []),
+                rebuilds.get(address, []),
+                head,
+                sequence,
+                includes_leaving=goal.kind == "repaired",
+            )
+    return requests
