@@ -2,7 +2,6 @@
 
 import errno
 import random
-import re
 import socket
 import threading
 import time
@@ -23,13 +22,6 @@ CONNECTION_ERROR_NUMBERS = (
     errno.ENETUNREACH,
 )
 OUTAGE_HTTP_STATUSES = (408, 429, *range(500, 600))
-# Arrow reports the error type of the AWS SDK only in its message.
-S3_OUTAGE_PATTERN = re.compile(
-    r"AWS Error (NETWORK_CONNECTION|REQUEST_TIMEOUT|SLOW_DOWN|THROTTLING|SERVICE_UNAVAILABLE"
-    rf"|INTERNAL_FAILURE|UNKNOWN \(HTTP status ({'|'.join(map(str, OUTAGE_HTTP_STATUSES))})\))"
-)
-# Arrow reports these as network errors: curl cannot verify the certificate, or read the CA file.
-CERTIFICATE_ERROR_PATTERN = re.compile(r"curlCode: (60|77)\b")
 # These describe the state of one machine, not the job.
 RESOURCE_ERROR_NUMBERS = (
     errno.ENOSPC,
@@ -60,10 +52,6 @@ def is_outage(error: BaseException) -> bool:
         error_numbers += CONNECTION_ERROR_NUMBERS
     return any(
         getattr(cause, "errno", None) in error_numbers
-        or (
-            S3_OUTAGE_PATTERN.search(str(cause))
-            and not CERTIFICATE_ERROR_PATTERN.search(str(cause))
-        )
         for cause in iterate_causes(error)
         if isinstance(cause, OSError | RecoverableError)
     )

@@ -9,9 +9,8 @@ from shardembed.checkpoint.inspection import verify_commit
 from shardembed.checkpoint.object_store import ObjectStore, open_store
 from shardembed.checkpoint.reader import open_commit
 from shardembed.checkpoint.redundancy.retention import read_heads
-from shardembed.data.filesystem import resolve_filesystem
 from tests.support.checkpoints import CheckpointCluster, build_job, inject_faults, read_latest_head
-from tests.support.s3 import start_s3
+from tests.support.s3 import connect_arrow_client, start_s3
 
 
 @pytest.fixture(scope="module")
@@ -67,7 +66,7 @@ def test_deleted_object_is_rewritten(tmp_path, url):
 
 def test_head_that_is_deleted_while_it_is_read_is_absent(bucket_url):
     url = f"{bucket_url}/{secrets.token_hex(4)}"
-    filesystem, path = resolve_filesystem(url)
+    filesystem, path = connect_arrow_client(url)
 
     def open_and_delete(file_path):
         file = filesystem.open_input_file(file_path)
@@ -76,9 +75,10 @@ def test_head_that_is_deleted_while_it_is_read_is_absent(bucket_url):
 
     open_store(url).publish_file(name := "00000000-c000001-g1-head", bytes(100))
     proxy = types.SimpleNamespace(
-        open_input_file=open_and_delete, get_file_info=filesystem.get_file_info
+        type_name="gcs", open_input_file=open_and_delete, get_file_info=filesystem.get_file_info
     )
     assert read_heads(ObjectStore(proxy, path, url), {name: 100}, None) == []
+    assert read_heads(open_store(url), {name: 100}, None) == []
 
 
 def test_state_directory_is_verified_against_its_url(tmp_path):

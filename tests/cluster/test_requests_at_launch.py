@@ -7,13 +7,12 @@ import pyarrow.parquet as pq
 import pytest
 from pyarrow import fs
 
-from shardembed.data.filesystem import resolve_filesystem
 from shardembed.launcher.control import read_directory_status
 from tests.cluster.test_preemption import delete_disks, send_notice
 from tests.cluster.test_run_outcomes import fetch_phase, start_control_command
 from tests.cluster.test_storage_outages import wait_for_outage_report
 from tests.support.clusters import wait_until
-from tests.support.s3 import start_s3
+from tests.support.s3 import connect_arrow_client, start_s3
 from tests.support.s3_outage import start_outage_proxy
 
 CONTAINER_PREFIX = ("unshare", "--pid", "--fork", "--kill-child", "--mount-proc")
@@ -23,7 +22,7 @@ CONTAINER_PREFIX = ("unshare", "--pid", "--fork", "--kill-child", "--mount-proc"
 def remote_input(harness, tmp_path):
     harness.write_job(8)
     with start_s3(tmp_path / "s3") as bucket_url, start_outage_proxy() as outage:
-        filesystem, path = resolve_filesystem(url := f"{bucket_url}/train")
+        filesystem, path = connect_arrow_client(url := f"{bucket_url}/train")
         source = str(harness.job_path.parent / "train")
         fs.copy_files(source, path, destination_filesystem=filesystem)
         yield f"--set=data.train={url}", outage

@@ -6,11 +6,11 @@ import pytest
 from pyarrow import fs
 
 from shardembed.checkpoint.object_store import open_store
-from shardembed.data.filesystem import connect_s3, resolve_filesystem
 from shardembed.data.input_storage import create_handle
 from shardembed.export.directory import ExportDirectory
 from tests.support import s3, s3_outage
 from tests.support.clusters import wait_until
+from tests.support.s3 import connect_arrow_client
 
 CONTENT = b"content"
 REQUESTS = {
@@ -38,7 +38,6 @@ def keys_path(bucket_url, tmp_path, monkeypatch):
         monkeypatch.delenv(name, raising=False)
     monkeypatch.setenv("AWS_CONFIG_FILE", os.devnull)
     monkeypatch.setenv("AWS_SHARED_CREDENTIALS_FILE", str(path))
-    connect_s3.cache_clear()  # The proxy of an earlier test may have had the same port.
     return path
 
 
@@ -92,7 +91,7 @@ def test_working_keys_are_kept_while_the_file_is_edited(bucket_url, keys_path, e
 def test_job_continues_with_rotated_keys(harness, bucket_url, keys_path, expiry):
     harness.write_job(8)
     harness.add_step_barrier(4)
-    filesystem, path = resolve_filesystem(url := f"{bucket_url}/job")
+    filesystem, path = connect_arrow_client(url := f"{bucket_url}/job")
     source = str(harness.job_path.parent / "train")
     fs.copy_files(source, f"{path}/train", destination_filesystem=filesystem)
     options = (f"--set=data.train={url}/train", f"--set=commit.url={url}/commits")

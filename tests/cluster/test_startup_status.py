@@ -13,7 +13,6 @@ from shardembed.cluster.agent.startup_status import (
 )
 from shardembed.cluster.agent.state_directory import lock_directory
 from shardembed.cluster.common.job_metadata import JobMetadata
-from shardembed.data.filesystem import resolve_filesystem
 from shardembed.launcher.control import fetch_status, read_directory_status
 from shardembed.metadata.etcd import EtcdStore
 from shardembed.telemetry.monitoring import MonitoringServer
@@ -21,14 +20,14 @@ from shardembed.telemetry.status import JobStatus, read_latest_status, write_sta
 from tests.cluster.test_storage_outages import wait_for_outage_report
 from tests.support.clusters import JOB_ID, TOKEN, wait_until
 from tests.support.etcd import reserve_addresses
-from tests.support.s3 import start_s3
+from tests.support.s3 import connect_arrow_client, start_s3
 from tests.support.s3_outage import start_outage_proxy
 
 
 def test_status_names_an_input_outage_at_the_launch(harness, etcd, tmp_path):
     harness.write_job(8)
     with start_s3(tmp_path / "s3") as bucket_url, start_outage_proxy() as outage:
-        filesystem, path = resolve_filesystem(url := f"{bucket_url}/train")
+        filesystem, path = connect_arrow_client(url := f"{bucket_url}/train")
         source = str(harness.job_path.parent / "train")
         fs.copy_files(source, path, destination_filesystem=filesystem)
         outage.set()
@@ -58,7 +57,7 @@ def test_metrics_and_etcd_answer_during_an_outage_at_the_launch(harness, etcd, t
         start_outage_proxy() as outage,
         contextlib.closing(EtcdStore(etcd.urls)) as store,
     ):
-        filesystem, path = resolve_filesystem(url := f"{bucket_url}/train")
+        filesystem, path = connect_arrow_client(url := f"{bucket_url}/train")
         source = str(harness.job_path.parent / "train")
         fs.copy_files(source, path, destination_filesystem=filesystem)
         outage.set()

@@ -7,11 +7,10 @@ from pyarrow import fs
 
 from shardembed.cluster.coordinator.rules.idle import MAX_BLOCKED_ATTEMPT_COUNT
 from shardembed.config.loader import load_job
-from shardembed.data.filesystem import resolve_filesystem
 from shardembed.reference.trainer import run_reference
 from tests.support.clusters import wait_until
 from tests.support.jobs import allow_repeats
-from tests.support.s3 import start_s3
+from tests.support.s3 import connect_arrow_client, start_s3
 from tests.support.s3_outage import start_outage_proxy
 
 
@@ -40,7 +39,7 @@ def test_train_waits_for_the_end_of_an_outage(harness, bucket_url, outage, setti
     url = f"{bucket_url}/{setting}"
     overrides = [] if setting == "output" else [f"{setting}={url}"]
     if setting == "data.train":
-        filesystem, path = resolve_filesystem(url)
+        filesystem, path = connect_arrow_client(url)
         source = str(harness.job_path.parent / "train")
         fs.copy_files(source, path, destination_filesystem=filesystem)
     elif setting == "warm_start.path":

@@ -6,13 +6,12 @@ from pyarrow import fs
 
 from shardembed.config.loader import load_job
 from shardembed.data.files import InputUnavailableError
-from shardembed.data.filesystem import resolve_filesystem
 from shardembed.data.input_storage import create_handle
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
 from shardembed.errors import InvalidInputError
 from tests.support.jobs import write_job
-from tests.support.s3 import start_s3
+from tests.support.s3 import connect_arrow_client, start_s3
 from tests.support.samples import convert_to_lists, read_split
 
 
@@ -23,7 +22,7 @@ def test_s3_equals_local_files_and_an_outage_is_recoverable(tmp_path):
     (directory / "train/log.csv").write_text("label,dense_0,dense_1,item\n1,2,3,4\n")
     local_job = load_job(path, ["data.train=train"])
     with start_s3(tmp_path / "s3") as bucket_url:
-        filesystem, root = resolve_filesystem(f"{bucket_url}/day 1")
+        filesystem, root = connect_arrow_client(f"{bucket_url}/day 1")
         fs.copy_files(str(directory / "train"), root, destination_filesystem=filesystem)
         for pattern in ("day 1", "day 1/", "day*/*.*", ""):
             job = load_job(path, [f"data.train={bucket_url}/{pattern}"])
@@ -41,7 +40,7 @@ def test_page_decoder_reads_from_s3(tmp_path):
     with mock.patch("shardembed.data.page_decoder.MIN_ROW_COUNT", 10**9):
         expected = convert_to_lists(read_split(load_job(path)))
     with start_s3(tmp_path / "s3") as bucket_url:
-        filesystem, root = resolve_filesystem(f"{bucket_url}/train")
+        filesystem, root = connect_arrow_client(f"{bucket_url}/train")
         fs.copy_files(str(tmp_path / "job/train"), root, destination_filesystem=filesystem)
         job = load_job(path, [f"data.train={bucket_url}/train"])
         with mock.patch("shardembed.data.extents.InputReader.read_raw_rows", None):
@@ -51,7 +50,7 @@ def test_page_decoder_reads_from_s3(tmp_path):
 def test_keys_are_literal_and_tables_are_refused(tmp_path):
     path = write_job(tmp_path / "job", sample_counts=[20])
     with start_s3(tmp_path / "s3") as bucket_url:
-        filesystem, root = resolve_filesystem(f"{bucket_url}/table")
+        filesystem, root = connect_arrow_client(f"{bucket_url}/table")
         directory = f"{root}/data/time=10%3A00"
         fs.copy_files(str(tmp_path / "job/train"), directory, destination_filesystem=filesystem)
         job = load_job(path, [f"data.train={bucket_url}/table/data/time=10%3A00/*"])

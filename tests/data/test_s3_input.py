@@ -9,14 +9,14 @@ import pytest
 from shardembed.checkpoint.object_store import open_store
 from shardembed.data import page_decoder, parquet, text
 from shardembed.data.description import get_entry_key
+from shardembed.data.file_operations import read_file_range
 from shardembed.data.files import InputUnavailableError
+from shardembed.data.filesystem import resolve_filesystem
 from shardembed.data.listing import find_entries, list_dataset
 from shardembed.data.reader import iterate_batches
-from shardembed.data.s3_session import create_session
 from shardembed.data.sample_loader import SampleLoader
-from shardembed.errors import InvalidInputError, InvalidJobError
+from shardembed.errors import InvalidInputError
 from shardembed.export.directory import ExportDirectory
-from shardembed.export.writer import check_writable
 from shardembed.outages import is_outage
 from tests.support.numbered_input import create_item_job, encode_items
 from tests.support.samples import read_split
@@ -172,27 +172,21 @@ def test_failed_small_read_of_a_commit_or_an_export_is_classified(server, status
 
 
 @pytest.mark.parametrize(
-    ("name", "value"),
-    [
-        ("AWS_PROFILE", ""),
-        ("AWS_PROFILE", "absent"),
-        ("AWS_MAX_ATTEMPTS", ""),
-        ("AWS_CONFIG_FILE", "config"),
-    ],
+    ("offset", "byte_count"), [(0, None), (0, 8), (2, 3), (6, 5), (8, 1), (20, 1), (3, 0)]
 )
-def test_unusable_aws_setting_is_ignored(server, tmp_path, monkeypatch, name, value):
-    (tmp_path / "config").write_text("[default]\nregion = us-east-1\nregion = us-east-1\n")
-    monkeypatch.chdir(tmp_path)
-    monkeypatch.setenv(name, value)
-    server.objects["logs/a.parquet"] = encode_items([7])
-    assert read_items(tmp_path, "s3://bucket/logs") == [7]
+def test_range_of_an_object_equals_that_of_a_file(server, tmp_path, offset, byte_count):
+    server.objects["a"] = content = b"12345678"
+    (tmp_path / "a").write_bytes(content)
+    for url in ("s3://bucket/a", tmp_path / "a"):
+        actual = read_file_range(*resolve_filesystem(url), offset, byte_count)
+        assert actual == content[offset:][:byte_count]
 
 
-@pytest.mark.parametrize("profile", ["missing", ""])
-def test_unknown_profile_does_not_write_with_other_credentials(server, monkeypatch, profile):
-    monkeypatch.setenv("AWS_PROFILE", profile)
-    if profile:
-        with pytest.raises(InvalidJobError, match=r"not writable: .*profile \(missing\)"):
-            check_writable("s3://bucket/model", "output")
-    else:
-        assert create_session().get_credentials().method == "env"
+def test_truncated_file_of_an_export_is_an_outage(server):
+    def truncate_reply(reply):
+        reply.body = reply.body[:4]
+
+    server.objects["model/a"], server.alter_reply = b"12345678", truncate_reply
+    with pytest.raises(OSError, match="truncated") as error:
+        ExportDirectory("s3://bucket/model").read_file("a")
+    assert is_outage(error.value)

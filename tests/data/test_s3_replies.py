@@ -7,7 +7,7 @@ import threading
 
 import pytest
 
-from shardembed.data import s3_upload
+from shardembed.data.s3 import upload as s3_upload
 from shardembed.errors import InvalidJobError
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.writer import check_output

@@ -10,7 +10,7 @@ import threading
 import pytest
 
 from shardembed.checkpoint.object_store import open_store
-from shardembed.data import s3_upload
+from shardembed.data.s3 import upload as s3_upload
 from shardembed.errors import InvalidJobError
 from shardembed.export.directory import ExportDirectory
 from shardembed.outages import is_outage

@@ -5,7 +5,7 @@ import tracemalloc
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
-from shardembed.data import s3_upload
+from shardembed.data.s3 import upload as s3_upload
 from tests.support.clusters import wait_until
 
 PART_BYTES, UPLOAD_COUNT, PART_COUNT = 2**20, 4, 8
@@ -22,7 +22,7 @@ def test_slow_store_bounds_the_buffered_parts(monkeypatch):
         return {"ETag": "1"}
 
     def write_object(index):
-        with s3_upload.S3Upload(None, f"bucket/{index}") as upload:
+        with s3_upload.S3Upload(f"bucket/{index}") as upload:
             for part_index in range(PART_COUNT):
                 for _ in range(64):
                     upload.write(bytes([part_index]) * (PART_BYTES // 64))

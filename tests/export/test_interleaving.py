@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from shardembed.config.job import WarmStartConfig
 from shardembed.config.progress import TrainingProgress
-from shardembed.data import s3_upload
+from shardembed.data.s3 import upload as s3_upload
 from shardembed.export import attempts, publication, writer
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import ExportError

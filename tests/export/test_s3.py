@@ -5,8 +5,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from shardembed.config.job import WarmStartConfig
-from shardembed.data import s3_upload
-from shardembed.data.filesystem import resolve_filesystem
+from shardembed.data.s3 import upload as s3_upload
 from shardembed.errors import InvalidJobError, ShardembedError
 from shardembed.export.atomic_output import open_atomic_output
 from shardembed.export.directory import ExportDirectory
@@ -17,7 +16,7 @@ from shardembed.export.writer import check_output
 from shardembed.reference.trainer import ReferenceTrainer
 from tests.support.exports import run_command, write_sharded_export
 from tests.support.jobs import create_job
-from tests.support.s3 import start_s3
+from tests.support.s3 import connect_arrow_client, start_s3
 
 
 def test_export_replace_load_and_warm_start(tmp_path):
@@ -46,7 +45,7 @@ def test_export_replace_load_and_warm_start(tmp_path):
         assert ReferenceTrainer(warm_job).get_digest() == values.get_digest()
 
         run_command("predict", url, tmp_path / "eval", "--output", f"{bucket_url}/scores.parquet")
-        filesystem, path = resolve_filesystem(f"{bucket_url}/scores.parquet")
+        filesystem, path = connect_arrow_client(f"{bucket_url}/scores.parquet")
         scores = pq.read_table(path, filesystem=filesystem)["label_probability"]
         np.testing.assert_array_equal(scores, model.predict(pq.read_table(tmp_path / "eval")))
 

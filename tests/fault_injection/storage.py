@@ -12,11 +12,10 @@ from urllib.parse import urlsplit
 from pyarrow import fs
 
 from shardembed.config.loader import load_job
-from shardembed.data.filesystem import resolve_filesystem
 from shardembed.launcher.namespaces import NAMESPACE_DIRECTORY
 from shardembed.reference.trainer import run_reference
 from tests.fault_injection.workload import write_fault_job
-from tests.support.s3 import BUCKET
+from tests.support.s3 import BUCKET, connect_arrow_client
 from tests.support.s3_outage import ProxyHandler
 
 CLONE_NEWNET = 0x40000000
@@ -39,7 +38,7 @@ def get_storage_url(prefix):
 
 def upload_job(job_directory, options, exchange_bits):
     """Store the input and a warm start on S3, and return the overrides of the job file for them."""
-    filesystem, path = resolve_filesystem(get_storage_url(INPUT))
+    filesystem, path = connect_arrow_client(get_storage_url(INPUT))
     fs.copy_files(str(job_directory), path, destination_filesystem=filesystem)
     previous_options = options | {"data_seed": 1}
     previous_path = write_fault_job(job_directory / "previous", previous_options, exchange_bits)

@@ -146,7 +146,7 @@ def run_action(action, released_path, context):
     elif action == "fill_disk":
         raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
     elif action == "reply_503":
-        raise OSError("AWS Error UNKNOWN (HTTP status 503) during HeadObject operation")
+        raise OSError(errno.EIO, "AWS Error: status 503 of the HeadObject operation")
     elif action == "use_large_cluster_paths":
         from shardembed.cluster.coordinator import plan_search, responses
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import shutil
 import subprocess
 import tempfile
@@ -29,6 +30,13 @@ def find_weed():
     if path := shutil.which("weed") or shutil.which("weed", path=tools_directory):
         return path
     pytest.skip("SeaweedFS is not installed; scripts/test.sh installs it with micromamba")
+
+
+def connect_arrow_client(url):
+    """Return a client that shares no code with the product's, and the path of `url`."""
+    endpoint = os.environ.get("AWS_ENDPOINT_URL_S3") or os.environ["AWS_ENDPOINT_URL"]
+    filesystem = pyarrow.fs.S3FileSystem(region=REGION, endpoint_override=endpoint)
+    return filesystem, url.removeprefix("s3://")
 
 
 def wait_until_writable(process, endpoint, log_path):

@@ -4,7 +4,6 @@ import contextlib
 from pathlib import Path
 
 import pyarrow
-import pyarrow as pa
 import pyarrow.fs
 
 from shardembed.checkpoint.directory import CommitDirectory
@@ -13,8 +12,7 @@ from shardembed.checkpoint.files import Bytes, ManagedFileStore
 from shardembed.data.file_operations import (
     delete_if_exists,
     list_file_sizes,
-    read_file_info,
-    read_from_file,
+    read_file_range,
     write_with_backpressure,
 )
 from shardembed.data.filesystem import resolve_filesystem
@@ -48,12 +46,10 @@ class ObjectWriter:
 class S3ObjectWriter:
     """A new S3 object. A host's segment can exceed the size limit of Arrow's stream."""
 
-    def __init__(self, filesystem: pyarrow.fs.S3FileSystem, path: str) -> None:
-        from shardembed.data.s3_upload import S3Upload  # boto3 is slow to import.
-
+    def __init__(self, filesystem: pyarrow.fs.FileSystem, path: str) -> None:
         reach_fault_point("commit.create", path=Path(path))
         self._path = path
-        self._upload = S3Upload(filesystem, path)
+        self._upload = filesystem.start_upload(path)
 
     def append(self, content: Bytes) -> None:
         reach_fault_point("commit.write", path=Path(self._path))
@@ -86,29 +82,19 @@ class ObjectStore:
 
     def read_range(self, name: str, offset: int, byte_count: int) -> memoryview:
         reach_fault_point("commit.read", path=Path(self._path, name))
-
-        def read_buffer(file: pa.NativeFile) -> memoryview:
-            if offset + byte_count > (size := file.size()):
-                url = f"{self.location}/{name}"
-                raise CorruptFileError(f"{url} has {size} bytes, not {offset + byte_count}")
-            file.seek(offset)
-            try:
-                return memoryview(file.read_buffer(byte_count)).cast("B")
-            except OSError as error:
-                # Arrow raises FileNotFoundError only if the object is missing when it is opened.
-                # The type of a later error depends on whether the reply fits into the buffer.
-                info = read_file_info(self._filesystem, f"{self._path}/{name}")
-                if info.type == pyarrow.fs.FileType.NotFound:
-                    raise FileNotFoundError(f"{self.location}/{name} was deleted") from error
-                raise
-
-        return read_from_file(self._filesystem, f"{self._path}/{name}", read_buffer)
+        content = read_file_range(self._filesystem, f"{self._path}/{name}", offset, byte_count)
+        if len(content) < byte_count:
+            size = self._filesystem.get_file_info(f"{self._path}/{name}").size
+            raise CorruptFileError(
+                f"{self.location}/{name} has {size} bytes, not {offset + byte_count}"
+            )
+        return content
 
     def list_files(self) -> dict[str, int]:
         return list_file_sizes(self._filesystem, self._path)
 
     def get_modification_time(self, name: str) -> float | None:
-        modification_time = read_file_info(self._filesystem, f"{self._path}/{name}").mtime
+        modification_time = self._filesystem.get_file_info(f"{self._path}/{name}").mtime
         return modification_time.timestamp() if modification_time else None
 
     def delete_file(self, name: str) -> None:

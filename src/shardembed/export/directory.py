@@ -15,9 +15,7 @@ from shardembed.data.file_operations import (
     delete_if_exists,
     list_file_infos,
     list_file_sizes,
-    move_file,
-    read_file_info,
-    read_from_file,
+    read_file_range,
     write_with_backpressure,
 )
 from shardembed.data.filesystem import resolve_filesystem
@@ -56,7 +54,7 @@ class ExportDirectory:
         self.url = os.fspath(url).rstrip("/") or "/"
         self.filesystem, self.path = resolve_filesystem(self.url)
         self.is_local = isinstance(self.filesystem, pyarrow.fs.LocalFileSystem)
-        self.is_s3 = isinstance(self.filesystem, pyarrow.fs.S3FileSystem)
+        self.is_s3 = self.filesystem.type_name == "s3"
 
     def get_path(self, name: str) -> str:
         return f"{self.path}/{name}"
@@ -90,19 +88,19 @@ class ExportDirectory:
 
     def replace_object(self, name: str, content: bytes, expected_content: bytes | None) -> bool:
         """Write the S3 object only if it has `expected_content`, or for None if it is absent."""
-        from shardembed.data.s3_upload import swap_object  # boto3 is slow to import.
+        from shardembed.data.s3.upload import swap_object  # boto3 is slow to import.
 
         reach_fault_point("export.rename", file_name=name)
-        return swap_object(self.filesystem, self.get_path(name), content, expected_content)
+        return swap_object(self.get_path(name), content, expected_content)
 
     def check_conditional_writes(self) -> None:
         """Raise OSError if this is an S3-compatible store on which `replace_object` is unsafe."""
         if not self.is_s3:
             return
-        from shardembed.data.s3_upload import has_conditional_writes
+        from shardembed.data.s3.upload import has_conditional_writes
 
         name = get_file_name(secrets.token_hex(8), "probe.pending")
-        is_supported = has_conditional_writes(self.filesystem, self.get_path(name))
+        is_supported = has_conditional_writes(self.get_path(name))
         self.delete(name)
         if not is_supported:
             raise OSError(
@@ -118,7 +116,7 @@ class ExportDirectory:
 
     def rename(self, source_name: str, target_name: str) -> None:
         reach_fault_point("export.rename", file_name=source_name)
-        move_file(self.filesystem, self.get_path(source_name), self.get_path(target_name))
+        self.filesystem.move(self.get_path(source_name), self.get_path(target_name))
         self.sync()
 
     def delete(self, name: str) -> None:
@@ -135,10 +133,10 @@ class ExportDirectory:
         return {each.base_name: (each.mtime_ns or 0) / 1e9 for each in entries}
 
     def has_file(self, name: str) -> bool:
-        return read_file_info(self.filesystem, self.get_path(name)).is_file
+        return self.filesystem.get_file_info(self.get_path(name)).is_file
 
     def read_file(self, name: str) -> bytes:
-        return read_from_file(self.filesystem, self.get_path(name), lambda file: file.read())
+        return bytes(read_file_range(self.filesystem, self.get_path(name)))
 
     def read_file_if_exists(self, name: str) -> bytes | None:
         try:
@@ -186,13 +184,8 @@ class ExportDirectory:
 
     def read_verified(self, name: str, offset: int, byte_count: int, checksum: str) -> memoryview:
         """Read a range. Raise InvalidExportError unless it has `checksum`."""
-
-        def read_range(file: pyarrow.NativeFile) -> memoryview:
-            file.seek(offset)
-            return memoryview(file.read_buffer(byte_count))
-
         try:
-            content = read_from_file(self.filesystem, self.get_path(name), read_range)
+            content = read_file_range(self.filesystem, self.get_path(name), offset, byte_count)
         except (OSError, pyarrow.ArrowInvalid) as error:
             raise InvalidExportError(f"cannot read {self.get_url(name)}: {error}") from error
         if (actual := compute_checksum(content)) != checksum:

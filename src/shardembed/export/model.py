@@ -10,12 +10,11 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 import msgspec
 import numpy as np
-import pyarrow.fs
 from numpy.typing import NDArray
 
 from shardembed.config.suggestions import suggest_name
 from shardembed.data.batch import SampleBatch, slice_batch
-from shardembed.data.filesystem import call_with_current_keys
+from shardembed.data.file_operations import download_file
 from shardembed.data.ids import log_unseen_ids
 from shardembed.data.interleaving import predict_interleaved
 from shardembed.errors import InvalidInputError, InvalidJobError
@@ -303,17 +302,10 @@ def check_same_tensors(stored: DenseLayout, current: DenseLayout) -> None:
 
 
 def download_weights(source: ExportDirectory, index: ExportIndex, path: str) -> None:
-    def copy_file(name: str, client: pyarrow.fs.FileSystem) -> None:
-        with (
-            client.open_input_stream(source.get_path(name)) as stream,
-            pyarrow.fs.LocalFileSystem().open_output_stream(f"{path}/{name}") as output,
-        ):
-            output.upload(stream, buffer_size=2**24)
+    def download_part(name: str) -> None:
+        download_file(source.filesystem, source.get_path(name), f"{path}/{name}")
 
-    def download_file(name: str) -> None:
-        call_with_current_keys(source.filesystem, partial(copy_file, name))
-
-    list(map_lazily(download_file, [part.weight_file.name for part in index.parts]))
+    list(map_lazily(download_part, [part.weight_file.name for part in index.parts]))
 
 
 @contextlib.contextmanager

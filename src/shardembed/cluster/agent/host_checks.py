@@ -26,7 +26,7 @@ from shardembed.cluster.common.messages import (
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_text
 from shardembed.data.extents import InputReader
-from shardembed.data.file_operations import read_from_file
+from shardembed.data.file_operations import read_file_range
 from shardembed.data.filesystem import resolve_filesystem
 from shardembed.data.input_storage import create_handle
 from shardembed.data.listing import Listing, get_file_url, get_patterns
@@ -82,7 +82,7 @@ class PeriodicCheck:
 def read_file_prefixes(*urls: str) -> None:
     for url in urls:
         filesystem, path = resolve_filesystem(url)
-        read_from_file(filesystem, path, lambda file: file.read(TRANSFER_BYTES))
+        read_file_range(filesystem, path, 0, TRANSFER_BYTES)
 
 
 def read_index_prefix(export_url: str) -> None:

@@ -4,7 +4,6 @@ import contextlib
 import os
 from collections.abc import Iterator
 
-from shardembed.data.file_operations import read_file_info
 from shardembed.export.attempts import has_attempt
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.file_names import get_file_name
@@ -27,7 +26,7 @@ class OutputChecks:
     def check_access(self) -> None:
         """Readers list the output, so it gets a file only after a failure, until one is written."""
         directory = ExportDirectory(self._url)
-        read_file_info(directory.filesystem, directory.path)
+        directory.filesystem.get_file_info(directory.path)
         if directory.is_local and not os.access(directory.path, os.W_OK):
             raise OSError(f"{directory.path} is missing or read-only")
         if self.failed_generation and self.location_id:  # Training does not need the output.

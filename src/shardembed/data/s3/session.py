@@ -1,7 +1,6 @@
-"""The settings and credentials of boto3. Reads treat them as tolerantly as Arrow's client."""
+"""The settings and credentials of boto3."""
 
 import contextlib
-import logging
 import os
 from typing import Any
 
@@ -9,10 +8,6 @@ import boto3
 import botocore.exceptions
 import botocore.session
 
-# In the form of `Session.SESSION_VARIABLES`: key in the file, variables, default, conversion.
-NO_FILE = (None, None, os.devnull, None)
-WITHOUT_CONFIG_FILE = {"config_file": NO_FILE}
-WITHOUT_PROFILES = {"config_file": NO_FILE, "credentials_file": NO_FILE, "profile": (None,) * 4}
 # The sources of credentials that boto3 reads only once.
 FILE_METHODS = ("shared-credentials-file", "config-file")
 ROLE_METHOD = "assume-role"
@@ -32,21 +27,8 @@ def remove_empty_variables() -> dict[str, Any]:
 
 
 def create_session() -> boto3.Session:
-    """An unknown profile or an invalid file raises BotoCoreError, so no other identity writes."""
+    """An unknown profile or an invalid file raises BotoCoreError, and selects no other store."""
     return boto3.Session(botocore_session=botocore.session.Session(remove_empty_variables()))
-
-
-def create_reading_session() -> boto3.Session:
-    """An unknown profile or an invalid file leaves the other sources of credentials in effect."""
-    for overrides in ({}, WITHOUT_CONFIG_FILE, WITHOUT_PROFILES):
-        session = botocore.session.Session(remove_empty_variables() | overrides)
-        try:
-            session.get_scoped_config()
-            break
-        except (botocore.exceptions.ProfileNotFound, botocore.exceptions.ConfigParseError) as error:
-            if not overrides:
-                logging.getLogger("shardembed").warning("%s. S3 is read without it.", error)
-    return boto3.Session(botocore_session=session)
 
 
 def register_source_key_reload(credentials: Any) -> None:

@@ -6,28 +6,18 @@ Each of its deletions also writes the key of the directory, beyond the rate limi
 
 import base64
 import contextlib
-import errno
-import functools
 import hashlib
 import io
-import os
 import secrets
 import threading
-from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
 import botocore.config
 import botocore.exceptions
-from pyarrow import fs
 
-from shardembed.data.filesystem import (
-    S3_CONNECT_TIMEOUT_SECONDS,
-    S3_REQUEST_TIMEOUT_SECONDS,
-    get_s3_endpoint,
-)
-from shardembed.data.s3_session import create_session, register_key_reload
-from shardembed.outages import OUTAGE_HTTP_STATUSES, is_outage
+from shardembed.data.s3.client import get_client, split_path, translate_client_errors
+from shardembed.outages import is_outage
 
 MIN_PART_BYTES = 10 * 2**20
 MAX_PART_BYTES = 5 * 2**30
@@ -47,34 +37,6 @@ def get_part_size(part_index: int) -> int:
     return min(MIN_PART_BYTES << doubling_count, MAX_PART_BYTES)
 
 
-@functools.cache
-def create_client(region: str, aws_environment: frozenset[tuple[str, str]], is_brief: bool) -> Any:
-    """`aws_environment` is only a cache key: boto3 reads the credentials and the CA itself."""
-    config = botocore.config.Config(
-        connect_timeout=S3_CONNECT_TIMEOUT_SECONDS,
-        read_timeout=S3_CONNECT_TIMEOUT_SECONDS if is_brief else S3_REQUEST_TIMEOUT_SECONDS,
-        retries={"mode": "standard"} | ({"total_max_attempts": 1} if is_brief else {}),
-        request_checksum_calculation="when_required",
-    )
-    try:
-        session = create_session()
-        client = session.client("s3", region, endpoint_url=get_s3_endpoint(), config=config)
-    except ValueError as error:  # The endpoint is not a valid URL.
-        raise OSError(str(error)) from error
-    return register_key_reload(session, client)
-
-
-def get_client(filesystem: fs.S3FileSystem, is_brief: bool = False) -> Any:
-    """With `is_brief`, a request is sent once and has a short timeout."""
-    environment = frozenset(item for item in os.environ.items() if item[0].startswith("AWS_"))
-    return create_client(filesystem.region, environment, is_brief)
-
-
-def split_path(path: str) -> dict[str, str]:
-    bucket, _, key = path.partition("/")
-    return {"Bucket": bucket, "Key": key}
-
-
 def describe_body(content: bytes) -> dict[str, Any]:
     """Content-MD5 is the checksum that all S3-compatible stores accept."""
     digest = hashlib.md5(content, usedforsecurity=False).digest()
@@ -82,38 +44,16 @@ def describe_body(content: bytes) -> dict[str, Any]:
     return {"Body": io.BytesIO(content), "ContentMD5": base64.b64encode(digest).decode()}
 
 
-@contextlib.contextmanager
-def translate_client_errors() -> Iterator[None]:
-    """Raise OSError. A transient failure has the error number EIO, which `is_outage` accepts.
-
-    Its message begins like those of Arrow, so one search of the logs finds every outage.
-    """
-    try:
-        yield
-    except (botocore.exceptions.ConnectionError, botocore.exceptions.HTTPClientError) as error:
-        if "CERTIFICATE_VERIFY_FAILED" in str(error):
-            raise OSError(f"{error}. Set AWS_CA_BUNDLE for a private CA") from error
-        raise OSError(errno.EIO, f"AWS Error: {error}") from error
-    except botocore.exceptions.ClientError as error:
-        if error.response["Error"].get("Code") == "NoSuchKey":
-            raise FileNotFoundError(str(error)) from error
-        status = error.response["ResponseMetadata"]["HTTPStatusCode"]
-        is_timeout = error.response["Error"].get("Code") == "RequestTimeout"
-        if status in OUTAGE_HTTP_STATUSES or is_timeout:
-            raise OSError(errno.EIO, f"AWS Error: {error}") from error
-        raise OSError(str(error)) from error
-    except botocore.exceptions.BotoCoreError as error:
-        raise OSError(str(error)) from error
+@translate_client_errors()
+def delete_object(path: str) -> None:
+    client = get_client()
+    with contextlib.suppress(client.exceptions.NoSuchKey):  # Only some stores report it.
+        client.delete_object(**split_path(path))
 
 
 @translate_client_errors()
-def delete_object(filesystem: fs.S3FileSystem, path: str) -> None:
-    get_client(filesystem).delete_object(**split_path(path))
-
-
-@translate_client_errors()
-def copy_object(filesystem: fs.S3FileSystem, source_path: str, target_path: str) -> None:
-    get_client(filesystem).copy_object(
+def copy_object(source_path: str, target_path: str) -> None:
+    get_client().copy_object(
         **split_path(target_path), CopySource=split_path(source_path), ChecksumAlgorithm="CRC32"
     )
 
@@ -132,14 +72,12 @@ def put_object_if(client: Any, path: str, content: bytes, etag: str | None) -> b
 
 
 @translate_client_errors()
-def swap_object(
-    filesystem: fs.S3FileSystem, path: str, content: bytes, expected_content: bytes | None
-) -> bool:
+def swap_object(path: str, content: bytes, expected_content: bytes | None) -> bool:
     """Write the object only if it has `expected_content`, or for None if it is absent.
 
     The result is also False if the write was applied, but repeated because its reply was lost.
     """
-    client, etag = get_client(filesystem), None
+    client, etag = get_client(), None
     if expected_content is not None:
         try:
             reply = client.get_object(**split_path(path))
@@ -152,9 +90,9 @@ def swap_object(
 
 
 @translate_client_errors()
-def has_conditional_writes(filesystem: fs.S3FileSystem, probe_path: str) -> bool:
+def has_conditional_writes(probe_path: str) -> bool:
     """Some S3-compatible stores ignore the conditions. This creates the object `probe_path`."""
-    client = get_client(filesystem)
+    client = get_client()
     try:
         put_object_if(client, probe_path, b"", None)
         return not put_object_if(client, probe_path, b"", f'"{"0" * 32}"')
@@ -171,19 +109,18 @@ class S3Upload(io.RawIOBase):
     one part, and `getvalue` passes that on without a copy.
     """
 
-    def __init__(self, filesystem: fs.S3FileSystem, path: str) -> None:
-        self._filesystem = filesystem
+    def __init__(self, path: str) -> None:
         self._target = split_path(path)
         self._token = secrets.token_hex(8)
         self._buffer = io.BytesIO()
         self._parts: list[Future[dict[str, Any]]] = []
         self._executor = ThreadPoolExecutor(UPLOAD_THREAD_COUNT)
         with translate_client_errors():
-            self._client = get_client(filesystem)
+            self._client = get_client()
 
     def __exit__(self, error_type: object, error: BaseException | None, traceback: object) -> None:
         if error and is_outage(error):  # Retries of the abort would delay the report of `error`.
-            self._client = get_client(self._filesystem, is_brief=True)
+            self._client = get_client(is_brief=True)
         self.close()
 
     def writable(self) -> bool:
