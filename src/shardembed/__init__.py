@@ -6,7 +6,6 @@ Each function imports its dependencies when it is called, so importing the packa
 import os
 import time
 from collections.abc import Sequence
-from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
@@ -43,6 +42,7 @@ def train(
     the quality gate raises `QualityGateError`, which has the `summary`.
     """
     from shardembed.config.error_redaction import redact_exceptions
+    from shardembed.config.urls import check_location, parse_local_path
     from shardembed.errors import QualityGateError
     from shardembed.launcher.local_cluster import LocalCluster, run_local_cluster
 
@@ -50,8 +50,8 @@ def train(
     cluster = LocalCluster(
         host_count=hosts,
         worker_count=workers_per_host,
-        state_directory=Path(state_dir),
-        output=None if output is None else os.fspath(output),
+        state_directory=parse_local_path(os.fspath(state_dir)),
+        output=None if output is None else check_location(os.fspath(output)),
     )
     with redact_exceptions():
         outcome = run_local_cluster(job, cluster)

@@ -1,4 +1,5 @@
 import contextlib
+import shutil
 import subprocess
 
 import httpx
@@ -86,15 +87,58 @@ def test_authentication_with_a_role_for_one_prefix(tmp_path):
                 store.get("/jobs/a")
 
 
-def test_mutual_tls(tmp_path):
-    certificate, key = str(tmp_path / "certificate.pem"), str(tmp_path / "key.pem")
+def create_certificate(directory, url):
+    """The certificate is its own authority."""
+    directory.mkdir()
+    certificate, key = str(directory / "certificate.pem"), str(directory / "key.pem")
+    command = "openssl req -x509 -nodes -newkey rsa:2048 -subj /CN=test -addext"
+    name = f"subjectAltName=IP:{httpx.URL(url).host}"
+    subprocess.run([*command.split(), name, "-out", certificate, "-keyout", key], check=True)
+    return certificate, key
+
+
+def start_tls_member(cluster, certificate, key):
+    options = [f"--cert-file={certificate}", f"--key-file={key}", "--client-cert-auth"]
+    cluster.start_member(0, [*options, f"--trusted-ca-file={certificate}"])
+
+
+def test_renewed_tls_files_are_used(tmp_path):
     with contextlib.closing(EtcdCluster(tmp_path, 1)) as cluster:
         cluster.urls = [cluster.urls[0].replace("http", "https")]
-        command = "openssl req -x509 -nodes -newkey rsa:2048 -subj /CN=test -addext"
-        name = f"subjectAltName=IP:{httpx.URL(cluster.urls[0]).host}"
-        subprocess.run([*command.split(), name, "-out", certificate, "-keyout", key], check=True)
-        options = [f"--cert-file={certificate}", f"--key-file={key}", "--client-cert-auth"]
-        cluster.start_member(0, [*options, f"--trusted-ca-file={certificate}"])
+        certificate, key = create_certificate(tmp_path / "client", cluster.urls[0])
+        new_certificate, new_key = create_certificate(tmp_path / "new", cluster.urls[0])
+        start_tls_member(cluster, certificate, key)
+        with open_store(cluster.urls, tls=EtcdTls(certificate, certificate, key)) as store:
+            assert store.transact({"key": store.get("key") or 0}, {"key": b"value"})
+            cluster.kill_member(0)
+            start_tls_member(cluster, new_certificate, new_key)
+            new_tls = EtcdTls(new_certificate, new_certificate, new_key)
+            with open_store(cluster.urls, tls=new_tls) as new_store:
+                assert new_store.get("key")
+            shutil.copy(new_key, key)  # It does not match the old certificate.
+            with pytest.MonkeyPatch.context() as monkeypatch:
+                monkeypatch.setattr(store._gateway, "_timeout", 1)
+                with pytest.raises(MetadataUnavailableError):
+                    store.get("key")
+            shutil.copy(new_certificate, certificate)
+            assert store.get("key").value == b"value"
+
+
+def test_disabled_gateway_is_named(tmp_path):
+    with contextlib.closing(EtcdCluster(tmp_path, 1)) as cluster:
+        cluster.start_member(0, ["--enable-grpc-gateway=false"])
+        with (
+            open_store(cluster.urls) as store,
+            pytest.raises(InvalidJobError, match="enable-grpc-gateway"),
+        ):
+            store.get("key")
+
+
+def test_mutual_tls(tmp_path):
+    with contextlib.closing(EtcdCluster(tmp_path, 1)) as cluster:
+        cluster.urls = [cluster.urls[0].replace("http", "https")]
+        certificate, key = create_certificate(tmp_path / "tls", cluster.urls[0])
+        start_tls_member(cluster, certificate, key)
         with open_store(cluster.urls, tls=EtcdTls(certificate, certificate, key)) as store:
             assert store.transact({"key": store.get("key") or 0}, {"key": b"value"})
         with open_store(cluster.urls) as store, pytest.raises(InvalidJobError, match="certificate"):
@@ -113,6 +157,7 @@ def test_mutual_tls(tmp_path):
         ([""], None),
         (["ftp://127.0.0.1:1"], None),
         (["127.0.0.1:port"], None),
+        *(([url], None) for url in ("s3://", "http://a..b:1", "127.0.0.1:99999", "a/\udcff")),
         (["http://127.0.0.1:1"], EtcdTls("ca.pem")),
         (["https://127.0.0.1:1"], EtcdTls("missing.pem")),
     ],

@@ -32,6 +32,7 @@ from shardembed.cluster.common.settings import (
     AgentSettings,
     Timeouts,
 )
+from shardembed.config.urls import parse_local_path
 from shardembed.errors import InvalidJobError, ShardembedError
 from shardembed.telemetry.outcome import RESUME_ADVICE
 
@@ -48,7 +49,13 @@ def run_agent(
     ],
     min_hosts: Annotated[int, typer.Option(min=1, help="The hosts that the first start needs.")],
     state_directory: Annotated[
-        Path, typer.Option("--state-dir", metavar="DIR", help="Holds this host's commit files.")
+        Path,
+        typer.Option(
+            "--state-dir",
+            metavar="DIR",
+            parser=parse_local_path,
+            help="Holds this host's commit files.",
+        ),
     ],
     output: OutputOption = None,
     overrides: OverridesOption = None,

@@ -67,7 +67,7 @@ def open_etcd(
     user: str | None,
 ) -> "MetadataStore":
     from shardembed.metadata.etcd import EtcdStore
-    from shardembed.metadata.etcd_gateway import EtcdTls
+    from shardembed.metadata.etcd_tls import EtcdTls
 
     if user and ETCD_PASSWORD_VARIABLE not in os.environ:
         raise InvalidJobError(f"--etcd-user needs the variable {ETCD_PASSWORD_VARIABLE}.")

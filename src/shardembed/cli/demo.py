@@ -11,13 +11,18 @@ import typer
 from shardembed.cli.console import error_console
 from shardembed.cli.options import HostsOption, OverridesOption, WorkersPerHostOption
 from shardembed.cli.train import report_outcome
+from shardembed.config.urls import parse_local_path
 from shardembed.errors import InvalidJobError
 
 
 def run_demo(
     directory: Annotated[
         Path | None,
-        typer.Option(help="Keep the data, state and model here. Default: a temporary directory."),
+        typer.Option(
+            metavar="DIR",
+            parser=parse_local_path,
+            help="Keep the data, state and model here. Default: a temporary directory.",
+        ),
     ] = None,
     hosts: HostsOption = 2,
     workers_per_host: WorkersPerHostOption = 1,

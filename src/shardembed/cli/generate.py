@@ -6,6 +6,7 @@ from typing import Annotated, Any
 import typer
 
 from shardembed.cli.console import error_console
+from shardembed.config.urls import parse_local_path
 
 
 def create_size_option(description: str) -> Any:
@@ -20,7 +21,9 @@ def run_generate(
             "or demo."
         ),
     ],
-    output_directory: Annotated[Path, typer.Argument(help="Receives train/, eval/ and job.toml.")],
+    output_directory: Annotated[
+        Path, typer.Argument(parser=parse_local_path, help="Receives train/, eval/ and job.toml.")
+    ],
     rows: Annotated[int | None, create_size_option("Rows in all tables together.")] = None,
     files: Annotated[int | None, create_size_option("The number of training files.")] = None,
     samples_per_file: Annotated[int | None, create_size_option("Samples in each file.")] = None,

@@ -5,6 +5,8 @@ from typing import Annotated
 
 import typer
 
+from shardembed.config.urls import check_location
+
 JobArgument = Annotated[Path, typer.Argument(metavar="JOB", help="The TOML job file.")]
 OverridesOption = Annotated[
     list[str] | None,
@@ -13,7 +15,10 @@ OverridesOption = Annotated[
     ),
 ]
 OutputOption = Annotated[
-    str | None, typer.Option(metavar="DIR", help="The directory or URL of the exported model.")
+    str | None,
+    typer.Option(
+        metavar="DIR", parser=check_location, help="The directory or URL of the exported model."
+    ),
 ]
 HostsOption = Annotated[int, typer.Option(min=1, help="The number of hosts.")]
 WorkersPerHostOption = Annotated[int, typer.Option(min=1, help="Worker processes on each host.")]

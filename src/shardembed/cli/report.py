@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from shardembed.cli.console import output_console
+from shardembed.config.urls import parse_local_path
 from shardembed.errors import InvalidInputError
 
 
@@ -17,9 +18,9 @@ def run_report(
             help="State directories of `train` or of agents, or their event files.",
         ),
     ],
-    output: Annotated[Path, typer.Option(metavar="FILE", help="The HTML file to write.")] = Path(
-        "report.html"
-    ),
+    output: Annotated[
+        Path, typer.Option(metavar="FILE", parser=parse_local_path, help="The HTML file to write.")
+    ] = Path("report.html"),
 ) -> None:
     """Write an HTML page with a job's loss, throughput, host balance, commits and recoveries.
 

@@ -23,6 +23,7 @@ from shardembed.cli.options import (
     WorkersPerHostOption,
 )
 from shardembed.cluster.common.settings import DEFAULT_TIMEOUTS, Timeouts
+from shardembed.config.urls import parse_local_path
 from shardembed.errors import RESUMABLE_EXIT_STATUS
 from shardembed.telemetry.outcome import Outcome
 
@@ -55,7 +56,13 @@ def report_outcome(outcome: Outcome, resume_advice: str = RESTART_ADVICE) -> int
 def run_train(
     job_path: JobArgument,
     state_directory: Annotated[
-        Path, typer.Option("--state-dir", metavar="DIR", help="Holds the commits of all hosts.")
+        Path,
+        typer.Option(
+            "--state-dir",
+            metavar="DIR",
+            parser=parse_local_path,
+            help="Holds the commits of all hosts.",
+        ),
     ],
     hosts: HostsOption = 1,
     workers_per_host: WorkersPerHostOption = 1,

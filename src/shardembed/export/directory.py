@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pyarrow.fs
 
+from shardembed.config.urls import check_location
 from shardembed.data.file_operations import (
     OutputStream,
     create_durable_file,
@@ -51,6 +52,7 @@ class ExportDirectory:
     """All methods are thread-safe and raise OSError, unless they state otherwise."""
 
     def __init__(self, url: str | os.PathLike[str]) -> None:
+        check_location(os.fspath(url))
         self.url = os.fspath(url).rstrip("/") or "/"
         self.filesystem, self.path = resolve_filesystem(self.url)
         self.is_local = isinstance(self.filesystem, pyarrow.fs.LocalFileSystem)

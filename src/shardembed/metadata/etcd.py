@@ -9,7 +9,8 @@ import math
 from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
-from shardembed.metadata.etcd_gateway import EtcdGateway, EtcdTls
+from shardembed.metadata.etcd_gateway import EtcdGateway
+from shardembed.metadata.etcd_tls import EtcdTls
 from shardembed.metadata.store import Entry, LeaseExpiredError, check_transaction
 
 __all__ = ["EtcdStore", "EtcdTls"]

@@ -3,14 +3,14 @@
 import contextlib
 import itertools
 import json
-import ssl
 import time
 from collections.abc import Generator, Iterator, Sequence
-from typing import Any, NamedTuple
+from typing import Any
 
 import httpx
 
 from shardembed.errors import InvalidJobError
+from shardembed.metadata.etcd_tls import EtcdTls, create_tls_context
 from shardembed.metadata.etcd_tokens import AttemptError, TokenCache
 from shardembed.metadata.store import LeaseExpiredError, MetadataUnavailableError
 
@@ -32,31 +32,20 @@ UNREADY_MEMBER_MESSAGES = ("rpc not supported for learner", "etcdserver: not cap
 BLOCKED_TOKEN_SECONDS = 5.0
 
 
-class EtcdTls(NamedTuple):
-    # None selects the certificate authorities of the operating system.
-    ca_file: str | None = None
-    certificate_file: str | None = None
-    key_file: str | None = None
-
-
-def create_tls_context(tls: EtcdTls) -> ssl.SSLContext:
-    try:
-        context = ssl.create_default_context(cafile=tls.ca_file)
-        if tls.certificate_file:
-            context.load_cert_chain(tls.certificate_file, tls.key_file)
-    except OSError as error:
-        raise InvalidJobError(f"cannot load the etcd TLS files of {tls}: {error}") from error
-    return context
-
-
 def normalize_url(text: str, has_tls: bool) -> str:
     """As in etcdctl, `host:port` is accepted. TLS files never combine with a plain connection."""
     schemes = ["https"] if has_tls else ["http", "https"]
-    text = text.strip().rstrip("/")
-    with contextlib.suppress(httpx.InvalidURL):
+    text = text.strip()
+    with contextlib.suppress(httpx.InvalidURL, UnicodeError):
         url = httpx.URL(text if "://" in text else f"{schemes[0]}://{text}")
-        if url.scheme in schemes and url.host and not url.userinfo:
-            return str(url)
+        has_valid_port = url.port is None or 0 < url.port < 2**16
+        if (
+            url.scheme in schemes
+            and url.host.encode("idna")
+            and has_valid_port
+            and not url.userinfo
+        ):
+            return str(url).rstrip("/")
     raise InvalidJobError(
         f"the etcd URL {text.rpartition('@')[2]!r} must be {' or '.join(schemes)}://HOST:PORT"
     )
@@ -91,7 +80,10 @@ class EtcdGateway:
         for attempt_index in itertools.count():
             round_index, position = divmod(attempt_index, len(self._urls))
             if round_index and not position:
-                if all("CERTIFICATE_VERIFY_FAILED" in error for error in errors.values()):
+                # Later, etcd's certificate may be renewed before the file of its authority.
+                if not self._has_written and all(
+                    "CERTIFICATE_VERIFY_FAILED" in error for error in errors.values()
+                ):
                     raise InvalidJobError(f"cannot verify the certificate of etcd: {errors}")
                 time.sleep(RETRY_SECONDS)
             if (remaining_seconds := deadline - time.monotonic()) <= 0:
@@ -200,6 +192,8 @@ class EtcdGateway:
             code is None and status_code in (httpx.codes.BAD_REQUEST, httpx.codes.NOT_FOUND)
         ):
             reason = f"etcd at {url} refused a request: {message[:300]}"
+            if code is None and status_code == httpx.codes.NOT_FOUND:
+                reason += ". Its JSON gateway is required: set `enable-grpc-gateway: true`"
             if self._has_written and code != PERMISSION_DENIED:
                 # The settings have worked, so etcd has changed, as it does during a restore.
                 self._tokens.invalidate_token(token)

@@ -56,7 +56,7 @@ class S3FileSystem:
         get_client()  # Invalid settings are reported before the first request.
 
     def get_file_info(self, target: str | fs.FileSelector) -> Any:
-        """Only objects exist: directories are neither found nor listed."""
+        """Only buckets and objects exist: other directories are neither found nor listed."""
         if isinstance(target, fs.FileSelector):
             bucket = split_path(target.base_dir)["Bucket"]
             return [
@@ -70,6 +70,9 @@ class S3FileSystem:
                 for item in page.get("Contents", ())
                 if not item["Key"].endswith("/")
             ]
+        if "/" not in target:
+            send_request(lambda client: client.head_bucket(Bucket=target))
+            return fs.FileInfo(target, fs.FileType.Directory)
         if (reply := read_object_status(target)) is None:
             return fs.FileInfo(target, fs.FileType.NotFound)
         return fs.FileInfo(
