@@ -11,7 +11,7 @@ from shardembed.data.handles import InputHandle
 
 def create_directory_reader(filesystem: fs.FileSystem) -> DirectoryReader:
     if filesystem.type_name == "s3":
-        from shardembed.data.s3.input import S3DirectoryReader  # boto3 is slow to import.
+        from shardembed.data.s3_input import S3DirectoryReader  # boto3 is slow to import.
 
         return S3DirectoryReader(filesystem)
     is_local = isinstance(filesystem, fs.LocalFileSystem)
@@ -20,7 +20,7 @@ def create_directory_reader(filesystem: fs.FileSystem) -> DirectoryReader:
 
 def create_handle(url: str, on_progress: Callable[[], None] = lambda: None) -> InputHandle:
     if resolve_filesystem(url)[0].type_name == "s3":
-        from shardembed.data.s3.input import S3Handle
+        from shardembed.data.s3_input import S3Handle
 
         return S3Handle(url, on_progress)
     return InputHandle(url, on_progress)
