@@ -44,6 +44,10 @@ The first design copied the record to each disk and to `commit.url`, and include
 already carry the run ID there, atomically with the commit, and manifests the deadline and the warm start. Before the
 first commit nothing is trained, so a restart may load a newer warm start, and only the deadline needs the record.
 
+A new state directory of `train` still finds its job at `commit.url` with the comparisons of a resume, not by a run key.
+A key includes the last step and the exact bits of the model. It would not find the shorter job that a longer one
+continues, and would silently start again on another CPU type, where the comparison gives a refusal with a remedy.
+
 ## Limits
 
 - An emptied etcd with only empty disks is a new job. The earlier disks are then refused, and the user chooses.

@@ -145,6 +145,14 @@ def test_heads_that_do_not_continue_each_other_are_never_merged(shorter, longer)
         assert select(None, [], other).head == other
 
 
+def test_run_without_a_commit_does_not_hide_the_run_at_the_url():
+    run = RunRecord(run_id="empty")
+    spare = build_inventory("a", None, run=run, reported_run_id="empty")
+    assert select(None, [spare], LATER, run=run).head == LATER
+    with pytest.raises(InvalidJobError, match="Use another commit"):
+        select(None, [replace(spare, reported_step=4)], LATER, run=run)
+
+
 @pytest.mark.parametrize("run_id", ["", "released"])
 def test_released_head_in_the_store_is_converted(run_id):
     released = build_released_head(run_id, 3, 10)

@@ -139,6 +139,8 @@ def describe_commit(commit: StoredCommit) -> dict[str, Any]:
     return {
         "kind": "commit",
         "job_id": head.job_id,
+        "run_id": head.run_id or None,
+        "commit_id": head.commit_id,
         "sequence": head.sequence,
         "created_at": created_at.isoformat(timespec="seconds"),
         "step": head.step,

@@ -93,7 +93,8 @@ def read_existing_state(metadata: JobMetadata) -> JobState:
     return state
 
 
-def describe_disks(records: Iterable[AgentRecord]) -> tuple[DiskStatus, ...]:
+def describe_disks(records: Iterable[AgentRecord], job_message: str) -> tuple[DiskStatus, ...]:
+    """Omit the agents that have only exited with the failure of the whole job."""
     return tuple(
         DiskStatus(
             name=each.name,
@@ -104,7 +105,7 @@ def describe_disks(records: Iterable[AgentRecord]) -> tuple[DiskStatus, ...]:
             exit_reason=each.exit_reason,
         )
         for each in sorted(records, key=lambda each: each.name)
-        if each.head or each.has_failed
+        if each.head or (each.has_failed and not job_message.startswith(each.exit_reason))
     )
 
 
@@ -121,7 +122,7 @@ def fetch_status(store: MetadataStore, job_id: str, token: str | None) -> JobSta
     metadata = JobMetadata(store, job_id)
     records = metadata.list_agent_records()
     status = fetch_job_status(metadata, records, token)
-    return msgspec.structs.replace(status, disks=describe_disks(records))
+    return msgspec.structs.replace(status, disks=describe_disks(records, status.waiting_for))
 
 
 def fetch_job_status(

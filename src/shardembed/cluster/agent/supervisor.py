@@ -468,6 +468,7 @@ class Supervisor:
             head = self._initial_head
             status = msgspec.structs.replace(
                 status,
+                run_id=self._host.checkpointer.reported_run_id,
                 committed_step=summary.committed_step,
                 commit_time=status.commit_time or (head.time if head else None),
                 sample_count=summary.committed_samples or 0,

@@ -1,6 +1,7 @@
 """Drives one generation from the coordinator: fence, plan, restore, train, evaluate, export."""
 
 import contextlib
+import secrets
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -520,7 +521,7 @@ class GenerationDriver:
             min_number, is_recovery = max(used_numbers) + 1, False
             if generation.number >= min_number:
                 break
-        self._publish_run(run if head else self._fix_deadline(run))
+        self._publish_run(run if head else self._prepare_first_commit(run))
         known_heads = [self._state.head, *(inventory.head for inventory in inventories)]
         if head and not all(is_ancestor(each, head) for each in set(known_heads) if each):
             results = [BeginResult(None, ())] * len(results)  # They may build on another commit.
@@ -586,14 +587,16 @@ class GenerationDriver:
         for address in refusals.keys() & self.addresses:
             raise PeerError(f"the state directory at {address} {refusals[address]}")
 
-    def _fix_deadline(self, run: RunRecord) -> RunRecord:
-        """Before the first commit, a restart of the same job keeps the time of its deadline."""
+    def _prepare_first_commit(self, run: RunRecord) -> RunRecord:
+        """A restart keeps the run with the time of its deadline, unless the job has changed."""
         host = self._host
         text, fingerprint = host.job.training.deadline, host.get_prepared_job().fingerprint
-        if run.deadline and (run.deadline.text, run.job_fingerprint) == (text, fingerprint):
+        if run.job_fingerprint != fingerprint:
+            run = RunRecord(run_id=secrets.token_hex(8), job_fingerprint=fingerprint)
+        if run.deadline and run.deadline.text == text:
             host.deadline_time = run.deadline.time
         deadline = Deadline(text, host.deadline_time) if text and host.deadline_time else None
-        return msgspec.structs.replace(run, job_fingerprint=fingerprint, deadline=deadline)
+        return msgspec.structs.replace(run, deadline=deadline)
 
     def _publish_run(self, run: RunRecord) -> None:
         with self._track_call("store_call_time"):

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from shardembed.checkpoint.errors import CommitUnavailableError
 from shardembed.checkpoint.format.ancestry import (
     build_run_record,
+    is_head_of_run,
     is_location_usable,
     is_obsolete,
     select_latest_head,
@@ -28,6 +29,13 @@ class RunSelection(NamedTuple):
     refusals: dict[str, str]  # By address, why the run cannot use a disk.
 
 
+def has_commit(run: RunRecord, inventories: Sequence[Inventory], shared_head: CommitHead) -> bool:
+    heads = filter(None, [shared_head, *(each.head for each in inventories)])
+    return any(is_head_of_run(head, run) for head in heads) or any(
+        each.reported_run_id == run.run_id and each.reported_step >= 0 for each in inventories
+    )
+
+
 def find_run(
     stored: JobState,
     inventories: Sequence[Inventory],
@@ -35,11 +43,11 @@ def find_run(
     has_all_disks: bool,
 ) -> RunRecord:
     """Create a run only if nothing knows the job. Some of its disks cannot show its last commit."""
-    if stored.run:
-        return stored.run
     runs = {each.run.run_id: each.run for each in inventories if each.run}
-    if len(runs) == 1:
-        return next(iter(runs.values()))
+    run = stored.run or (next(iter(runs.values())) if len(runs) == 1 else None)
+    # A run that ended before its first commit, as for a mistyped URL, hides no run at the URL.
+    if run and (not shared_head or stored.head or has_commit(run, inventories, shared_head)):
+        return run
     disk_head = select_latest_head(each.head for each in inventories)
     if disk_head and has_all_disks:
         return build_run_record(disk_head)
@@ -85,7 +93,7 @@ def select_run(
     own_head = stored.head or select_latest_head(each.head for each in inventories)
     if shared_head:
         is_related = head is not None and is_obsolete(shared_head, head, shared_head.step)
-        if own_head and not stored.run:  # The URL may be a mistake, rather than every disk.
+        if own_head and not stored.head:  # The URL may be a mistake, rather than every disk.
             disks = (each for each in inventories if each.head)
             is_related &= any(is_location_usable(i.head, i.logged_step, run, head) for i in disks)
         if not is_related:
