@@ -32,6 +32,7 @@ def delete_files(url, pattern):
 
 def test_missing_manifest_is_refused_with_its_files_and_blocks_no_resume(harness, url):
     job_id = read_job_id(harness.state_directory)
+    assert choose_job_id(harness, url, "training.run_name=second") != job_id
     branch_id = choose_job_id(harness, url, "training.epochs=2")
     delete_files(url, f"{get_job_tag(branch_id)}-*-manifest-*")
     assert choose_job_id(harness, url) == job_id

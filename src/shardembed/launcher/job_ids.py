@@ -197,6 +197,7 @@ def find_resumable_commit(
     candidates = [
         commit
         for commit in commits
+        if commit.manifest.job.training.run_name == job.training.run_name
         if find_difference(job, commit.manifest) is None
         if commit.head.step <= count_steps(job, commit.manifest)
         if has_same_warm_start(job, commit)
