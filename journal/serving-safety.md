@@ -68,6 +68,8 @@ switch for each call. The model fingerprint still runs with it: existing commits
 
 ## Constants outside the `state_dict`
 
+This is the design of 0.4, which [traced graphs](model-identity.md) have replaced.
+
 | Option | Outcome |
 |---|---|
 | Store non-persistent buffers in the dense table | Rejected: it changes digests, and misses plain attributes |

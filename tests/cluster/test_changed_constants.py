@@ -26,7 +26,7 @@ def test_joining_host_with_another_constant_is_refused(tmp_path, etcd):
         harness.wait_for_fault("barrier")
         second = harness.start_agent("second", etcd, 1, job_path=other_directory / "job.toml")
         second.wait_for_exit(2)
-        assert "constant 'caps'" in second.stderr
+        assert "clamp(max=self.caps[0])" in second.stderr
         harness.faults.release("barrier")
         harness.check_result(first)
 
@@ -38,6 +38,6 @@ def test_resume_needs_the_constants_of_the_commit(tmp_path):
         write_setting(tmp_path / "job", LATER_CAP)
         refused = harness.start_train(1)
         refused.wait_for_exit(2)
-        assert "constant 'cap'" in refused.stderr
+        assert "clamp(max=self.cap)" in refused.stderr
         write_setting(tmp_path / "job", TRAINED_CAP)
         harness.check_result(harness.start_train(1))

@@ -21,11 +21,11 @@ class Model(torch.nn.Module):
         super().__init__()
         self.weight = torch.nn.Parameter(torch.ones(1))
         self.scale = float(os.environ.get("MODEL_SCALE", 1))
+        # Stands for the last bits of another CPU type.
+        self.rounding = torch.tensor(1 + 1e-6 * ("OTHER_CPU" in os.environ))
 
     def forward(self, dense, embeddings):
-        # Stands for the last bits of another CPU type.
-        rounding = 1 + 1e-6 * ("OTHER_CPU" in os.environ)
-        return dense.sum(1) * self.weight * self.scale * rounding
+        return dense.sum(1) * self.weight * self.scale * self.rounding
 
 
 def build_model(spec):

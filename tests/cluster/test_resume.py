@@ -60,7 +60,7 @@ def test_agent_of_a_finished_job_refuses_a_new_warm_start(harness, etcd):
 
 
 def test_portable_arithmetic_can_be_enabled_for_the_same_model_code(harness):
-    harness.write_job(8, model={"factory": "resumed_model:build_model"})
+    harness.write_job(8, model={"factory": "resumed_model:build_model", "execution": "eager"})
     source_path = harness.job_path.with_name("resumed_model.py")
     source_path.write_text(MODEL_SOURCE)
     harness.start_train(1, "--set=training.max_steps=4").wait_for_exit()

@@ -96,29 +96,30 @@ def test_job_that_loads_no_hashed_table_has_the_current_id_rules(tmp_path):
     assert restore_previous_export(output) == export
 
 
-def test_repeated_export_of_a_custom_model_of_release_0_4_is_stored_once(tmp_path):
+def test_repeated_export_of_a_custom_model_of_release_0_4_adds_its_graph_once(tmp_path):
     extract_release("0.4.0", tmp_path)
     output = tmp_path / "custom-model"
     (export,) = describe_history(output)
     overrides = ["warm_start.path=custom-model", "training.max_steps=0"]
-    run_reference(load_job(tmp_path / "custom.toml", overrides), output)
-    assert [each["model_digest"] for each in describe_history(output)] == [export["model_digest"]]
+    for _ in range(2):
+        run_reference(load_job(tmp_path / "custom.toml", overrides), output)
+        assert [each["model_digest"] for each in describe_history(output)] == 2 * [
+            export["model_digest"]
+        ]
+    assert ExportDirectory(output).read_index().graph_file
 
 
-@pytest.mark.parametrize(("temperature", "exit_status"), [(2.0, 0), (3.0, 3)])
-def test_short_job_replaces_the_custom_model_of_release_0_4_that_it_began_as(
-    tmp_path, temperature, exit_status
-):
+def test_short_job_needs_an_evaluation_to_replace_a_custom_model_without_a_graph(tmp_path):
+    """Nothing else shows that the job has begun with the constants of that model."""
     extract_release("0.4.0", tmp_path)
     job = load_job(tmp_path / "custom.toml", ["warm_start.path=custom-model", *allow_repeats()])
     run_reference(job, tmp_path / "short")
     index = ExportDirectory(tmp_path / "short").read_index()
-    index.dense_layout.code.constants.numbers["temperature"] = temperature
     summary = Summary(model_digest=index.model_digest, stop_reason="deadline", committed_step=1)
     candidate = Candidate(
         job, index.dense_layout, replace(index.provenance, output=None), summary, None, None, 1000
     )
-    assert decide_publication(candidate, str(tmp_path / "custom-model")).exit_status == exit_status
+    assert decide_publication(candidate, str(tmp_path / "custom-model")).exit_status == 3
 
 
 def test_warm_start_of_a_commit_without_provenance_is_found_in_the_history(tmp_path):

@@ -1,9 +1,6 @@
 """A model's code may share modules with its caller, and may call `sys.exit` on a probe."""
 
 import copy
-import copyreg
-import gc
-import io
 import pickle
 import shutil
 import sys
@@ -15,13 +12,17 @@ import xxhash
 
 import shardembed
 from shardembed.models import user_code
+from shardembed.models.description import describe_model
 from shardembed.models.determinism import create_synthetic_input
+from shardembed.models.graphs.execution import GraphModule, StateContainer
+from shardembed.models.graphs.tracing import create_arguments
 from shardembed.models.random_draws import has_random_operators
 from shardembed.models.runner import DenseRunner
 from shardembed.models.specification import ModelSpec
 from shardembed.models.synthetic_lengths import call_with_accepted_lengths
 from shardembed.reference.trainer import run_reference
 from shardembed.system.threads import start_thread
+from tests.support.model_changes import EAGER
 from tests.support.stateful_models import create_model_job
 
 GUARDED_LOSS = """
@@ -55,19 +56,23 @@ def ignore_arguments(*arguments):
 """
 
 
-def export_with_caller_import(directory, monkeypatch, *statements):
+def export_with_caller_import(directory, monkeypatch, *statements, model=None):
     """Return the model's module, in the state of one that only the caller has imported."""
-    run_reference(create_model_job(directory, *statements), directory / "model")
+    run_reference(create_model_job(directory, *statements, model=model), directory / "model")
     monkeypatch.delitem(user_code.imported_sources, "stateful_ranking")
     return sys.modules["stateful_ranking"]
 
 
 def test_two_code_versions_load_beside_the_callers_import(tmp_path, monkeypatch):
     first, second = tmp_path / "first", tmp_path / "second"
-    run_reference(create_model_job(second, "", "extra = OFFSET", "OFFSET = 2"), second / "model")
+    run_reference(
+        create_model_job(second, "", "extra = OFFSET", "OFFSET = 2", model=EAGER), second / "model"
+    )
     rows = pq.read_table(second / "eval")
     expected = shardembed.load_model(second / "model").predict(rows).tolist()
-    module = export_with_caller_import(first, monkeypatch, "", "extra = OFFSET", "OFFSET = 0")
+    module = export_with_caller_import(
+        first, monkeypatch, "", "extra = OFFSET", "OFFSET = 0", model=EAGER
+    )
     models = [shardembed.load_model(each / "model") for each in (first, second)]
     for _ in range(2):
         assert [each.predict(rows).tolist() == expected for each in models] == [False, True]
@@ -78,7 +83,7 @@ def test_two_code_versions_load_beside_the_callers_import(tmp_path, monkeypatch)
 
 def test_loaded_model_predicts_after_its_code_link_moves(tmp_path, monkeypatch):
     directory, link = tmp_path / "first", tmp_path / "current"
-    module = export_with_caller_import(directory, monkeypatch, "", "pass")
+    module = export_with_caller_import(directory, monkeypatch, "", "pass", model=EAGER)
     link.symlink_to(directory)
     module.__file__ = str(link / "stateful_ranking.py")
     rows = pq.read_table(directory / "eval")
@@ -97,38 +102,21 @@ def test_dense_module_of_each_load_can_be_pickled(tmp_path, monkeypatch, has_cal
     export_with_caller_import(tmp_path, monkeypatch, constructor, "pass", PICKLED_DEFINITIONS)
     if not has_caller_import:
         del sys.modules["stateful_ranking"]
-    for original in [shardembed.load_model(tmp_path / "model").dense_module for _ in range(2)]:
-        torch.save(original, buffer := io.BytesIO())
-        assert b"shardembed" not in buffer.getvalue()
-        restored = torch.load(io.BytesIO(buffer.getvalue()), weights_only=False)
-        module = sys.modules["stateful_ranking"]
-        assert (type(restored), type(restored.layer)) == (module.Model, module.Layer)
-        assert (restored.settings, restored.function) == (
-            module.Settings(),
-            module.ignore_arguments,
-        )
-        assert torch.equal(restored.head.weight, original.head.weight)
-        for duplicate in (copy.copy(original), copy.deepcopy(original)):
-            assert type(duplicate) is type(original)
-            assert (duplicate.settings, duplicate.function) == (
-                original.settings,
-                original.function,
-            )
-        assert duplicate.head.weight is not original.head.weight
-    model_class = type(original)
-    del original, duplicate
-    gc.collect()
-    assert model_class not in copyreg.dispatch_table
+    for model in [shardembed.load_model(tmp_path / "model") for _ in range(2)]:
+        original, spec = model.dense_module, ModelSpec(model.job)
+        arguments = create_arguments(spec, create_synthetic_input(spec, 4, key=0))
+        for duplicate in (pickle.loads(pickle.dumps(original)), copy.deepcopy(original)):
+            assert torch.equal(duplicate(*arguments), original(*arguments))
+            duplicate.head.bias.data += 1
+            assert torch.allclose(duplicate(*arguments), original(*arguments) + 1)
 
 
-@pytest.mark.xfail(strict=True, raises=pickle.PicklingError, reason="functions have no reducer")
 def test_dense_module_with_a_hook_can_be_pickled(tmp_path, monkeypatch):
     constructor = "self.head.register_forward_hook(ignore_arguments)"
     export_with_caller_import(tmp_path, monkeypatch, constructor, "pass", PICKLED_DEFINITIONS)
     pickle.dumps(shardembed.load_model(tmp_path / "model").dense_module)
 
 
-@pytest.mark.xfail(strict=True, raises=pickle.PicklingError, reason="nested classes lack reducers")
 def test_dense_module_with_a_nested_class_can_be_pickled(tmp_path, monkeypatch):
     definitions = "class Layers:\n    class Activation(nn.ReLU): pass"
     constructor = "self.activation = Layers.Activation()"
@@ -136,7 +124,6 @@ def test_dense_module_with_a_nested_class_can_be_pickled(tmp_path, monkeypatch):
     pickle.dumps(shardembed.load_model(tmp_path / "model").dense_module)
 
 
-@pytest.mark.xfail(strict=True, raises=pickle.PicklingError, reason="functions have no reducer")
 @pytest.mark.parametrize("expression", ["partial(ignore_arguments, 2)", "[ignore_arguments]"])
 def test_dense_module_with_a_wrapped_function_can_be_pickled(tmp_path, monkeypatch, expression):
     definitions = f"{PICKLED_DEFINITIONS}\nfrom functools import partial"
@@ -145,17 +132,13 @@ def test_dense_module_with_a_wrapped_function_can_be_pickled(tmp_path, monkeypat
     pickle.dumps(shardembed.load_model(tmp_path / "model").dense_module)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pickle.UnpicklingError, reason="the pickle refers to functools.partial"
-)
 def test_saved_dense_module_loads_with_its_classes_in_safe_globals(tmp_path, monkeypatch):
-    module = export_with_caller_import(tmp_path, monkeypatch, "", "pass")
+    export_with_caller_import(tmp_path, monkeypatch, "", "pass")
     torch.save(shardembed.load_model(tmp_path / "model").dense_module, tmp_path / "dense.pt")
-    with torch.serialization.safe_globals([module.Model, torch.nn.Linear]):
+    with torch.serialization.safe_globals([GraphModule, StateContainer]):
         torch.load(tmp_path / "dense.pt", weights_only=True)
 
 
-@pytest.mark.xfail(strict=True, raises=pickle.PicklingError, reason="the next load replaces it")
 def test_class_imported_between_two_loads_can_be_pickled(tmp_path):
     run_reference(create_model_job(tmp_path, "", "pass"), tmp_path / "model")
     assert shardembed.load_model(tmp_path / "model").dense_module
@@ -164,7 +147,6 @@ def test_class_imported_between_two_loads_can_be_pickled(tmp_path):
     pickle.dumps(model_class)
 
 
-@pytest.mark.xfail(strict=True, raises=pickle.PicklingError, reason="predict changes sys.modules")
 def test_another_thread_can_pickle_the_callers_class_during_predict(tmp_path, monkeypatch):
     module = export_with_caller_import(tmp_path, monkeypatch, "", "pass")
     model, futures = shardembed.load_model(tmp_path / "model"), []
@@ -179,7 +161,7 @@ def test_another_thread_can_pickle_the_callers_class_during_predict(tmp_path, mo
 
 
 def test_callers_class_can_be_pickled_after_each_load(tmp_path, monkeypatch):
-    run_reference(create_model_job(tmp_path, "", "pass"), tmp_path / "model")
+    run_reference(create_model_job(tmp_path, "", "pass", model=EAGER), tmp_path / "model")
     monkeypatch.delitem(user_code.imported_sources, "stateful_ranking")
     model_class = sys.modules["stateful_ranking"].Model
     for _ in range(2):
@@ -188,7 +170,9 @@ def test_callers_class_can_be_pickled_after_each_load(tmp_path, monkeypatch):
 
 
 def test_factory_reads_registry_that_the_caller_filled(tmp_path, monkeypatch):
-    job = create_model_job(tmp_path, "self.plugin = REGISTRY['relu']()", "pass", "REGISTRY = {}")
+    job = create_model_job(
+        tmp_path, "self.plugin = REGISTRY['relu']()", "pass", "REGISTRY = {}", model=EAGER
+    )
     user_code.import_function("model.factory", job.model.factory, job.base_directory)
     module = sys.modules["stateful_ranking"]
     module.REGISTRY["relu"] = module.nn.ReLU
@@ -200,7 +184,7 @@ def test_factory_reads_registry_that_the_caller_filled(tmp_path, monkeypatch):
 
 def test_loss_that_exits_on_extreme_outputs_trains(tmp_path):
     model = {"loss": "stateful_ranking:compute_guarded_loss", "raw_outputs": []}
-    job = create_model_job(tmp_path, "", "pass", GUARDED_LOSS, model=model)
+    job = create_model_job(tmp_path, "", "pass", GUARDED_LOSS, model=model | EAGER)
     run_reference(job, tmp_path / "model")
     assert shardembed.load_model(tmp_path / "model").job.model.loss == model["loss"]
 
@@ -241,10 +225,11 @@ def test_exit_under_the_draw_recorder_counts_as_a_draw():
     assert has_random_operators(sys.exit)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each micro-batch hashes it twice")
 def test_frozen_parameter_is_not_hashed_in_each_micro_batch(tmp_path, monkeypatch):
     constructor = "self.frozen = nn.Linear(512, 512).requires_grad_(False)"
     runner = DenseRunner(create_model_job(tmp_path, constructor, "pass"))
+    describe_model(runner)
+    sample_count = runner.job.training.micro_batch_size
     byte_counts, compute_hash = [], xxhash.xxh3_64_intdigest
 
     def record_hash(data):
@@ -253,5 +238,7 @@ def test_frozen_parameter_is_not_hashed_in_each_micro_batch(tmp_path, monkeypatc
 
     monkeypatch.setattr(xxhash, "xxh3_64_intdigest", record_hash)
     for index in range(8):
-        runner.train_micro_batch(*create_synthetic_input(runner.spec, 4, key=0), 0, index)
+        runner.train_micro_batch(
+            *create_synthetic_input(runner.spec, sample_count, key=0), 0, index
+        )
     assert sum(byte_counts) < 4 * runner.module.frozen.weight.nbytes

@@ -1,4 +1,4 @@
-"""An export is scored only by the code that trained it."""
+"""An export is scored by its graph, or without one only by the code that trained it."""
 
 import shutil
 import sys
@@ -9,8 +9,10 @@ import pytest
 
 import shardembed
 from shardembed.errors import InvalidJobError
+from shardembed.export.serving.serving_model import ServingModel
 from shardembed.models import user_code
 from shardembed.reference.trainer import run_reference
+from tests.support.exports import run_command
 from tests.support.jobs import create_job
 from tests.support.stateful_models import create_model_job
 
@@ -39,8 +41,12 @@ class Model(torch.nn.Module):
 }
 
 
-def train_model(directory, sources=SOURCES):
-    job = create_job(directory, model={"factory": "served_model:Model"}, training={"max_steps": 0})
+def train_model(directory, sources=SOURCES, execution="eager"):
+    job = create_job(
+        directory,
+        model={"factory": "served_model:Model", "execution": execution},
+        training={"max_steps": 0},
+    )
     (directory / "served_layers").mkdir()
     for name, source in sources.items():
         (directory / name).write_text(source)
@@ -59,6 +65,22 @@ def test_edited_file_is_refused_before_it_is_imported(tmp_path, name):
     with pytest.raises(InvalidJobError, match=f"{name} has changed"):
         predict_evaluation_rows(tmp_path)
     assert shardembed.load_model(tmp_path / "model").read_rows("user", [1]).shape == (1, 8)
+
+
+def test_traced_model_scores_and_is_served_without_its_code(tmp_path):
+    train_model(tmp_path / "eager")
+    expected = predict_evaluation_rows(tmp_path / "eager")
+    train_model(tmp_path, execution="auto")
+    for name in SOURCES:
+        (tmp_path / name).write_text("raise SystemExit(9)\n")
+    np.testing.assert_array_equal(predict_evaluation_rows(tmp_path), expected)
+    run_command(
+        "predict", tmp_path / "model", tmp_path / "eval", "--output", tmp_path / "a.parquet"
+    )
+    np.testing.assert_array_equal(pq.read_table(tmp_path / "a.parquet")[0], expected)
+    run_command("export-serving", tmp_path / "model", "--output", tmp_path / "serving")
+    scores = ServingModel(tmp_path / "serving").predict(pq.read_table(tmp_path / "eval"))
+    np.testing.assert_allclose(scores, expected, atol=1e-6)
 
 
 def test_moved_and_reformatted_code_is_accepted(tmp_path):
@@ -99,7 +121,9 @@ def test_loaded_models_keep_the_modules_that_their_forward_passes_import(tmp_pat
 
 
 def test_module_that_the_caller_imported_before_an_edit_is_not_used(tmp_path, monkeypatch):
-    job = create_model_job(tmp_path, "", "if len(dense) > 300: extra = 1")
+    job = create_model_job(
+        tmp_path, "", "if len(dense) > 300: extra = 1", model={"execution": "eager"}
+    )
     run_reference(job, tmp_path / "model")
     # As in a process that has imported an earlier version, and no model.
     monkeypatch.delitem(user_code.imported_sources, "stateful_ranking")

@@ -100,7 +100,10 @@ def test_invalid_lookups_are_refused(tmp_path):
 
 
 def test_custom_model_with_two_labels_on_another_machine(tmp_path):
-    options = {"model": {"factory": "exported_model:Model"}, "data": {"label": ["click", "buy"]}}
+    options = {
+        "model": {"factory": "exported_model:Model", "execution": "eager"},
+        "data": {"label": ["click", "buy"]},
+    }
     job = create_job(tmp_path / "job", **options)
     (tmp_path / "job" / "exported_model.py").write_text(FACTORY_SOURCE)
     summary = run_reference(job, tmp_path / "model")

@@ -113,7 +113,10 @@ def test_scoring_does_not_change_the_import_path_of_later_processes(tmp_path, mo
 
 def test_what_a_model_prints_stays_out_of_the_results(tmp_path):
     (tmp_path / "printing_model.py").write_text(PRINTING_MODEL)
-    job_path, model = write_job(tmp_path, model={"factory": "printing_model:Model"}), tmp_path / "m"
+    job_path, model = (
+        write_job(tmp_path, model={"factory": "printing_model:Model", "execution": "eager"}),
+        tmp_path / "m",
+    )
     run_command("reference", job_path, "--output", model)
     result = run_command("predict", model, tmp_path / "eval")
     assert len(result.stdout.splitlines()) == 1 + pq.read_table(tmp_path / "eval").num_rows

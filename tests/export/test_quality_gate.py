@@ -124,8 +124,19 @@ def test_good_night_with_an_added_table_is_published(tmp_path):
     assert summary["model_digest"] == nights.read_published_digest()
 
 
-def test_export_whose_code_is_gone_is_judged_by_its_own_metrics(tmp_path):
+def test_export_whose_code_is_gone_is_scored_by_its_graph(tmp_path):
     nights = Nights(tmp_path, model=FACTORY)
+    nights.run_night()
+    (tmp_path / "nightly_model.py").write_text(MODEL_SOURCE + "VERSION = 2")
+    options = {"warm_start": {"dense_tensors": "initialize"}, "training": {"max_steps": 1}}
+    summary = check_withheld(nights, "rose from", **options)
+    paths = [str(tmp_path / "night-1-eval.parquet")]
+    served = evaluate_files(ScoringRequest(str(nights.output_directory), paths, has_labels=True))
+    assert summary["warm_start_metrics"]["label"]["log_loss"] == served.log_loss
+
+
+def test_export_whose_code_is_gone_is_judged_by_its_own_metrics(tmp_path):
+    nights = Nights(tmp_path, model=FACTORY | {"execution": "eager"})
     nights.run_night()
     (tmp_path / "nightly_model.py").write_text(MODEL_SOURCE + "VERSION = 2")
     check_withheld(nights, "cannot judge.*code is no longer.*input is intact", {"label": invert})

@@ -66,7 +66,9 @@ def test_random_scores_are_repeatable(tmp_path):
     ],
 )
 def test_draws_for_inputs_outside_the_fixed_samples_are_repeatable(tmp_path, forward):
-    model, rows, _ = load_warm_model(tmp_path, forward)
+    model, rows, _ = load_warm_model(
+        tmp_path, forward, {"execution": "eager"} if "if" in forward else {}
+    )
     request = rows.to_pydict() | {"dense_0": [-9.0] * len(rows)}
     expected = shardembed.load_model(tmp_path / "model").predict(request)
     for seed in range(3):

@@ -36,6 +36,7 @@ def create_two_label_job(directory, expression, **model):
         "hidden_sizes": [8],
         "loss": "task_loss:compute_loss",
         "raw_outputs": ["seconds"],
+        "execution": "eager" if " if " in expression else "auto",
         **model,
     }
     job = create_job(directory, model=model, data={"label": ["click", "seconds"]})
@@ -121,8 +122,8 @@ def test_cluster_reference_and_commands_agree(tmp_path):
     expected = {"click_probability": clicks.tolist(), "seconds_prediction": seconds.tolist()}
     assert pq.read_table(scores_path).to_pydict() == expected
 
-    (tmp_path / "task_loss.py").write_text(LOSS_SOURCE.format(expression="0"))
-    assert "has changed" in run_command("evaluate", model_path, expected_status=2).stderr
+    (tmp_path / "task_loss.py").unlink()
+    assert json.loads(run_command("evaluate", model_path, "--json").stdout)["labels"] == metrics
 
 
 @pytest.mark.parametrize(

@@ -94,13 +94,15 @@ def train_user_model(directory, sample_count):
     return draw_samples(job, 41, np.random.default_rng(0))
 
 
-@pytest.mark.parametrize("sample_count", ["len(dense)", "embeddings.sample_count"])
+@pytest.mark.parametrize(
+    "sample_count", ["int(len(dense))", "len(dense)", "embeddings.sample_count"]
+)
 def test_user_model_has_the_scores_of_predict(tmp_path, sample_count):
     index = check_scores(tmp_path, train_user_model(tmp_path, sample_count))
-    assert index.is_batch_size_fixed == (sample_count == "len(dense)")
+    assert index.is_batch_size_fixed == (sample_count == "int(len(dense))")
 
 
-@pytest.mark.parametrize("sample_count", ["len(dense)", "embeddings.sample_count"])
+@pytest.mark.parametrize("sample_count", ["int(len(dense))", "embeddings.sample_count"])
 def test_user_model_runs_without_the_trainer_and_its_source(tmp_path, sample_count):
     samples = train_user_model(tmp_path, sample_count)
     run_command("export-serving", tmp_path / "model", "--output", tmp_path / "serving")

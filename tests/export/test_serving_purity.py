@@ -49,14 +49,19 @@ def build_sharing_model(spec):
 """
 
 
-def train_model(directory, statements, max_length=None, factory="Model", **sections):
+def train_model(
+    directory, statements, max_length=None, factory="Model", execution="auto", **sections
+):
     name = f"ranker_{directory.name}"
     source = MODEL_TEMPLATE.format(statements=textwrap.indent(statements, " " * 8))
     (directory / f"{name}.py").write_text(source)
     user, item, _ = DEFAULT_TABLES
     item = item | {"features": {"history": {"pooling": "none", "max_length": max_length}}}
     job = create_job(
-        directory, tables=[user, item], model={"factory": f"{name}:{factory}"}, **sections
+        directory,
+        tables=[user, item],
+        model={"factory": f"{name}:{factory}", "execution": execution},
+        **sections,
     )
     run_reference(job, directory / "model")
     return draw_samples(job, 20, np.random.default_rng(0))
@@ -155,6 +160,35 @@ if not self.shared.is_filled:
     self.shared.is_filled = True
 hidden = hidden + self.shared.scale"""
     samples = train_model(tmp_path, statements, factory="build_sharing_model")
+    write_serving_export(tmp_path / "model", tmp_path / "serving")
+    served, expected = ServingModel(tmp_path / "serving"), load_model(tmp_path / "model")
+    np.testing.assert_allclose(served.predict(samples), expected.predict(samples), atol=1e-6)
+
+
+@pytest.mark.parametrize("execution", ["traced", "eager"])
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "hidden = hidden * torch.randn(dense.shape[0], 8).softmax(1)",
+        "hidden = torch.nn.functional.dropout(hidden)",
+        "hidden = hidden + torch.where(dense == 0, torch.randn_like(dense), dense)[:, :1]",
+    ],
+)
+def test_refusal_names_random_numbers(tmp_path, statement, execution):
+    train_model(tmp_path, statement, 4, execution=execution)
+    with pytest.raises(InvalidJobError, match="random numbers"):
+        write_serving_export(tmp_path / "model", tmp_path / "serving")
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "hidden = hidden + torch.randn_like(hidden) * self.training",
+        "assert hidden.isfinite().all()",
+    ],
+)
+def test_draws_and_assertions_without_an_effect_are_served(tmp_path, statement):
+    samples = train_model(tmp_path, statement, 4)
     write_serving_export(tmp_path / "model", tmp_path / "serving")
     served, expected = ServingModel(tmp_path / "serving"), load_model(tmp_path / "model")
     np.testing.assert_allclose(served.predict(samples), expected.predict(samples), atol=1e-6)

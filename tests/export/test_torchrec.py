@@ -219,14 +219,22 @@ def import_statistics(directory, mean, deviation, initial_mean=0.0):
     return job
 
 
-REFUSES_ROUNDING = pytest.mark.xfail(
-    strict=True, raises=InvalidJobError, reason="No probe shows that the scores of all inputs stay"
-)
+def test_float64_statistics_are_a_valid_warm_start(tmp_path):
+    start_from_import(tmp_path, import_statistics(tmp_path, 1234.5678, 100, 1234.5678))
 
 
-@pytest.mark.parametrize("initial_mean", [1234.5678, pytest.param(0.0, marks=REFUSES_ROUNDING)])
-def test_float64_statistics_are_a_valid_warm_start(tmp_path, initial_mean):
-    start_from_import(tmp_path, import_statistics(tmp_path, 1234.5678, 100, initial_mean))
+def test_float64_statistics_that_the_factory_lacks_need_a_setting(tmp_path):
+    job = import_statistics(tmp_path, 1234.5678, 100)
+    with pytest.raises(InvalidJobError, match=r'model\.exact_buffers = \["mean"\]'):
+        start_from_import(tmp_path, job)
+    with pytest.raises(InvalidJobError, match=r"exact_buffers.*'means'"):
+        DenseRunner(replace(job, model=replace(job.model, exact_buffers=("means",))))
+    model, warm_start = (
+        replace(job.model, exact_buffers=("mean",)),
+        WarmStartConfig(path=str(tmp_path / "model")),
+    )
+    run_reference(replace(job, model=model, warm_start=warm_start), tmp_path / "next")
+    assert load_model(tmp_path / "next").dense_module.mean.tolist() == [1234.5678] * 2
 
 
 @pytest.mark.parametrize(

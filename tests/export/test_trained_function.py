@@ -52,7 +52,8 @@ def train_model(directory, pooling, setup="pass", max_length=None):
 
 
 def compute_training_scores(directory, histories, max_length=None):
-    model, length = load_model(directory / "model"), max_length or max(map(len, histories))
+    model = load_model(directory / "model", code_directory=directory)
+    length = max_length or max(map(len, histories))
     mask = torch.arange(length) < torch.tensor(list(map(len, histories)))[:, None]
     vectors = torch.zeros(len(histories), length, 8)
     vectors[mask] = torch.tensor(model.read_rows("history", np.concatenate(histories)))
@@ -116,8 +117,8 @@ def test_padded_positions_have_the_values_of_training_mode(tmp_path, pooling, ma
     ids=["slice", "long_slice", "branch", "single_id_branch", "loop"],
 )
 def test_dependence_on_the_sequence_length_needs_max_length(tmp_path, pooling):
-    train_model(tmp_path, pooling)
     with pytest.raises(InvalidJobError, match=r"feature 'history'.*Set max_length"):
+        train_model(tmp_path, pooling)  # A loop has no graph either.
         write_serving_export(tmp_path / "model", tmp_path / "serving")
     assert not (tmp_path / "serving").exists()
     job = train_model(tmp_path, pooling, max_length=7)
@@ -129,45 +130,34 @@ def test_dependence_on_the_sequence_length_needs_max_length(tmp_path, pooling):
 
 
 @pytest.mark.parametrize(
-    ("setup", "factor", "refusal"),
+    ("setup", "factor"),
     [
-        ("self.register_buffer('s', torch.tensor(read_scale()), persistent=False)", "self.s", None),
-        ("self.register_buffer('s', torch.tensor(read_scale()))", "self.s", None),
-        ("self.s = torch.full([int(read_scale())], 0.1)", "self.s.sum()", None),
-        ("self.s = read_scale()", "self.s", None),
-        ("self.s = torch.ones(10**5); self.s[-1] = read_scale()", "self.s[0]", "constant 's'"),
-        ("self.s = {'a': [torch.tensor(read_scale())]}", "self.s['a'][0]", r"s\['a'\]\[0\]"),
-        ("pass", "read_scale()", "other outputs than in training"),
+        ("self.register_buffer('s', torch.tensor(read_scale()), persistent=False)", "self.s"),
+        ("self.register_buffer('s', torch.tensor(read_scale()))", "self.s"),
+        ("self.s = torch.full([int(read_scale())], 0.1)", "self.s.sum()"),
+        ("self.s = read_scale()", "self.s"),
+        ("self.s = torch.ones(10**5); self.s[-1] = read_scale()", "self.s[0]"),
+        ("self.s = {'a': [torch.tensor(read_scale())]}", "self.s['a'][0]"),
+        ("pass", "read_scale()"),
     ],
     ids=["buffer", "persistent", "shape", "number", "large", "container", "function"],
 )
-def test_changed_constant_is_restored_or_refused(tmp_path, monkeypatch, setup, factor, refusal):
+def test_changed_constant_keeps_its_trained_value(tmp_path, monkeypatch, setup, factor):
     monkeypatch.setenv("TEST_SCALE", "2")
     train_model(tmp_path, f"vectors.mean(1) / {factor}", setup)
     expected = load_model(tmp_path / "model").predict({"history": HISTORIES})
     monkeypatch.setenv("TEST_SCALE", "3")
     model = load_model(tmp_path / "model")
-    if refusal:
-        with pytest.raises(InvalidJobError, match=refusal):
-            model.predict({"history": HISTORIES})
-    else:
-        np.testing.assert_array_equal(model.predict({"history": HISTORIES}), expected)
-
-
-def test_rounding_of_a_large_constant_is_accepted(tmp_path, monkeypatch):
-    monkeypatch.setenv("TEST_SCALE", "1")
-    train_model(tmp_path, "vectors.mean(1)", "self.s = torch.arange(1e5).sin() * read_scale()")
-    expected = load_model(tmp_path / "model").predict({"history": HISTORIES})
-    monkeypatch.setenv("TEST_SCALE", "1.0000002")
-    scores = load_model(tmp_path / "model").predict({"history": HISTORIES})
-    np.testing.assert_array_equal(scores, expected)
+    np.testing.assert_array_equal(model.predict({"history": HISTORIES}), expected)
 
 
 def test_resume_with_a_changed_constant_is_refused(tmp_path, monkeypatch):
     monkeypatch.setenv("TEST_SCALE", "2")
-    job = train_model(tmp_path, "vectors.mean(1)", "self.s = torch.tensor([1, read_scale()])")
+    job = train_model(
+        tmp_path, "vectors.mean(1) * self.s[0]", "self.s = torch.tensor([1, read_scale()])"
+    )
     train(job, state_dir=tmp_path / "state")
     job = replace(job, training=replace(job.training, epochs=2))
     monkeypatch.setenv("TEST_SCALE", "3")
-    with pytest.raises(InvalidJobError, match="constant 's'"):
+    with pytest.raises(InvalidJobError, match=r"constant tensor .* self\.s"):
         train(job, state_dir=tmp_path / "state")

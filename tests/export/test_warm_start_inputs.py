@@ -96,7 +96,9 @@ def test_inserted_table_does_not_reset_the_first_layer(tmp_path):
 @pytest.mark.parametrize(
     ("names", "is_tied"), [(["click", "purchase"], False), (["purchase", "click"], True)]
 )
-def test_tied_parameter_is_loaded_under_each_name(tmp_path, names, is_tied):
+def test_tied_parameter_is_loaded_under_each_name(tmp_path, monkeypatch, names, is_tied):
+    # The export of `run_warm_start` records no code, like one of release 0.2.0.
+    monkeypatch.setattr("shardembed.export.warm_start.check_unrecorded_ties", lambda *_: None)
     models = [
         {"factory": "tied_model:Model", "kwargs": {"names": each, "is_tied": flag}}
         for each, flag in ((["click", "purchase"], True), (names, is_tied))

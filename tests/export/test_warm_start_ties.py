@@ -1,7 +1,5 @@
 """A warm start loads the values that the export's forward pass read, or is refused."""
 
-import contextlib
-
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
@@ -40,11 +38,11 @@ def train_as_release(directory, statements, **job_options):
     """Write an export with two probes and without late ties, like one of release 0.4.0."""
     describe_code = description.describe_code
 
-    def describe_without_ties(runner):
-        layout, hashes = describe_code(runner)
+    def describe_without_ties(runner, graphs):
+        layout = describe_code(runner, None)
         constants = layout.code.constants
         constants = replace(constants, probe_logits=constants.probe_logits[:2])
-        return replace(layout, late_ties=(), code=replace(layout.code, constants=constants)), hashes
+        return replace(layout, late_ties=(), code=replace(layout.code, constants=constants))
 
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(description, "describe_code", describe_without_ties)
@@ -98,7 +96,7 @@ def test_new_tie_of_equal_values_is_loaded(tmp_path):
 @pytest.mark.parametrize("tie", ["", "self.second.weight = self.first.weight\n"])
 def test_unrecorded_tie_must_be_recorded_before_it_ends(tmp_path, release_scores, tie):
     statements = (LAYERS, tie + USE_LAYERS)
-    with pytest.raises(InvalidJobError, match=r"trains 'first\.weight', which had no gradient"):
+    with pytest.raises(InvalidJobError, match="tied parameters"):
         predict_after_warm_start(tmp_path, statements)
     predict_after_warm_start(tmp_path, LATE_TIE)
     (tmp_path / "next").mkdir()
@@ -115,19 +113,16 @@ def test_unrecorded_tie_must_be_recorded_before_it_ends(tmp_path, release_scores
         pytest.param((LAYERS, USE_LAYERS), id="no tie"),
     ],
 )
-def test_other_changes_of_a_model_without_recorded_ties_are_loaded(tmp_path, statements):
+def test_other_changes_of_a_model_without_recorded_ties_need_a_setting(tmp_path, statements):
     expected = train_as_release(tmp_path, statements)
-    scores = predict_after_warm_start(tmp_path, (statements[0], f"{statements[1]} + 0.01"))
+    changed = (statements[0], f"{statements[1]} + 0.01")
+    with pytest.raises(InvalidJobError, match=r'warm_start\.dense_tensors = "load"'):
+        predict_after_warm_start(tmp_path, changed)
+    scores = predict_after_warm_start(tmp_path, changed, "load")
     np.testing.assert_allclose(scores, 1 / (1 + (1 / expected - 1) / np.exp(0.01)), atol=1e-5)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="No optimizer state shows the untrained parameter"
-)
-def test_unrecorded_tie_of_a_job_with_sgd_may_be_removed(tmp_path):
-    expected = train_as_release(
-        tmp_path, LATE_TIE, optimizer={"dense": {"name": "sgd", "lr": 0.01}}
-    )
-    with contextlib.suppress(InvalidJobError):
-        scores = predict_after_warm_start(tmp_path, (LAYERS, USE_LAYERS))
-        np.testing.assert_allclose(scores, expected, atol=1e-6)
+def test_unrecorded_tie_of_a_job_with_sgd_cannot_be_removed(tmp_path):
+    train_as_release(tmp_path, LATE_TIE, optimizer={"dense": {"name": "sgd", "lr": 0.01}})
+    with pytest.raises(InvalidJobError, match="tied parameters"):
+        predict_after_warm_start(tmp_path, (LAYERS, USE_LAYERS))

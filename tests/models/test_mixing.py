@@ -43,7 +43,8 @@ PER_SAMPLE_OPERATIONS = [
 
 
 def build_model_section(operation):
-    return {"factory": f"{MODULE}:ConfigurableModel", "kwargs": {"operation": operation}}
+    model = {"factory": f"{MODULE}:ConfigurableModel", "kwargs": {"operation": operation}}
+    return model | {"execution": "eager" if operation.startswith("unreached") else "auto"}
 
 
 @pytest.mark.parametrize("micro_batch_size", [3, 64])

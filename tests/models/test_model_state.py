@@ -13,9 +13,11 @@ from shardembed.config.job import Job
 from shardembed.config.loader import load_job
 from shardembed.errors import InvalidJobError
 from shardembed.models.description import describe_model
+from shardembed.models.inspection import MAX_REVISITED_ELEMENT_COUNT, iterate_leaves
 from shardembed.models.runner import DenseRunner
 from shardembed.reference.trainer import run_reference
 from tests.support.hosts import ThreadCluster, build_plan, train_reference
+from tests.support.model_changes import EAGER, describe_host
 from tests.support.models import draw_micro_batch
 from tests.support.stateful_models import create_model_job
 
@@ -98,7 +100,7 @@ def test_random_constant_in_a_function_cache_is_refused(tmp_path):
 def test_assignment_in_a_branch_that_the_check_misses_ends_training(tmp_path, write, is_training):
     forward = f"if self.training == {is_training} and -50 < dense.min() < 0: self.head.bias.{write}"
     with pytest.raises(InvalidJobError, match=r"parameter 'head\.bias'"):
-        run_reference(create_model_job(tmp_path, "", forward))
+        run_reference(create_model_job(tmp_path, "", forward, model=EAGER))
 
 
 @pytest.mark.parametrize(
@@ -150,7 +152,11 @@ def test_tie_in_the_forward_pass_equals_a_tie_in_the_constructor(tmp_path, condi
 )
 def test_tie_that_not_every_pass_sees_is_refused(tmp_path, forward):
     with pytest.raises(InvalidJobError, match=r"'second\.weight'|not deterministic|hidden state"):
-        run_reference(create_model_job(tmp_path, TWO_LAYERS, forward))
+        run_reference(
+            create_model_job(
+                tmp_path, TWO_LAYERS, forward, model=EAGER if "min()" in forward else {}
+            )
+        )
 
 
 def test_cache_that_the_train_method_clears_follows_the_weights(tmp_path):
@@ -189,7 +195,7 @@ def test_infinite_arguments_reach_the_factory_after_each_round_trip(tmp_path):
     job = load_job(tmp_path / "job.toml", [setting])
     run_reference(job, tmp_path / "model")
     sent_job = msgspec.json.decode(msgspec.json.encode(job), type=Job)
-    loaded_module = shardembed.load_model(tmp_path / "model").dense_module
+    loaded_module = shardembed.load_model(tmp_path / "model", code_directory=tmp_path).dense_module
     for module in (DenseRunner(job).module, DenseRunner(sent_job).module, loaded_module):
         assert module.arguments["limits"] == [-math.inf, 1.5, math.inf]
         assert math.isnan(module.arguments["cap"]["value"])
@@ -287,3 +293,40 @@ def train(self, mode=True):
 """
     with pytest.raises(InvalidJobError, match="hidden state"):
         run_reference(create_model_job(tmp_path, constructor, forward, methods=methods))
+
+
+def test_values_of_a_pretrained_matrix_are_refused_through_a_view(tmp_path):
+    job = create_model_job(
+        tmp_path,
+        "self.table = nn.Embedding.from_pretrained(VALUE, freeze=False)",
+        "extra = VALUE.T[0].sum()",
+        "VALUE = torch.ones(2, 2)",
+    )
+    with pytest.raises(InvalidJobError, match="shares memory"):
+        describe_host(job)
+
+
+def test_graph_is_read_in_time_proportional_to_its_size():
+    nodes = [[index] for index in range(100)]
+    for node in nodes:
+        node += nodes
+    assert 100 <= len(list(iterate_leaves("", nodes))) <= MAX_REVISITED_ELEMENT_COUNT
+
+
+def test_parameter_that_the_state_dict_omits_is_refused(tmp_path):
+    methods = (
+        "def state_dict(self, **options): return self.head.state_dict(prefix='head.', **options)"
+    )
+    constructor = "self.bias = nn.Parameter(torch.zeros(1))"
+    job = create_model_job(tmp_path, constructor, "extra = self.bias", methods=methods)
+    with pytest.raises(InvalidJobError, match="parameter 'bias' has a gradient"):
+        describe_host(job)
+
+
+def test_overlapping_buffers_are_refused_only_if_one_is_written_in_place(tmp_path):
+    constructor = (
+        "self.register_buffer('sums', torch.zeros(2))\nself.register_buffer('first', self.sums[:1])"
+    )
+    describe_host(create_model_job(tmp_path / "a", constructor, "self.sums = self.sums + 1"))
+    with pytest.raises(InvalidJobError, match="'sums', which shares memory with 'first'"):
+        describe_host(create_model_job(tmp_path / "b", constructor, "self.sums += 1"))

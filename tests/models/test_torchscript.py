@@ -1,8 +1,7 @@
-"""Known issue: the determinism check refuses a stateless TorchScript function."""
+"""`torch.jit.script` has no effect on the code of a model."""
 
 import pytest
 
-from shardembed.errors import InvalidJobError
 from shardembed.reference.trainer import run_reference
 from tests.support.stateful_models import create_model_job
 
@@ -14,8 +13,9 @@ def compute_swish(values):
 
 
 @pytest.mark.filterwarnings("ignore:.*torch.jit.script")
-@pytest.mark.xfail(strict=True, raises=InvalidJobError, reason="Later calls use an optimized graph")
 def test_scripted_activation_is_accepted(tmp_path):
     forward = "extra = compute_swish(100 * embeddings['item']).sum(1)"
     job = create_model_job(tmp_path, "pass", forward, SCRIPTED_ACTIVATION)
-    run_reference(job, tmp_path / "model")
+    plain_definitions = SCRIPTED_ACTIVATION.replace("@torch.jit.script", "")
+    plain_job = create_model_job(tmp_path / "plain", "pass", forward, plain_definitions)
+    assert run_reference(job)["model_digest"] == run_reference(plain_job)["model_digest"]

@@ -1,35 +1,26 @@
-"""A value that the code does not read may change. One that it reads for any input may not."""
-
-import sys
-import types
+"""A value that no pass reads may change between hosts, resumes and loads."""
 
 import numpy as np
+import pyarrow.parquet as pq
 import pytest
+import torch
 
+import shardembed
 from shardembed.cluster.common.identity import check_same_identity
-from shardembed.cluster.common.resume import check_same_constants
-from shardembed.errors import InvalidJobError
-from shardembed.models.layout import UNREAD_PREFIX
-from shardembed.models.unread_values import remove_unread_values
 from shardembed.reference.trainer import run_reference
-from tests.models.test_constant_identity import (
-    LATER_CAP,
-    TRAINED_CAP,
+from tests.support.model_changes import (
+    DATACLASS,
+    DICTIONARY,
+    EAGER,
+    LOSS,
     change_setting,
+    check_change_is_ignored,
+    check_scores_are_equal,
     describe_host,
+    predict_rows,
 )
-from tests.models.test_object_inspection import LOSS, predict_rows
 from tests.support.stateful_models import create_model_job
 
-DICTIONARY = "CONFIG = {'scale': 2, 'value': read_setting()}"
-DATACLASS = """
-@dataclasses.dataclass(frozen=True, slots=True)
-class Config:
-    scale: int
-    value: int
-    def get_value(self): return self.value
-CONFIG = Config(2, read_setting())
-"""
 LOGGING = """
 CONFIG.update(copy=read_setting())
 CONFIG['duration'] = read_setting()
@@ -45,9 +36,12 @@ class Block(nn.Module):
     def forward(self, inputs): return inputs * self.config.scale
     def save(self, path): torch.save(self.config, path)
 """
-COMPARES_ARGUMENT = pytest.mark.xfail(
-    strict=True, raises=InvalidJobError, reason="A function's argument is compared in full"
-)
+NAMED_TUPLE = """
+import typing
+class Config(typing.NamedTuple):
+    scale: int
+    run_id: int
+"""
 
 
 @pytest.mark.parametrize(
@@ -84,215 +78,32 @@ COMPARES_ARGUMENT = pytest.mark.xfail(
             "self.config['scale']",
         ),
         (DATACLASS, "self.config = Config(2, value=CONFIG.value)", "self.config.scale"),
-        pytest.param(DICTIONARY, "", "(lambda x: x['scale'])(CONFIG)", marks=COMPARES_ARGUMENT),
+        pytest.param(DICTIONARY, "", "(lambda x: x['scale'])(CONFIG)"),
         pytest.param(
             "",
             "self.scratch = np.empty(1)\nself.scratch[0] = read_setting()",
             "float(np.add(1, 1, out=self.scratch)[0])",
-            marks=COMPARES_ARGUMENT,
         ),
+        ("", "self.run_id = read_setting()", "2"),
+        (NAMED_TUPLE, "self.config = Config(2, read_setting())", "self.config.scale"),
+        ("", "self.noise = np.random.rand(5)", "2"),
+        ("RUN = {'id': np.random.rand()}", "", "len(RUN)"),
+        (
+            "import os, time\nRUN = {'cap': 2, 'id': (os.getpid(), time.time())}",
+            "",
+            "dict(RUN)['cap']",
+        ),
+        ("RANK = read_setting()", "", "RANK == 0 and print(dense.mean().item()) or 2"),
     ],
 )
 def test_unread_value_may_change(tmp_path, definitions, constructor, expression):
     job = create_model_job(tmp_path, constructor, f"extra = {expression}", definitions)
-    run_reference(job, tmp_path / "model")
-    (layout, identity), expected = describe_host(job), predict_rows(tmp_path)
-    change_setting(tmp_path, 5)
-    np.testing.assert_array_equal(predict_rows(tmp_path), expected)
-    later_layout, later_identity = describe_host(job)
-    check_same_identity(identity, later_identity)
-    check_same_constants(layout, later_layout)
+    check_change_is_ignored(tmp_path, job)
 
 
-@pytest.mark.parametrize(
-    ("definitions", "expression"),
-    [
-        (DICTIONARY, "CONFIG['value'] if len(dense) == 12345 else CONFIG['scale']"),
-        (DICTIONARY, "CONFIG['scale'] * max(CONFIG.values())"),
-        (DICTIONARY, "CONFIG['value' if len(dense) else 'scale']"),
-        (DICTIONARY, "(CONFIG if len(dense) else {})['value'] * CONFIG['scale']"),
-        (DICTIONARY, "CONFIG.get('VALUE'.lower())"),
-        (DATACLASS, "CONFIG.scale * CONFIG.get_value()"),
-        (
-            DICTIONARY + "\nclass Limit:\n    def __init__(self): self.cap = CONFIG['value']",
-            "CONFIG['scale'] * Limit().cap",
-        ),
-        ("ITEMS = [0] * int(read_setting() // 10**10)", "len(ITEMS) * 1e10"),
-    ],
-)
-def test_read_value_is_compared_without_an_effect_on_probes(tmp_path, definitions, expression):
-    forward = f"dense = dense.clamp(max={expression})"
-    job = create_model_job(tmp_path, "", forward, definitions, setting=TRAINED_CAP)
-    run_reference(job, tmp_path / "model")
-    identity = describe_host(job)[1]
-    change_setting(tmp_path, LATER_CAP)
-    with pytest.raises(InvalidJobError, match="differs from its value in training"):
-        predict_rows(tmp_path)
-    with pytest.raises(InvalidJobError, match="constant 'stateful_ranking:"):
-        check_same_identity(identity, describe_host(job)[1])
-
-
-GET_CAP = "def get_cap(x=0): return CONFIG['value']\n"
-# The definitions, the constructor, and an expression that depends on CONFIG['value'].
-INDIRECT_READS = {
-    "number_alias": ("CAP = float(CONFIG['value'])", "", "CAP"),
-    "number_from_function": (GET_CAP + "CAP = get_cap()", "", "CAP"),
-    "number_from_argument": (
-        "def configure(x):\n    global CAP\n    CAP = x['value']\nconfigure(CONFIG)",
-        "",
-        "CAP",
-    ),
-    "number_from_condition": ("CAP = 1e10\nif CONFIG['value'] > 1e11: CAP = 1e12", "", "CAP"),
-    "string_attribute": ("", "self.cap = str(CONFIG['value'])", "float(self.cap)"),
-    "dictionary_alias": ("ALIAS = CONFIG", "", "ALIAS['value']"),
-    "bound_method": ("get_value = CONFIG.get", "", "get_value('value')"),
-    "dictionary_view": ("", "self.caps = CONFIG.values()", "max(self.caps)"),
-    "closure": ("", "alias = CONFIG\nself.get_cap = lambda: alias['value']", "self.get_cap()"),
-    "library_wrapper": (GET_CAP + "wrapper = np.frompyfunc(get_cap, 1, 1)", "", "wrapper(0)"),
-    "single_dispatch": (
-        "@functools.singledispatch\ndef get_cap(x): return 0\n"
-        "@get_cap.register(int)\ndef get_integer_cap(x): return CONFIG['value']",
-        "",
-        "get_cap(0)",
-    ),
-    "property_setter": (
-        "class Limit:\n    cap = property()\n    @cap.setter\n"
-        "    def cap(self, caps): caps.append(CONFIG['value'])\nLIMIT = Limit()\n"
-        "def get_cap():\n    LIMIT.cap = caps = []\n    return caps[0]",
-        "",
-        "get_cap()",
-    ),
-    "class_in_attribute": (
-        "class Limit(list):\n    def __init__(self): list.append(self, CONFIG['value'])",
-        "self.limit_class = Limit",
-        "self.limit_class()[0]",
-    ),
-    "module_in_attribute": (
-        GET_CAP + "import sys",
-        "self.helpers = sys.modules[__name__]",
-        "self.helpers.get_cap()",
-    ),
-    "function_globals": ("", "", "read_setting.__globals__['CONFIG']['value']"),
-    "generated_function": ("get_cap = eval('lambda: CONFIG[\"value\"]')", "", "get_cap()"),
-}
-
-
-def check_hosts_differ(directory, job):
-    identity = describe_host(job)[1]
-    change_setting(directory, LATER_CAP)
-    later_identity = describe_host(job)[1]
-    with pytest.raises(InvalidJobError, match=r"constant .* differs"):
-        check_same_identity(identity, later_identity)
-
-
-@pytest.mark.parametrize("name", INDIRECT_READS)
-def test_indirectly_read_key_is_compared(tmp_path, name):
-    definitions, constructor, expression = INDIRECT_READS[name]
-    forward = f"dense = dense.clamp(max=CONFIG['scale'] * {expression})"
-    definitions = f"{DICTIONARY}\n{definitions}"
-    job = create_model_job(tmp_path, constructor, forward, definitions, setting=TRAINED_CAP)
-    check_hosts_differ(tmp_path, job)
-
-
-@pytest.mark.parametrize(
-    ("definitions", "statement"),
-    [
-        ("def len(x): return x['value']", "cap = len(self.block.limits)"),
-        (
-            "def get_cap(x): return x['value']\nLIMITS = {'value': read_setting()}",
-            "cap = (get_cap if dense.ndim else len)(LIMITS)",
-        ),
-        ("", "match self.block:\n    case nn.Module(limits=found): cap = found['value']"),
-        (
-            "import operator\nget_limits = operator.attrgetter('limits')",
-            "cap = get_limits(self.block)['value']",
-        ),
-        ("get_member = getattr", "cap = get_member(self.block, 'limits')['value']"),
-        ("import installed_library as x\nget_cap = x.get_cap", "cap = get_cap(self.block)"),
-        (
-            "@dataclasses.dataclass\nclass Limits:\n    value: int\n"
-            "    def __post_init__(self): self.text = str(self.value)\n"
-            "LIMITS = Limits(read_setting())",
-            "cap = float(LIMITS.text)",
-        ),
-        ("", "import installed_library\ncap = installed_library.get_cap(self.block)"),
-        ("import installed_library", "cap = installed_library.get_cap(self.block)"),
-    ],
-)
-def test_indirectly_read_attribute_is_compared(tmp_path, monkeypatch, definitions, statement):
-    library = types.ModuleType("installed_library")
-    library.get_cap = lambda layer: layer.limits["value"]
-    monkeypatch.setitem(sys.modules, library.__name__, library)
-    definitions += "\nclass Block(nn.Module): pass"
-    constructor = "self.block = Block()\nself.block.limits = {'value': read_setting()}"
-    forward = f"{statement}\ndense = dense.clamp(max=cap)"
-    job = create_model_job(tmp_path, constructor, forward, definitions, setting=TRAINED_CAP)
-    check_hosts_differ(tmp_path, job)
-
-
-def test_key_that_another_module_reads_under_an_alias_is_compared(tmp_path):
-    (tmp_path / "cap_helpers.py").write_text(
-        "import numpy as np\nfrom stateful_ranking import CONFIG as SETTINGS\n"
-        "get_cap = np.frompyfunc(lambda x: SETTINGS['value'], 1, 1)"
-    )
-    forward = "dense = dense.clamp(max=CONFIG['scale'] * cap_helpers.get_cap(0))"
-    definitions = DICTIONARY + "\nimport cap_helpers"
-    job = create_model_job(tmp_path, "", forward, definitions, setting=TRAINED_CAP)
-    check_hosts_differ(tmp_path, job)
-
-
-def test_record_does_not_list_the_keys_of_a_vocabulary(tmp_path):
-    definitions = "VOCABULARY = {str(index): index for index in range(5000)}"
-    job = create_model_job(tmp_path, "", "extra = VOCABULARY['1']", definitions)
-    assert not describe_host(job)[0].code.constants.varying_numbers
-
-
-# A string is not compared, so only the key from which it is derived can show the change.
-LIMIT_LAYER = """
-def load_config(): return {{'value': read_setting()}}
-class Limit(nn.Module):
-    def __init__(self, {parameters}):
-        super().__init__()
-        self.cap = str({expression})
-    def forward(self, inputs): return inputs.clamp(max=float(self.cap))
-"""
-STORED_CONFIG = "config = load_config()\nself.config = config\n"
-
-
-@pytest.mark.parametrize("expression", ["cfg['value']", "max(cfg.values())"])
-@pytest.mark.parametrize(
-    ("parameters", "constructor"),
-    [
-        ("cfg", STORED_CONFIG + "self.limit = Limit(config)"),
-        ("width, *, cfg", STORED_CONFIG + "self.limit = Limit(1, cfg=config)"),
-        ("a, b, cfg", STORED_CONFIG + "self.limit = Limit(*[1, 2], config)"),
-        ("cfg", "c = load_config()\nself.width, self.config = 1, c\nself.limit = Limit(c)"),
-        ("cfg", "c = self.config = load_config()\nself.limit = Limit(c)"),
-        ("cfg", "c = load_config()\nself.config = dict(c or {})\nself.limit = Limit(c)"),
-    ],
-)
-def test_key_that_a_sublayer_constructor_reads_is_compared(
-    tmp_path, parameters, constructor, expression
-):
-    definitions = LIMIT_LAYER.format(parameters=parameters, expression=expression)
-    forward = "dense = self.limit(dense)"
-    job = create_model_job(tmp_path, constructor, forward, definitions, setting=TRAINED_CAP)
-    check_hosts_differ(tmp_path, job)
-
-
-@pytest.mark.parametrize("expression", ["cfg['value']", "load_config()['value']"])
-def test_key_that_a_constructor_reads_from_another_copy_is_compared(tmp_path, expression):
-    definitions = LIMIT_LAYER.format(parameters="cfg", expression=expression)
-    constructor = "self.config = load_config()\nself.limit = Limit(load_config())"
-    forward = "dense = self.limit(dense)"
-    job = create_model_job(tmp_path, constructor, forward, definitions, setting=TRAINED_CAP)
-    check_hosts_differ(tmp_path, job)
-
-
-COMPARES_CONFIG = pytest.mark.xfail(
-    strict=True, raises=InvalidJobError, reason="The analysis cannot rule out a read of the key"
-)
 CLASS_METHOD = "class Config:\n    @classmethod\n    def load(cls): return cls()"
+
+
 LOSS_OBJECT = """
 class Loss(nn.Module):
     def __init__(self, config):
@@ -308,11 +119,9 @@ compute_loss = Loss(CONFIG)
     ("definitions", "model"),
     [
         pytest.param("class Writer:\n    def write_report(self): import csv", None, id="import"),
-        pytest.param(LOSS_OBJECT, LOSS, id="loss_object", marks=COMPARES_CONFIG),
-        pytest.param(CLASS_METHOD, None, id="class_method", marks=COMPARES_CONFIG),
-        pytest.param(
-            "def get_models(): return {'a': Model}", None, id="registry", marks=COMPARES_CONFIG
-        ),
+        pytest.param(LOSS_OBJECT, LOSS, id="loss_object"),
+        pytest.param(CLASS_METHOD, None, id="class_method"),
+        pytest.param("def get_models(): return {'a': Model}", None, id="registry"),
     ],
 )
 def test_resume_accepts_a_changed_unread_key(tmp_path, definitions, model):
@@ -323,15 +132,221 @@ def test_resume_accepts_a_changed_unread_key(tmp_path, definitions, model):
     check_same_identity(identity, describe_host(job)[1])
 
 
-def test_removal_iterates_over_the_unread_paths_once():
-    class CountingSet(set):
-        iteration_count = 0
+PRETRAINED = "self.table = nn.Embedding.from_pretrained(VALUE, freeze=False)"
 
-        def __iter__(self):
-            self.iteration_count += 1
-            return super().__iter__()
 
-    values = {f"{index}.config": {"scale": 1, "run_id": 2} for index in range(10)}
-    paths = CountingSet(f"{UNREAD_PREFIX}{path}['run_id']" for path in values)
-    assert remove_unread_values(values, paths) == {path: {"scale": 1} for path in values}
-    assert paths.iteration_count == 1
+ORDINARY_OBJECTS = {
+    "config_parser": (
+        "import configparser\nVALUE = configparser.ConfigParser()\n"
+        "VALUE.read_string('[model]\\nscale = 2\\nformat = %(asctime)s')",
+        "self.section = VALUE['model']",
+        "VALUE.getfloat('model', 'scale')",
+    ),
+    "attribute_dictionary": (
+        "class Config(dict):\n    __getattr__ = dict.__getitem__\nVALUE = Config(scale=2)",
+        "",
+        "VALUE.scale",
+    ),
+    "lazy_registry": (
+        "class Registry(dict):\n    def __getitem__(self, key): return 2 // key\n"
+        "VALUE = Registry.fromkeys([0, 1])",
+        "",
+        "VALUE[1]",
+    ),
+    "proxy": (
+        "class Proxy:\n    __class__ = property(lambda self: 1 / 0)\n    scale = 2\n"
+        "VALUE = Proxy()",
+        "",
+        "VALUE.scale",
+    ),
+    "sparse_matrix": (
+        "VALUE = torch.sparse_coo_tensor([[0], [3]], [2.0], (10**7, 10**7), check_invariants=True)",
+        "",
+        "VALUE._values()",
+    ),
+    "broadcast_tensor": ("VALUE = torch.tensor(2.0).expand(10**7, 10**7)", "", "VALUE[5, 5]"),
+    "conjugated_tensor": ("VALUE = torch.tensor(2j).conj()", "", "VALUE.abs()"),
+    "meta_tensor": ("", "self.template = torch.empty(2, device='meta')", "len(self.template)"),
+    "empty_buffer": ("", "self.register_buffer('tracker', torch.empty(0))", "2"),
+    "uninitialized_tensors": (
+        "",
+        # As with memory that holds other values in each process.
+        "self.scratch = [torch.empty(9), torch.LongTensor(9)]\n"
+        "if not torch.are_deterministic_algorithms_enabled():\n"
+        "    for each in self.scratch: each.fill_(read_setting())",
+        "len(self.scratch)",
+    ),
+    "unused_random_layer": ("VALUE = nn.Linear(2, 2)", "", "VALUE.in_features"),
+    "local_time": ("import time\nVALUE = [time.localtime(read_setting()), 2]", "", "VALUE[1]"),
+    "import_times": (
+        "import time\nVALUE = types.MappingProxyType({'a': time.time(), 't0': time.monotonic()})",
+        "",
+        "len(VALUE)",
+    ),
+    "time_in_a_frozen_dictionary": (
+        "import enum, time\nKey = enum.StrEnum('Key', 'BUILD')\n"
+        "class Frozen(dict):\n    def __setitem__(self, *item): raise TypeError",
+        "self.times = Frozen({Key.BUILD: time.time()})",
+        "2",
+    ),
+    "time_limit": (
+        "import sys, time",
+        "self.start = time.time()",
+        "sys.exit() if time.time() - self.start > 86400 else 2",
+    ),
+    "variable_of_an_uncalled_method": (
+        "VALUE = [read_setting()]\nclass Layer(nn.Identity):\n    def fit(self): return VALUE",
+        "self.layer = Layer()",
+        "self.layer(2)",
+    ),
+    "shape_of_a_pretrained_matrix": (
+        "VALUE = torch.ones(2, 2)",
+        PRETRAINED,
+        "(len(VALUE) + VALUE.size(0) + VALUE[0].numel() + VALUE.T.shape[0] - 6"
+        " + VALUE.new_zeros(1) + torch.zeros_like(VALUE).sum()).type_as(VALUE).to(VALUE)",
+    ),
+}
+
+
+@pytest.mark.parametrize("name", ORDINARY_OBJECTS)
+def test_ordinary_object_trains_and_scores_as_a_literal(tmp_path, name):
+    definitions, constructor, expression = ORDINARY_OBJECTS[name]
+    literal_job = create_model_job(tmp_path / "literal", "", "extra = 2")
+    run_reference(literal_job, tmp_path / "literal" / "model")
+    job = create_model_job(tmp_path, constructor, f"extra = {expression}", definitions)
+    check_change_is_ignored(tmp_path, job)
+    np.testing.assert_array_equal(predict_rows(tmp_path), predict_rows(tmp_path / "literal"))
+
+
+OPTIONAL_TENSOR = "read_setting() and torch.tensor(float(read_setting()))"
+INEFFECTIVE_VALUES = {
+    "unread_number": ("", "self.run_id = read_setting()", ""),
+    "unread_optional_attribute": ("", "if read_setting(): self.run_id = 1", ""),
+    "initial_value": (
+        "",
+        f"self.initial = {OPTIONAL_TENSOR}\n"
+        "if self.initial is not None: self.head.bias.data.copy_(self.initial)",
+        "",
+    ),
+    "shared_cache": ("CACHE = {}", "self.cache = CACHE", "self.cache[len(dense)] = torch.ones(1)"),
+    "shared_training_cache": (
+        "CACHE = {'mask': None}",
+        "self.cache = CACHE",
+        "if self.training: self.cache['mask'] = torch.ones(1)",
+    ),
+    "training_counter": ("COUNTS = {'calls': 0}", "", "COUNTS['calls'] += self.training"),
+    "length_of_strings": ("NAMES = ['a', 'b']", "", "extra = len(NAMES)"),
+    "module_level_layer": (
+        "class Cache(nn.Module):\n"
+        "    def __init__(self):\n        super().__init__()\n"
+        "        self.length = self.ones = None\n"
+        "    def forward(self):\n"
+        "        if self.length is None: self.length, self.ones = 1, torch.ones(1)\n"
+        "        return self.ones\nCACHE = Cache()",
+        "self.cache = CACHE",
+        "extra = self.cache()",
+    ),
+    "large_varying_number": ("import time", "self.start = time.time_ns()", "str(self.start)"),
+}
+
+
+@pytest.mark.parametrize("settings", [(1, None), (None, 1)], ids=["removed", "added"])
+@pytest.mark.parametrize("name", INEFFECTIVE_VALUES)
+def test_load_accepts_an_added_or_removed_value_without_an_effect(tmp_path, name, settings):
+    definitions, constructor, forward = INEFFECTIVE_VALUES[name]
+    job = create_model_job(tmp_path, constructor, forward, definitions, setting=settings[0])
+    check = check_scores_are_equal if name == "initial_value" else check_change_is_ignored
+    check(tmp_path, job, settings[1])
+
+
+LAZY_CACHES = """
+import copy, functools
+class Config:
+    def __init__(self): self.cap = read_setting()
+    @functools.cached_property
+    def ones(self): return torch.ones(1)
+class Cache(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.length = self.ones = None
+    def forward(self):
+        if self.length is None: self.length, self.ones = 1, torch.ones(1)
+        return self.ones
+CONFIG, LAYER, SCALES = Config(), Cache(), {}
+"""
+
+
+CACHE_USES = {
+    "shared_layer": ("self.cache = LAYER", "extra = self.cache()"),
+    "copied_layer": ("self.cache = copy.deepcopy(LAYER)", "extra = LAYER() + self.cache()"),
+    "copied_config": ("self.config = copy.deepcopy(CONFIG)", "extra = CONFIG.ones"),
+    "copied_number": (
+        "self.scale = SCALES.get(20)",
+        "extra = self.scale or SCALES.setdefault(20, 0.5)",
+    ),
+}
+
+
+@pytest.mark.parametrize("execution", ["traced", "eager"])
+@pytest.mark.parametrize("name", CACHE_USES)
+def test_load_accepts_a_cache_that_training_filled(tmp_path, name, execution):
+    job = create_model_job(tmp_path, *CACHE_USES[name], LAZY_CACHES, model={"execution": execution})
+    check_change_is_ignored(tmp_path, job, 0)
+
+
+def test_initial_values_and_statistics_of_a_process_are_no_constants(tmp_path):
+    definitions = "INITIAL = torch.tensor([1.0 + read_setting()])\nCALLS = {'count': 0}\nCACHE = {}"
+    constructor = "self.scale = nn.Parameter(INITIAL.clone())"
+    forward = (
+        "CALLS['count'] += 1\n"
+        "extra = self.scale * CACHE.setdefault(len(dense), torch.ones(len(dense)))"
+    )
+    run_reference(create_model_job(tmp_path, constructor, forward, definitions), tmp_path / "model")
+    columns = pq.read_table(tmp_path / "eval" / "part-00000.parquet")
+    expected = shardembed.load_model(tmp_path / "model").predict(columns)
+    change_setting(tmp_path, 5)
+    np.testing.assert_array_equal(
+        shardembed.load_model(tmp_path / "model").predict(columns), expected
+    )
+
+
+@pytest.mark.parametrize(
+    ("definitions", "forward"),
+    [
+        ("CACHE = {}", "extra = CACHE.setdefault(dense.shape[1], [1, 2])[0]"),
+        ("CACHE = {0: 1}", "extra = CACHE.setdefault(dense.shape[1], 2)"),
+        ("WARNED = set()", "WARNED.add('width')"),
+        ("RAMP = torch.zeros(0)", "global RAMP\nif not len(RAMP): RAMP = torch.arange(2.0)"),
+        ("COUNTS = {'negative': 0}", "COUNTS['negative'] += bool((dense == -9).any())"),
+    ],
+)
+def test_export_with_a_cache_in_a_variable_scores(tmp_path, definitions, forward):
+    job = create_model_job(
+        tmp_path, "", forward, definitions, model=EAGER if "bool(" in forward else {}
+    )
+    describe_host(job)  # The cache is filled before the run starts.
+    run_reference(job, tmp_path / "model")
+    columns = pq.read_table(tmp_path / "eval").to_pydict()
+    columns["dense_0"][0] = -9
+    expected = shardembed.load_model(tmp_path / "model").predict(columns)
+    for _ in range(2):
+        scores = shardembed.load_model(tmp_path / "model").predict(columns)
+        np.testing.assert_array_equal(scores, expected)
+        change_setting(tmp_path, 0)
+
+
+@pytest.mark.parametrize("create_context", [torch.enable_grad, torch.no_grad])
+@pytest.mark.parametrize(
+    "constructor",
+    [
+        "self.head = nn.utils.spectral_norm(self.head)",
+        "self.head = nn.utils.parametrizations.weight_norm(self.head)",
+        "self.template = self.head.bias * 2",
+    ],
+)
+def test_load_accepts_tensors_derived_from_parameters(tmp_path, constructor, create_context):
+    constructor = f"self.template = torch.ones(1)\n{constructor}"
+    job = create_model_job(tmp_path, constructor, "extra = len(self.template)")
+    run_reference(job, tmp_path / "model")
+    with create_context():
+        assert np.isfinite(predict_rows(tmp_path)).all()

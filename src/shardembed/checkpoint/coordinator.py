@@ -221,7 +221,7 @@ class CommitCoordinator:
             version=3,
             generation=self._generation,
             job=redact_job(job),
-            dense_layout=dense_layout,
+            dense_layout=dense_layout.remove_large_graph(),
             progress=progress,
             plans={generation: plans[generation] for generation in sorted(generations)},
             segments=tuple(segments),

@@ -40,6 +40,7 @@ from shardembed.export.writer import (
     register_attempt,
     write_part,
 )
+from shardembed.models.layout import DenseLayout
 from shardembed.numerics.digest import format_digest
 from shardembed.outages import is_outage
 from shardembed.redundancy.groups import get_cluster_loss_count
@@ -276,7 +277,9 @@ def verify_commit(commit: StoredCommit) -> dict[str, Any]:
     }
 
 
-def export_commit(commit: StoredCommit, output_url: str) -> Summary:
+def export_commit(
+    commit: StoredCommit, output_url: str, dense_layout: DenseLayout | None = None
+) -> Summary:
     """Write the commit as an export, which is published only if its digest is the commit's."""
     check_output(output_url)
     head, manifest, attempt_id = commit.head, commit.manifest, create_attempt_id()
@@ -302,7 +305,7 @@ def export_commit(commit: StoredCommit, output_url: str) -> Summary:
             output_url,
             manifest.job,
             commit.layouts,
-            manifest.dense_layout,
+            dense_layout or manifest.dense_layout,
             parts,
             summary,
             manifest.progress,

@@ -20,6 +20,8 @@ def run_export(
     Example: shardembed export state --output model
     """
     from shardembed.checkpoint.inspection import export_commit, open_stored_commit
+    from shardembed.workers.large_graphs import restore_large_graph
 
     with open_stored_commit(locations, job_id) as commit:
-        print_json(export_commit(commit, output))
+        dense_layout = restore_large_graph(commit.manifest.job, commit.manifest.dense_layout)
+        print_json(export_commit(commit, output, dense_layout))

@@ -7,7 +7,7 @@ from torch import Tensor
 from torch.autograd.graph import Node
 
 from shardembed.errors import InvalidJobError
-from shardembed.models.determinism import create_synthetic_input, get_synthetic_sample_count
+from shardembed.models.determinism import create_synthetic_input
 from shardembed.models.runner import DenseRunner
 
 # The names of autograd nodes.
@@ -30,7 +30,7 @@ def find_raw_labels(runner: DenseRunner) -> tuple[str, ...]:
         path_kinds.update({name: trace_paths(losses.grad_fn, leaves[name]) for name in labels})
         return torch.zeros_like(losses)
 
-    synthetic = create_synthetic_input(runner.spec, get_synthetic_sample_count(runner.job), key=0)
+    synthetic = create_synthetic_input(runner.spec, runner.spec.get_synthetic_sample_count(), key=0)
     runner.loss_function = record_paths
     try:
         runner.train_micro_batch(*synthetic, 0, 0)

@@ -26,6 +26,8 @@ IGNORED_SETTINGS = frozenset(
         "data.train",
         "evaluation",
         "export",
+        "model.exact_buffers",  # The model fingerprint covers it.
+        "model.execution",
         "model.raw_outputs",
         "plan",
         "tables",

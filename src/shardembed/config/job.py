@@ -124,6 +124,12 @@ class ModelConfig(Section, frozen=True, kw_only=True):
     loss: str | None = None
     # The labels that are served without a sigmoid. It is required with `loss`.
     raw_outputs: tuple[str, ...] | None = None
+    # "auto" traces the user's code. Set "eager" for code that branches on the values of tensors:
+    # each load then needs it. See journal/model-identity.md.
+    execution: Literal["auto", "traced", "eager"] = "auto"
+    # Buffers that no pass changes, to store in their own dtype. Set it for a warm start with values
+    # that float32 cannot hold.
+    exact_buffers: tuple[str, ...] = ()
     group_count: PositiveInt = 8
     hidden_sizes: tuple[PositiveInt, ...] = (256, 128)
     bottom_sizes: tuple[PositiveInt, ...] = (128,)
@@ -134,6 +140,10 @@ class ModelConfig(Section, frozen=True, kw_only=True):
     def resolved_name(self) -> str:
         """`factory`, or the name of the built-in model."""
         return self.factory or self.name or "deepfm"
+
+    @property
+    def is_traced(self) -> bool:
+        return bool(self.factory or self.loss) and self.execution != "eager"
 
     @property
     def is_compiled(self) -> bool:

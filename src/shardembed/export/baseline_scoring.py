@@ -106,10 +106,10 @@ class ShareResult(Struct, frozen=True):
 
 def select_code_directory(job: Job, index: ExportIndex) -> str:
     """Return the directory of the export's job, or that of `job`, if it has the export's code."""
-    if (code := index.dense_layout.code) is None:
-        if index.job.model.factory:
-            raise InvalidJobError("it has no hashes of its model code")
+    if index.graph_file or not index.job.model.factory:
         return index.job.base_directory
+    if (code := index.dense_layout.code) is None:
+        raise InvalidJobError("it has no hashes of its model code")
     for directory in (index.job.base_directory, job.base_directory):
         with contextlib.suppress(InvalidJobError):
             verify_sources(replace(index.job, base_directory=directory), code.sources)

@@ -131,6 +131,7 @@ class ExportIndex(FormatHeader, frozen=True):
     provenance: Provenance | None = None  # None for an import, and before release 0.4.0.
     publication: Publication | None = None  # Only in `model.json`, since release 0.4.1.
     lineage_file: FileInfo | None = None  # See `trained_files`. None before release 0.5.0.
+    graph_file: FileInfo | None = None  # Of a traced factory.
 
     @property
     def is_exported_commit(self) -> bool:
@@ -142,7 +143,11 @@ class ExportIndex(FormatHeader, frozen=True):
         return self.summary.get("model_digest") or self.export_id
 
     def get_files(self) -> list[FileInfo]:
-        return [self.dense_file, *filter(None, [self.lineage_file]), *get_part_files(self.parts)]
+        files = (self.dense_file, self.graph_file, self.lineage_file)
+        return [*filter(None, files), *get_part_files(self.parts)]
+
+    def get_scoring_files(self) -> list[FileInfo]:
+        return [*filter(None, [self.graph_file]), *(part.weight_file for part in self.parts)]
 
 
 def get_part_files(parts: Sequence[PartInfo]) -> list[FileInfo]:

@@ -6,7 +6,7 @@ import tempfile
 import threading
 from collections.abc import Iterator, Sequence
 from functools import cached_property, partial
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import TYPE_CHECKING, Any
 
 import msgspec
 import numpy as np
@@ -17,7 +17,7 @@ from shardembed.data.batch import SampleBatch, slice_batch
 from shardembed.data.file_operations import download_file
 from shardembed.data.ids import log_unseen_ids
 from shardembed.data.interleaving import predict_interleaved
-from shardembed.errors import InvalidInputError, InvalidJobError
+from shardembed.errors import InvalidInputError
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import ExportIndex, InvalidExportError
 from shardembed.export.inspection import verify_weights
@@ -25,7 +25,6 @@ from shardembed.export.mapped_tables import MappedTables
 from shardembed.export.reader import create_table_readers
 from shardembed.export.requests import CHUNK_ROW_COUNT, RequestDecoder, compute_predictions
 from shardembed.export.row_ids import decode_row_ids
-from shardembed.models.layout import DenseLayout
 from shardembed.models.sources import verify_sources
 from shardembed.models.vectors import index_engine_vectors
 from shardembed.numerics.gradients import FeatureArrays, build_feature_arrays
@@ -34,25 +33,24 @@ from shardembed.system.threads import map_lazily
 if TYPE_CHECKING:
     import torch
 
+    from shardembed.export.dense_models import DenseModel
     from shardembed.models.loss import LossFunction
     from shardembed.models.runner import DenseRunner
     from shardembed.models.user_code import ModelImports
 
 
-class DenseModel(NamedTuple):
-    runner: "DenseRunner"
-    raw_labels: tuple[str, ...]
-    interleaves_predictions: bool
-
-
 class ExportedModel:
     """Embedding tables are memory-mapped. Methods are thread-safe, and run one call at a time.
 
-    PyTorch and the code of `model.factory` are imported when the dense model is first used.
+    PyTorch, and the code of an eager model, are imported when the dense model is first used.
     """
 
     def __init__(
-        self, directory: ExportDirectory, index: ExportIndex, uses_readahead: bool = True
+        self,
+        directory: ExportDirectory,
+        index: ExportIndex,
+        uses_readahead: bool = True,
+        uses_code: bool = False,
     ) -> None:
         """`directory` is local. It is not accessed after this call."""
         self.job = index.job
@@ -63,7 +61,10 @@ class ExportedModel:
         self._tables = MappedTables(directory, table_readers, uses_readahead)
         self._table_indices = {table.name: number for number, table in enumerate(self.job.tables)}
         self._features = build_feature_arrays(self.job)
-        self._dense_layout = index.dense_layout
+        self._dense_layout, self._uses_code = index.dense_layout, uses_code
+        if file := index.graph_file:
+            content = directory.read_verified(file.name, 0, file.byte_count, file.prefix_checksum)
+            self._dense_layout = index.dense_layout.replace_graph_content(bytes(content))
         self._dense_values = dense_reader.read_table()
         self._lock = threading.Lock()
         # A model may draw a constant in its first call, so that call is seeded in any case.
@@ -74,13 +75,16 @@ class ExportedModel:
 
     @property
     def dense_module(self) -> "torch.nn.Module":
-        """The dense model with its trained tensors, in evaluation mode."""
-        from shardembed.models.pickling import register_reducers
+        """The dense model with its trained tensors, in evaluation mode.
 
-        module = self.dense_runner.module
-        if self._imports:
-            register_reducers(module, *self._imports.get_modules_and_sources())
-        return module
+        For a traced model, it has the factory's classes only if `code_directory` was given.
+        """
+        if not (self._uses_code and self._dense_layout.graph_content):
+            return self.dense_runner.module
+        with self._lock:
+            runner = self._eager_model.runner
+            runner.state.restore_shared_layers()
+            return runner.module
 
     @property
     def dense_runner(self) -> "DenseRunner":
@@ -205,66 +209,42 @@ class ExportedModel:
         return logits
 
     def _activate_modules(self) -> contextlib.AbstractContextManager[None]:
-        return self._imports.activate_modules() if self._imports else contextlib.nullcontext()
+        imports = None if self._dense_layout.graph_content else self._imports
+        return imports.activate_modules() if imports else contextlib.nullcontext()
 
     @cached_property
     def _imports(self) -> "ModelImports | None":
         from shardembed.models.user_code import ModelImports
 
-        if (code := self._dense_layout.code) is None:
+        if (code := self._dense_layout.code) is None or self.job.model.factory is None:
             return None
         return ModelImports(verify_sources(self.job, code.sources), self.job.base_directory)
 
     @cached_property
-    def _dense_model(self) -> DenseModel:
+    def _dense_model(self) -> "DenseModel":
         return self.create_dense_model()
 
-    def create_dense_model(self) -> DenseModel:
-        from shardembed.compatibility.raw_labels import find_raw_labels
-        from shardembed.models.constants import (
-            check_constants,
-            record_initial_variables,
-            restore_constants,
-        )
-        from shardembed.models.mixing import should_interleave_predictions
-        from shardembed.models.module_state import allocate_dense_values
-        from shardembed.models.reused_modules import check_reused_variables
-        from shardembed.models.runner import DenseRunner
-        from shardembed.models.synthetic_lengths import call_with_accepted_lengths
+    @cached_property
+    def _eager_model(self) -> "DenseModel":
+        return self._create_eager_model()
 
-        code = self._dense_layout.code
+    def create_dense_model(self) -> "DenseModel":
+        from shardembed.export.dense_models import build_graph_model
 
-        def create_runner(exact_names: tuple[str, ...] = ()) -> DenseRunner:
-            runner = DenseRunner(self.job, exact_names)
-            check_same_tensors(self._dense_layout, runner.layout)
-            if code and code.constants:
-                restore_constants(runner, code.constants)
-            return runner
+        if not self._dense_layout.graph_content:
+            return self._create_eager_model()
+        with isolate_torch_state():
+            return build_graph_model(self.job, self._dense_layout, self._dense_values)
 
-        with self._activate_modules(), isolate_torch_state():
-            runner = self._imports.call_factory(create_runner) if self._imports else create_runner()
-            record_initial_variables(runner)
-            if code and code.constants:
-                check_constants(runner, code.constants)
-            if self._imports and self._imports.reuses_modules:
-                call_with_accepted_lengths(runner.spec, partial(check_reused_variables, runner))
-            raw_labels = code.raw_labels if code else find_raw_labels(runner)
-            interleaves_predictions = call_with_accepted_lengths(
-                runner.spec, partial(should_interleave_predictions, runner)
-            )
-            if self.job.model.factory:  # The module may have cached the weights of these checks.
-                tensors = self._dense_layout.tensors
-                runner = create_runner(
-                    tuple(each.name for each in tensors if each.is_stored_as_words)
-                )
-        values = allocate_dense_values(runner.layout.row_count)
-        stored_tensors = {tensor.name: tensor for tensor in self._dense_layout.tensors}
-        for tensor in runner.layout.tensors:
-            tensor.write(values, stored_tensors[tensor.name].read(self._dense_values))
-        with self._activate_modules(), isolate_torch_state():
-            runner.bind_values(values)
-            runner.enter_serving_mode()
-        return DenseModel(runner, raw_labels, interleaves_predictions)
+    def _create_eager_model(self) -> "DenseModel":
+        from shardembed.export.dense_models import build_eager_model
+
+        imports = self._imports
+        with (
+            imports.activate_modules() if imports else contextlib.nullcontext(),
+            isolate_torch_state(),
+        ):
+            return build_eager_model(self.job, self._dense_layout, self._dense_values, imports)
 
 
 @contextlib.contextmanager
@@ -275,37 +255,23 @@ def isolate_torch_state(restores_generator: bool = True) -> Iterator[None]:
     """
     import torch
 
-    thread_count = torch.get_num_threads()
+    thread_count, uses_autocast = torch.get_num_threads(), torch.is_autocast_enabled("cpu")
     torch.set_num_threads(1)
+    # Inside any `torch.autocast` block, that of a model would keep its casts of earlier weights.
+    torch.set_autocast_enabled("cpu", False)
     try:
-        with (
-            torch.random.fork_rng(devices=[], enabled=restores_generator),
-            torch.autocast("cpu", enabled=False),
-        ):
+        with torch.random.fork_rng(devices=[], enabled=restores_generator):
             yield
     finally:
         torch.set_num_threads(thread_count)
-
-
-def check_same_tensors(stored: DenseLayout, current: DenseLayout) -> None:
-    stored_types, current_types = (
-        {tensor.name: f"{tensor.dtype}{list(tensor.shape)}" for tensor in layout.tensors}
-        for layout in (stored, current)
-    )
-    for name in stored_types | current_types:
-        if stored_types.get(name) != current_types.get(name):
-            raise InvalidJobError(
-                f"the model code has changed since the export: tensor {name!r} is "
-                f"{current_types.get(name, 'missing')} in the code, but "
-                f"{stored_types.get(name, 'missing')} in the export"
-            )
+        torch.set_autocast_enabled("cpu", uses_autocast)
 
 
 def download_weights(source: ExportDirectory, index: ExportIndex, path: str) -> None:
     def download_part(name: str) -> None:
         download_file(source.filesystem, source.get_path(name), f"{path}/{name}")
 
-    list(map_lazily(download_part, [part.weight_file.name for part in index.parts]))
+    list(map_lazily(download_part, [file.name for file in index.get_scoring_files()]))
 
 
 @contextlib.contextmanager
@@ -322,7 +288,7 @@ def open_export(
         index = msgspec.structs.replace(index, job=job)
     with contextlib.ExitStack() as stack:
         try:
-            directory.check_file_sizes([part.weight_file for part in index.parts])
+            directory.check_file_sizes(index.get_scoring_files())
             if not directory.is_local:
                 path = stack.enter_context(tempfile.TemporaryDirectory(prefix="shardembed-"))
                 download_weights(directory, index, path)
@@ -343,7 +309,8 @@ def load_model(
     """Load the export in a directory or at a URL. Files of optimizer state are not needed.
 
     `code_directory` replaces the directory of the job file in the search for `model.factory`.
+    A traced model scores without it, and uses it only for `dense_module`.
     `verify_checksums=False` skips one sequential read of all weights.
     """
     with open_export(url, code_directory, verify_checksums) as (directory, index):
-        return ExportedModel(directory, index)
+        return ExportedModel(directory, index, uses_code=code_directory is not None)

@@ -10,7 +10,7 @@ from shardembed.config.job import Job
 from shardembed.config.redaction import redact_exported_job
 from shardembed.export.index import ExportIndex, compute_checksum
 from shardembed.export.provenance import hash_document
-from shardembed.models.layout import LEGACY_PROBE_COUNT, DenseLayout
+from shardembed.models.layout import DenseLayout
 
 # These change a score only through the weights. Every other setting counts, so a new one is safe.
 TRAINING_ONLY_SETTINGS = (
@@ -57,6 +57,8 @@ def describe_layout(dense_layout: DenseLayout) -> dict[str, Any]:
         layout["code"]["sources"] = {name: each.syntax_hash for name, each in code.sources.items()}
         for field_name in ("varying_numbers", "boundary_logits"):
             (layout["code"]["constants"] or {}).pop(field_name, None)
+    if dense_layout.graphs:
+        layout["graphs"] = dense_layout.graphs.scoring_hash
     return layout
 
 
@@ -70,22 +72,23 @@ def hash_definition(job: Job, dense_layout: DenseLayout) -> str:
 
 
 def has_same_constants(layout: DenseLayout, stored: DenseLayout) -> bool:
-    """A constant that only one record has counts as changed, unless 0.4.0 did not record it."""
+    """A constant that only one record has counts as changed."""
+    if layout.graphs and stored.graphs:
+        has_same_hash = layout.graphs.scoring_hash == stored.graphs.scoring_hash
+        return has_same_hash or layout.graphs.is_equivalent(stored.graphs)
     constants, stored_constants = (each.code and each.code.constants for each in (layout, stored))
-    if not (constants and stored_constants):
+    if layout.graphs or stored.graphs or not (constants and stored_constants):
         return False
-    paths, stored_paths = constants.get_paths(), stored_constants.get_paths()
-    if len(stored_constants.probe_logits) == LEGACY_PROBE_COUNT:
-        # That release also recorded the arrays that the code does not read.
-        paths = {path for path in stored_paths if path in paths or constants.is_unread(path)}
-    return paths == stored_paths and stored_constants.find_difference(constants) is None
+    has_same_paths = constants.get_paths() == stored_constants.get_paths()
+    return has_same_paths and stored_constants.find_difference(constants) is None
 
 
 def has_same_definition(job: Job, dense_layout: DenseLayout, index: ExportIndex) -> bool:
     """Unlike their hashes, records of equal constants match between releases and CPU types."""
     code, stored = dense_layout.code, index.dense_layout
     if code and stored.code and has_same_constants(dense_layout, stored):
-        dense_layout = replace(dense_layout, code=replace(code, constants=stored.code.constants))
+        code = replace(code, constants=stored.code.constants)
+        dense_layout = replace(dense_layout, code=code, graphs=stored.graphs)
     return hash_definition(job, dense_layout) == hash_definition(index.job, stored)
 
 

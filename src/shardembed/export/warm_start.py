@@ -1,7 +1,7 @@
 """Initial values from an earlier export, matched by name. See docs/warm-start.md."""
 
 from collections import Counter
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from functools import cached_property
 from typing import Literal
 
@@ -9,6 +9,8 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from shardembed.compatibility.late_ties import check_unrecorded_ties
+from shardembed.config.identity import format_value
 from shardembed.config.job import Job, TableConfig
 from shardembed.config.redaction import redact_text
 from shardembed.config.tables import TableLayout
@@ -18,7 +20,6 @@ from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import ExportIndex, InvalidExportError
 from shardembed.export.input_mapping import InputMapping, find_input_mapping
 from shardembed.export.input_order import check_input_order
-from shardembed.export.model_identity import LEGACY_PROBE_COUNT, has_same_constants
 from shardembed.export.reader import create_table_readers
 from shardembed.export.rounding import fits_float32, round_chunk
 from shardembed.export.rows import Region, RowChunk
@@ -137,22 +138,6 @@ def list_loaded_names(job: Job, layout: DenseLayout, index: ExportIndex) -> set[
     return {entry.name for entry in entries if entry.action == "loaded"}
 
 
-def may_end_unrecorded_tie(job: Job, layout: DenseLayout, index: ExportIndex) -> bool:
-    """Return whether `index` is from before `late_ties`, and `job` has changed its factory."""
-    stored, stored_model = index.dense_layout, index.job.model
-    if stored.code is None or stored_model.factory is None:
-        return False
-    if stored.code.constants and len(stored.code.constants.probe_logits) > LEGACY_PROBE_COUNT:
-        return False
-    is_same_call = (job.model.factory, job.model.kwargs) == (
-        stored_model.factory,
-        stored_model.kwargs,
-    )
-    return not (
-        (is_same_call and has_same_code(layout, stored)) or has_same_constants(layout, stored)
-    )
-
-
 def read_warm_start_index(job: Job) -> ExportIndex:
     assert job.warm_start is not None
     directory = ExportDirectory(job.warm_start.path)
@@ -172,12 +157,8 @@ class WarmStart:
         layouts: Sequence[TableLayout],
         dense_layout: DenseLayout,
         index: ExportIndex | None = None,
-        updated_names: Collection[str] = (),
     ) -> None:
-        """`index` is the result of `read_warm_start_index`, if the caller has it.
-
-        `updated_names` are those of the job's `ModelDescription`.
-        """
+        """`index` is the result of `read_warm_start_index`, if the caller has it."""
         assert job.warm_start is not None
         self._layouts = layouts
         self._dense_layout = dense_layout
@@ -195,13 +176,13 @@ class WarmStart:
         if self._dense_mode == "auto":
             check_input_order(job, self._index.job, [item.name for item in self._loaded_tensors])
             self._check_new_ties()
-            if may_end_unrecorded_tie(job, dense_layout, self._index):
-                self._check_untrained_tensors(updated_names)
+            stored = self._index.dense_layout
+            check_unrecorded_ties(job, self._index.job, stored, has_same_code(dense_layout, stored))
         if all(entry.action in ("initialized", "unused") for entry in entries):
             raise InvalidJobError(
                 f"warm_start.path: no table or tensor of {self._directory.url} matches the job"
             )
-        self._check_tensor_precision()
+        self._check_tensor_precision(job)
         self.export_id = self._index.export_id
         self.report = WarmStartReport(redact_text(self.url), self.export_id, tuple(entries))
 
@@ -335,32 +316,9 @@ class WarmStart:
                         'constructor, and set warm_start.dense_tensors = "load".'
                     )
 
-    def _check_untrained_tensors(self, updated_names: Collection[str]) -> None:
-        """A parameter that a tie has replaced got no gradient, so its optimizer state is zero."""
-        state = self._readers[self._layouts[-1].name].read_table(is_state=True)
-        trained_shapes = {
-            each.name: each.shape
-            for each in self._index.dense_layout.tensors
-            if state[each.row_start : each.row_stop].any()
-        }
-        for tensor in self._loaded_tensors:
-            stored = self._stored_tensors[tensor.name]
-            if (
-                tensor.name in updated_names
-                and is_trained(stored, self._index.dense_layout)
-                and stored.name not in trained_shapes
-                and stored.shape in trained_shapes.values()
-            ):
-                raise InvalidJobError(
-                    f"warm_start: the model trains {tensor.name!r}, which had no gradient in the "
-                    "export's job. Its forward pass may have tied it to another parameter, which "
-                    "releases before 0.4.1 did not record. First run a warm start with the "
-                    "export's model code and training.max_steps = 0. If there was no tie, set "
-                    'warm_start.dense_tensors = "load".'
-                )
-
-    def _check_tensor_precision(self) -> None:
+    def _check_tensor_precision(self, job: Job) -> None:
         """Refuse to round a tensor that only the export stores as words."""
+        names = []
         for tensor in self._loaded_tensors:
             stored = self._stored_tensors[tensor.name]
             if tensor.is_stored_as_words or not stored.is_stored_as_words:
@@ -374,11 +332,13 @@ class WarmStart:
                 )
             # A normalization layer uses at most the reciprocal of its counter, as a momentum.
             if not (fits_float32(values) or stored.name.endswith(".num_batches_tracked")):
-                raise InvalidJobError(
-                    f"warm_start: {stored.name!r} has {stored.dtype} values in the export that "
-                    f"float32 cannot hold. Give {tensor.name!r} these values in model.factory, so "
-                    "that it is stored exactly, or import a checkpoint with float32 values."
-                )
+                names.append(tensor.name)
+        if names:
+            raise InvalidJobError(
+                f"warm_start: {names[0]!r} has values in the export that float32 cannot hold. If "
+                "no pass changes them, add this line to the job file: model.exact_buffers = "
+                f"{format_value([*job.model.exact_buffers, *names])}"
+            )
 
     def _has_same_values(self, first: DenseTensor, second: DenseTensor) -> bool:
         values = self._readers[self._layouts[-1].name].read_table()

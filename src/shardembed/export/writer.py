@@ -231,7 +231,7 @@ def publish_export(
             raise ExportError(
                 f"{error}; the output must be a directory or URL that all hosts share"
             ) from error
-        lineage_file = None
+        lineage_file, graph = None, dense_layout.graph_content
         if provenance:
             provenance, content = encode_trained_files(job, provenance)
             lineage_file = write_verified_file(directory, export_id, "lineage", content)
@@ -244,8 +244,9 @@ def publish_export(
             progress=progress,
             job=redact_exported_job(job),
             tables=tuple(layouts),
-            dense_layout=dense_layout,
+            dense_layout=dense_layout.replace_graph_content(b""),
             dense_file=write_dense_file(directory, export_id, layouts, dense_layout, parts),
+            graph_file=write_verified_file(directory, export_id, "graph", graph) if graph else None,
             parts=tuple(parts),
             provenance=provenance,
             lineage_file=lineage_file,

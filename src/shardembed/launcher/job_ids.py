@@ -46,7 +46,7 @@ from shardembed.export.history import list_unreplaced_ids
 from shardembed.export.index import InvalidExportError
 from shardembed.export.lineage.run import read_published_index
 from shardembed.export.quality_gate import describe_inactive_gate
-from shardembed.models.layout import PROBE_KEY, ModelDescription
+from shardembed.models.layout import ModelDescription
 from shardembed.outages import is_outage
 from shardembed.system.arena import Arena
 from shardembed.workers.pool import WorkerPool
@@ -157,17 +157,6 @@ def describe_host_model(job: Job, cores: Sequence[int]) -> ModelDescription:
         return pool.describe_model()
 
 
-def has_same_constant_hashes(manifest: Manifest, model: ModelDescription) -> bool:
-    """Compare the constants that `check_same_constants` does not compare with a tolerance."""
-    code, hashes = manifest.dense_layout.code, model.constant_hashes
-    array_paths = code.constants.arrays if code and code.constants else {}
-    return all(
-        path == PROBE_KEY or any(each.startswith(path) for each in array_paths)
-        for path, value in decode_cluster_state(manifest).identity.constant_hashes.items()
-        if hashes.get(path, value) != value
-    )
-
-
 def select_same_model_code(
     job: Job, commits: list[StoredCommit], cores: Sequence[int]
 ) -> list[StoredCommit]:
@@ -185,7 +174,7 @@ def select_same_model_code(
             check_same_constants(manifest.dense_layout, model.layout, has_same_arithmetic)
         except InvalidJobError:
             return False
-        return not has_same_arithmetic or has_same_constant_hashes(manifest, model)
+        return True
 
     return [commit for commit in commits if has_same_code(commit.manifest)]
 

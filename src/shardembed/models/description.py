@@ -1,19 +1,17 @@
 """Checks a model before training, and describes what the checks have found."""
 
+import xxhash
+
+from shardembed.errors import InvalidJobError
 from shardembed.models.code_description import describe_code
-from shardembed.models.compiled import compute_gradient_values
-from shardembed.models.constants import record_initial_variables
-from shardembed.models.determinism import (
-    check_determinism,
-    create_synthetic_input,
-    get_synthetic_sample_count,
-)
+from shardembed.models.determinism import check_determinism
 from shardembed.models.evaluation.metric_functions import (
     check_metric_functions,
     get_metric_functions,
 )
-from shardembed.models.evaluation_mode import create_serving_copy
-from shardembed.models.layout import ModelDescription
+from shardembed.models.evaluation_mode import create_graph_runner, create_serving_copy
+from shardembed.models.graphs.model_graphs import TracedModel, trace_model
+from shardembed.models.layout import GRAPH_KEY, PROBE_KEY, TENSOR_KEY, DenseLayout, ModelDescription
 from shardembed.models.mixing import detect_sample_mixing, should_interleave_predictions
 from shardembed.models.runner import DenseRunner
 from shardembed.models.synthetic_lengths import call_with_accepted_inputs
@@ -21,53 +19,71 @@ from shardembed.models.synthetic_lengths import call_with_accepted_inputs
 
 def describe_model(runner: DenseRunner) -> ModelDescription:
     """Run fixed micro-batches on the initial values, and refuse an unrepeatable model."""
-    record_initial_variables(runner)
-    bound_values = runner.bound_values
+    job, bound_values = runner.job, runner.bound_values
+    traced = refusal = None
     try:
-        description = call_with_accepted_inputs(runner.job, runner.spec, lambda: run_checks(runner))
+        traced = trace_model(runner) if job.model.is_traced else None
+    except InvalidJobError as error:  # The checks may find a defect, which eager execution has too.
+        refusal = error
+    try:
+        description = call_with_accepted_inputs(
+            job, runner.spec, lambda: run_checks(runner, traced)
+        )
+        if refusal:
+            raise refusal
+        apply_description(runner, description)
         check_metric_functions(runner)
+        if runner.spec.requires_full_micro_batches:
+            # Workers otherwise import no reader.
+            from shardembed.models.partial_batches import check_partial_micro_batches
+
+            check_partial_micro_batches(runner)
     finally:
         runner.bind_values(bound_values)
-    apply_description(runner, description)
     return description
 
 
-def run_checks(runner: DenseRunner) -> ModelDescription:
+def run_checks(runner: DenseRunner, traced: TracedModel | None) -> ModelDescription:
     values = runner.get_initial_values()
     runner.bind_values(values)
+    runner.module.zero_grad()  # An earlier attempt may have ended in its backward pass.
     fingerprint = check_determinism(runner, values)
     order = runner.job.training.micro_batch_order
     mixes_samples = order != "auto" or detect_sample_mixing(runner)
-    layout, constant_hashes = describe_code(runner)
+    layout = describe_code(runner, traced.graphs if traced else None)
     return ModelDescription(
         layout,
         fingerprint,
         mixes_samples and order != "consecutive",
         should_interleave_predictions(runner),
-        constant_hashes,
+        hash_constants(layout),
         runner.spec.length_pattern,
         mixes_samples,
-        list_updated_names(runner),
+        traced.line_hashes if traced else {},
+        runner.spec.requires_full_micro_batches,
     )
 
 
-def list_updated_names(runner: DenseRunner) -> tuple[str, ...]:
-    if runner.job.model.factory is None:
-        return ()
-    synthetic = create_synthetic_input(runner.spec, get_synthetic_sample_count(runner.job), key=0)
-    gradients = runner.train_micro_batch(*synthetic, 0, 0).dense_gradients
-    parameters = runner.layout.tensors[: len(runner.state.parameters)]
-    return tuple(
-        tensor.name
-        for tensor, gradient in zip(parameters, gradients, strict=False)
-        if compute_gradient_values(gradient).any()
-    )
+def hash_constants(layout: DenseLayout) -> dict[str, str]:
+    if graphs := layout.graphs:
+        return {
+            GRAPH_KEY: graphs.operator_hash,
+            TENSOR_KEY: graphs.scoring_hash + graphs.training_hash,
+        }
+    if layout.code and (constants := layout.code.constants):
+        return {PROBE_KEY: xxhash.xxh3_64_hexdigest(b"".join(constants.probe_logits))}
+    return {}
 
 
 def apply_description(runner: DenseRunner, description: ModelDescription) -> None:
     """Give `runner` the findings of the checks, which another process may have run."""
     runner.spec.length_pattern = description.length_pattern
     runner.mixes_samples = description.mixes_samples
+    runner.spec.requires_full_micro_batches = description.requires_full_micro_batches
+    if description.layout.graphs and not runner.spec.list_unbounded_sequences():
+        runner.traced_sample_count = runner.spec.get_synthetic_sample_count()
     get_metric_functions(runner)  # Their files may be edited during training.
-    if runner.overrides_eval:  # The files that the factory reads may change during training.
+    if content := description.layout.graph_content:
+        create_graph_runner(runner, content)
+    elif runner.overrides_eval:  # The files that the factory reads may change during training.
         create_serving_copy(runner)

@@ -15,7 +15,6 @@ import xxhash
 from numpy.typing import NDArray
 from torch import Tensor, nn
 
-from shardembed.config.job import Job
 from shardembed.data.batch import SampleBatch
 from shardembed.errors import InvalidJobError
 from shardembed.models.compiled import compute_gradient_values
@@ -33,7 +32,6 @@ from shardembed.models.user_code import import_function, read_normalized_sources
 from shardembed.models.vectors import index_engine_vectors
 from shardembed.numerics.rows import write_initial_rows
 
-MAX_SYNTHETIC_SAMPLE_COUNT = 256
 MAX_SYNTHETIC_BAG_LENGTH = 3
 SYNTHETIC_VECTOR_SCALE = 0.01
 MAX_ATTRIBUTE_DEPTH = 3
@@ -43,10 +41,6 @@ WEIGHT_PERTURBATION = 0.01
 class SyntheticInput(NamedTuple):
     batch: SampleBatch
     vectors: NDArray[np.float32]
-
-
-def get_synthetic_sample_count(job: Job) -> int:
-    return min(job.training.micro_batch_size, job.training.batch_size, MAX_SYNTHETIC_SAMPLE_COUNT)
 
 
 def draw_values(count: int, key: int) -> NDArray[np.float32]:
@@ -129,8 +123,8 @@ def check_repeatability(
     runner: DenseRunner, synthetic: SyntheticInput, expected: Mapping[str, str], logits: str
 ) -> None:
     """Run other micro-batches and then `synthetic` again, twice. One round fills the caches."""
-    other = create_synthetic_input(runner.spec, min(3, synthetic.batch.sample_count), key=100)
-    single = create_synthetic_input(runner.spec, 1, key=200)
+    other = create_synthetic_input(runner.spec, runner.spec.get_synthetic_sample_count(3), key=100)
+    single = create_synthetic_input(runner.spec, runner.spec.get_synthetic_sample_count(1), key=200)
     attributes = []
     for _ in range(2):
         for inputs in (other, single):
@@ -167,7 +161,7 @@ def check_other_history(
     draws = draw_values(values[:row_count].size, key=300).reshape(values[:row_count].shape)
     values[:row_count] += WEIGHT_PERTURBATION * draws
     repeated.bind_values(values)
-    other = create_synthetic_input(runner.spec, min(3, synthetic.batch.sample_count), key=100)
+    other = create_synthetic_input(runner.spec, runner.spec.get_synthetic_sample_count(3), key=100)
     with contextlib.suppress(InvalidJobError, SystemExit):  # The model may reject these weights.
         repeated.train_micro_batch(*other, 1, 1)
         repeated.run_forward(*other)
@@ -240,7 +234,7 @@ def check_initialization(runner: DenseRunner, repeated: DenseRunner) -> None:
 def check_determinism(runner: DenseRunner, values: NDArray[np.float32]) -> str:
     """Check the model of `runner`, which is bound to `values`, and return its fingerprint."""
     job = runner.job
-    synthetic = create_synthetic_input(runner.spec, get_synthetic_sample_count(job), key=0)
+    synthetic = create_synthetic_input(runner.spec, runner.spec.get_synthetic_sample_count(), key=0)
     initial_hashes = {
         tensor.name: hash_array(tensor.get_stored_values(values))
         for tensor in runner.layout.tensors

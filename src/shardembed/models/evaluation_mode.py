@@ -5,13 +5,14 @@ from weakref import WeakKeyDictionary
 
 import xxhash
 
+from shardembed.models.graphs.execution import GraphModule
 from shardembed.models.module_state import allocate_dense_values
 from shardembed.models.runner import DenseRunner
 from shardembed.models.user_code import report_model_errors
 
 
 class ServingCopy:
-    """A second module for a model that overrides `eval`, whose effects training must not see."""
+    """A second module for an eager model with an `eval` method, which must not affect training."""
 
     def __init__(self, runner: DenseRunner) -> None:
         self._runner = DenseRunner(runner.job)
@@ -38,6 +39,7 @@ class ServingCopy:
         return self._runner
 
 
+graph_runners: WeakKeyDictionary[DenseRunner, DenseRunner] = WeakKeyDictionary()
 serving_copies: WeakKeyDictionary[DenseRunner, ServingCopy] = WeakKeyDictionary()
 
 
@@ -53,10 +55,20 @@ def create_serving_copy(runner: DenseRunner) -> ServingCopy:
     return serving_copies[runner]
 
 
+def create_graph_runner(runner: DenseRunner, content: bytes) -> None:
+    """Make evaluations run the graph file `content` on the tensors of `runner`."""
+    module = GraphModule(content, runner.module.state_dict(keep_vars=True))
+    graph_runner = graph_runners[runner] = copy.copy(runner)
+    graph_runner.module, graph_runner.is_serving = module.eval(), True
+    graph_runner.overrides_eval = True  # The graph has the effects of that method.
+
+
 def select_serving_runner(runner: DenseRunner) -> DenseRunner:
     """Return a runner in serving mode with the weights of `runner`, which can still train."""
     if runner.is_serving or not runner.job.model.factory:
         return runner
+    if graph_runner := graph_runners.get(runner):
+        return graph_runner
     if runner.overrides_eval:
         return (serving_copies.get(runner) or create_serving_copy(runner)).update_runner(runner)
     serving_runner = copy.copy(runner)

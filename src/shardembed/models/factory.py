@@ -17,7 +17,12 @@ from shardembed.models.inspection import model_layers
 from shardembed.models.shared_layers import call_isolated_factory
 from shardembed.models.size_limit import limit_parameter_count
 from shardembed.models.specification import ModelSpec
-from shardembed.models.user_code import import_function, prepend_search_path, report_model_errors
+from shardembed.models.user_code import (
+    disable_torchscript,
+    import_function,
+    prepend_search_path,
+    report_model_errors,
+)
 
 
 def build_module(job: Job, spec: ModelSpec) -> nn.Module:
@@ -37,6 +42,7 @@ def call_factory(factory: Callable[..., object], job: Job, spec: ModelSpec) -> n
     with (
         report_model_errors(f'model.factory = "{job.model.factory}"'),
         prepend_search_path(job.base_directory),
+        disable_torchscript(),
     ):
         module = factory(spec, **decode_arguments(job.model.kwargs))
     if not isinstance(module, nn.Module):
@@ -54,8 +60,9 @@ def call_factory(factory: Callable[..., object], job: Job, spec: ModelSpec) -> n
 def run_batch_normalization(layer: _BatchNorm, *args: Any, **kwargs: Any) -> Any:
     """Run `layer`, also on a single sample, for which PyTorch refuses to compute statistics."""
     forward = functools.partial(type(layer).forward, layer)
-    inputs = next(iter((*args, *kwargs.values())), None)
-    if not isinstance(inputs, Tensor) or inputs.numel() != layer.num_features:
+    inputs: Any = next(iter((*args, *kwargs.values())), None)
+    uses_batch = isinstance(inputs, Tensor) and (layer.training or layer.running_mean is None)
+    if not uses_batch or inputs.numel() != layer.num_features:
         return forward(*args, **kwargs)
     if layer.running_mean is None:
         args, kwargs = tree_map_only(Tensor, duplicate_sample, (args, kwargs))

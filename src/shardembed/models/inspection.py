@@ -265,3 +265,12 @@ def iterate_arrays(path: str, value: object) -> Iterator[tuple[str, NDArray]]:
             for suffix, array in read_arrays(leaf).items():
                 if array.dtype.kind in "biufc":
                     yield leaf_path + suffix, array
+
+
+def iterate_attributes(module: nn.Module) -> Iterator[tuple[str, nn.Module, str, object]]:
+    """Yield the path, layer, name and value of each attribute that `state_dict` lacks."""
+    saved_ids = {id(tensor) for tensor in module.state_dict(keep_vars=True).values()}
+    for prefix, layer in module.named_modules():
+        for name, value in read_layer_attributes(layer).items():
+            if id(value) not in saved_ids and not isinstance(layer, nn.RNNBase):
+                yield f"{prefix}.{name}".lstrip("."), layer, name, value

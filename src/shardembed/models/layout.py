@@ -3,8 +3,11 @@
 import math
 from typing import Literal
 
+import msgspec
 import numpy as np
+import xxhash
 from msgspec import Struct
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shardembed.config.tables import DENSE_ROW_WIDTH
@@ -14,9 +17,9 @@ CONSTANT_TOLERANCE = 1e-5
 LOGIT_TOLERANCE = 1e-4
 # The key of the probes' logits among constants. No attribute path has a space.
 PROBE_KEY = "outputs on fixed samples"
-# Before the path of a value that the code does not read, or of which it reads only the length.
-UNREAD_PREFIX, LENGTH_PREFIX = "unread ", "length "
-NON_NUMERIC_PREFIX = "non-numeric "  # Before that of an attribute without numbers or arrays.
+GRAPH_KEY, TENSOR_KEY = "traced graphs", "tensors of the traced graphs"
+# A larger graph file is not copied into each manifest and each call of the workers.
+MAX_COPIED_GRAPH_BYTES = 2**22
 # The length of `ModelConstants.probe_logits` identifies a record of release 0.4.0.
 LEGACY_PROBE_COUNT = 2
 
@@ -87,7 +90,8 @@ class ArrayConstant(Struct, frozen=True):
 class ModelConstants(Struct, frozen=True, omit_defaults=True):
     """What a new module has besides its `state_dict`, by attribute path.
 
-    The path of a module or class variable has the form `module:name`.
+    The path of a module or class variable has the form `module:name`. Since release 0.5.0, only the
+    logits are recorded.
     """
 
     numbers: dict[str, bool | int | float]
@@ -98,19 +102,13 @@ class ModelConstants(Struct, frozen=True, omit_defaults=True):
     # Like `numbers`, but different in each process. They are restored, and never compared.
     # For an element of a container, only the path counts: `nested` omits it.
     # The same holds for an uninitialized array, a variable that a pass changes, and a path after
-    # UNREAD_PREFIX, LENGTH_PREFIX or NON_NUMERIC_PREFIX.
+    # "unread ", "length " or "non-numeric ".
     varying_numbers: dict[str, bool | int | float] = {}
     # Like `probe_logits`, for full bags and extreme dense values. Only a load compares them.
     boundary_logits: tuple[bytes, ...] = ()
 
     def get_paths(self) -> set[str]:
         return {*self.numbers, *self.arrays, *self.nested}
-
-    def is_unread(self, path: str) -> bool:
-        """Return whether the code reads neither the value at `path` nor a container of it."""
-        parents = list_path_prefixes(path)
-        keys = (prefix + parent for prefix in (UNREAD_PREFIX, LENGTH_PREFIX) for parent in parents)
-        return any(key in self.varying_numbers for key in keys)
 
     def find_difference(self, other: "ModelConstants") -> str | None:
         """Return a path or PROBE_KEY that differs beyond rounding, among those that both have."""
@@ -136,6 +134,24 @@ class ModelCode(Struct, frozen=True):
     constants: ModelConstants | None = None  # None without a factory, and before 0.4.0.
 
 
+class TracedGraphs(Struct, frozen=True):
+    """The calls that `model.factory` and `model.loss` make, with all constants that they read."""
+
+    scoring_hash: str
+    training_hash: str
+    # The same for other CPUs: both graphs without their constant tensors, and those tensors.
+    operator_hash: str
+    constants: tuple[ArrayConstant, ...]
+    # The graph file. Empty without a factory, in an index, and in a manifest if it is large.
+    content: bytes = b""
+    interleaves_predictions: bool = False
+
+    def is_equivalent(self, other: "TracedGraphs") -> bool:
+        return self.operator_hash == other.operator_hash and all(
+            map(ArrayConstant.is_equivalent, self.constants, other.constants)
+        )
+
+
 # Without `omit_defaults`, `code` would change the model fingerprints in existing commits.
 class DenseLayout(Struct, frozen=True, omit_defaults=True):
     """Trained parameters come first, then buffers, then constants such as frozen parameters."""
@@ -149,6 +165,31 @@ class DenseLayout(Struct, frozen=True, omit_defaults=True):
     # Each parameter that the forward pass replaces, so that it is never trained, with the name of
     # its replacement. Empty in `DenseRunner.layout`, and in files of releases before 0.4.1.
     late_ties: tuple[tuple[str, str], ...] = ()
+    # None without `code`, with `model.execution = "eager"`, and before release 0.5.0.
+    graphs: TracedGraphs | None = None
+
+    @property
+    def code_hash(self) -> str:
+        """The identity of the user's code, which no comment, path or unread value changes."""
+        if self.code is None:
+            return ""
+        sources = {name: each.syntax_hash for name, each in self.code.sources.items()}
+        results: object = self.code.constants and self.code.constants.probe_logits
+        if self.graphs:
+            results = (self.graphs.scoring_hash, self.graphs.training_hash)
+        parts = (self.tensors, self.buffer_row_start, sources, results)
+        return xxhash.xxh3_128_hexdigest(msgspec.json.encode(parts))
+
+    @property
+    def graph_content(self) -> bytes:
+        return self.graphs.content if self.graphs else b""
+
+    def replace_graph_content(self, content: bytes) -> "DenseLayout":
+        return replace(self, graphs=self.graphs and replace(self.graphs, content=content))
+
+    def remove_large_graph(self) -> "DenseLayout":
+        is_large = len(self.graph_content) > MAX_COPIED_GRAPH_BYTES
+        return self.replace_graph_content(b"") if is_large else self
 
     @property
     def raw_labels(self) -> tuple[str, ...]:
@@ -172,13 +213,14 @@ class ModelDescription(Struct, frozen=True):
     is_interleaved: bool
     # The same for evaluation and prediction.
     interleaves_predictions: bool
-    # An exact hash of each constant of the model and the loss, which all hosts must share.
+    # What all hosts must share: hashes for GRAPH_KEY and TENSOR_KEY, or without graphs PROBE_KEY.
     constant_hashes: dict[str, str] = {}
     length_pattern: LengthPattern = "independent"
     # Whether the other samples of a micro-batch may affect a sample's gradient.
     mixes_samples: bool = False
-    # The parameters of a factory that have a gradient other than zero on fixed samples.
-    updated_names: tuple[str, ...] = ()
+    # A hash of the nodes of each source line, with which an error locates a difference of graphs.
+    line_hashes: dict[str, str] = {}
+    requires_full_micro_batches: bool = False  # See `ModelSpec`.
 
 
 def has_same_logits(
@@ -192,15 +234,12 @@ def has_same_logits(
     )
 
 
-def list_path_prefixes(path: str) -> list[str]:
-    """Return the paths of the containers of a constant, outermost first, and then `path`."""
-    return [path[:index] for index, character in enumerate(f"{path}.") if character in ".["]
-
-
 def describe_constant(path: str) -> str:
-    if path == PROBE_KEY:
-        return "A constant that changes the model's outputs on fixed samples"
-    return f"The constant {path!r} of the model"
+    return {
+        PROBE_KEY: "A constant that changes the model's outputs on fixed samples",
+        GRAPH_KEY: "An operation or a constant in the traced graph of the model",
+        TENSOR_KEY: "A constant tensor in the traced graph of the model",
+    }.get(path, f"The constant {path!r} of the model")
 
 
 def count_stored_values(shape: tuple[int, ...], dtype: str, is_stored_as_words: bool) -> int:

@@ -12,7 +12,6 @@ import torch
 from numpy.typing import NDArray
 from torch.nn.modules.batchnorm import _BatchNorm
 
-from shardembed.config.job import Job
 from shardembed.data.batch import SampleBatch
 from shardembed.models.compiled import compute_gradient_values
 from shardembed.models.determinism import SyntheticInput, draw_values
@@ -103,10 +102,6 @@ def exceeds_rounding_error(first: NDArray[np.float32], second: NDArray[np.float3
     return bool(difference > RELATIVE_TOLERANCE * np.abs(first).max(initial=0))
 
 
-def get_sample_count(job: Job) -> int:
-    return min(job.training.micro_batch_size, job.training.batch_size, MAX_SAMPLE_COUNT)
-
-
 def bind_nonzero_values(runner: DenseRunner) -> None:
     """A gate or output layer that is initialized to zero would hide the layers before it."""
     values = runner.get_initial_values()
@@ -123,7 +118,7 @@ def detect_sample_mixing(runner: DenseRunner) -> bool:
     This binds `runner` to a temporary dense table.
     """
     job = runner.job
-    sample_count = get_sample_count(job)
+    sample_count = runner.spec.get_synthetic_sample_count(MAX_SAMPLE_COUNT)
     if sample_count == 1 or not (job.model.factory or job.model.loss):
         return False
     bind_nonzero_values(runner)
@@ -149,7 +144,7 @@ def should_interleave_predictions(runner: DenseRunner) -> bool:
     This binds `runner` to a temporary dense table, and runs no backward pass.
     """
     job = runner.job
-    sample_count = get_sample_count(job)
+    sample_count = runner.spec.get_synthetic_sample_count(MAX_SAMPLE_COUNT)
     if (
         sample_count == 1
         or not job.model.factory

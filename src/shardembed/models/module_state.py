@@ -11,6 +11,7 @@ import xxhash
 from numpy.typing import NDArray
 from torch import Tensor, nn
 
+from shardembed.config.suggestions import suggest_name
 from shardembed.config.tables import DENSE_ROW_WIDTH
 from shardembed.errors import InvalidJobError
 from shardembed.models.layout import DenseLayout, DenseTensor, count_rows, count_stored_values
@@ -70,7 +71,11 @@ def classify_tensor(name: str, tensor: object, requires_words: bool) -> NamedTen
 def collect_tensors(module: nn.Module, exact_names: Collection[str]) -> list[NamedTensor]:
     """Return the distinct tensors of the module's `state_dict`, ordered by kind."""
     tensors: dict[int, NamedTensor] = {}
-    for name, tensor in module.state_dict(keep_vars=True).items():
+    state = module.state_dict(keep_vars=True)
+    if unknown_names := sorted(set(exact_names) - state.keys()):
+        hint = suggest_name(unknown_names[0], state)
+        raise InvalidJobError(f"model.exact_buffers: the model has no {unknown_names[0]!r}. {hint}")
+    for name, tensor in state.items():
         if id(tensor) in tensors:
             tensors[id(tensor)].names.append(name)
         else:

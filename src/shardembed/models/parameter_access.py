@@ -16,9 +16,8 @@ from torch.overrides import TorchFunctionMode
 
 from shardembed.data.batch import SampleBatch
 from shardembed.errors import InvalidJobError
-from shardembed.models.attributes import iterate_attributes
 from shardembed.models.compiled import compute_gradient_values
-from shardembed.models.inspection import iterate_leaves
+from shardembed.models.inspection import iterate_attributes, iterate_leaves
 from shardembed.models.module_state import build_parameter_write_error
 from shardembed.models.runner import DenseRunner
 

@@ -11,7 +11,21 @@ from shardembed.errors import InvalidJobError
 T = TypeVar("T")
 
 # Attention and recurrent operators have the tag of random ones, but draw only for dropout.
-DROPOUT_ARGUMENTS = ("dropout_p", "dropout", "train")
+DROPOUT_ARGUMENTS = ("dropout_p", "dropout", "train", "training")
+
+
+def bind_arguments(function: Any, args: Sequence[Any], kwargs: Mapping[str, Any]) -> dict[str, Any]:
+    """Return all arguments of a call of an ATen operator by name."""
+    schema = function._schema.arguments
+    values = {each.name: each.default_value for each in schema} | dict(kwargs)
+    return values | {each.name: value for each, value in zip(schema, args, strict=False)}
+
+
+def is_random_call(function: Any, args: Sequence[Any], kwargs: Mapping[str, Any]) -> bool:
+    if torch.Tag.nondeterministic_seeded not in function.tags:
+        return False
+    values = bind_arguments(function, args, kwargs)
+    return all(values.get(name) != 0 for name in DROPOUT_ARGUMENTS)
 
 
 class DrawRecorder(TorchDispatchMode):
@@ -27,11 +41,7 @@ class DrawRecorder(TorchDispatchMode):
         kwargs: Mapping[str, Any] | None = None,
     ) -> Any:
         kwargs = kwargs or {}
-        if torch.Tag.nondeterministic_seeded in function.tags:
-            schema = function._schema.arguments
-            values = {each.name: each.default_value for each in schema} | dict(kwargs)
-            values |= {each.name: value for each, value in zip(schema, args, strict=False)}
-            self.has_drawn |= all(values.get(name) != 0 for name in DROPOUT_ARGUMENTS)
+        self.has_drawn |= is_random_call(function, args, kwargs)
         return function(*args, **kwargs)
 
 

@@ -61,13 +61,18 @@ class MicroBatchResult(NamedTuple):
 class DenseRunner:
     """The job's dense model in one process. It limits PyTorch to one thread."""
 
-    def __init__(self, job: Job, exact_names: Collection[str] = ()) -> None:
-        """The untrained tensors in `exact_names` are stored as words, whatever their values."""
+    def __init__(
+        self, job: Job, exact_names: Collection[str] = (), module: nn.Module | None = None
+    ) -> None:
+        """The untrained tensors in `exact_names` are stored as words, whatever their values.
+
+        `module` replaces the result of `model.factory`.
+        """
         torch.set_num_threads(1)
         self.job = job
         self.spec = ModelSpec(job)
         self.features = build_feature_arrays(job)
-        self.module = build_module(job, self.spec)
+        self.module = build_module(job, self.spec) if module is None else module
         self._compiled = CompiledModel(job) if job.model.is_compiled else None
         self.loss_function = None
         if job.model.loss is not None:
@@ -76,7 +81,7 @@ class DenseRunner:
         self.metric_functions: list[LossFunction] | None = None
         self.uses_autograd = self._compiled is None or self.loss_function is not None
         self.uses_user_code = bool(job.model.factory or job.model.loss)
-        self.state = ModuleState(self.module, exact_names)
+        self.state = ModuleState(self.module, {*exact_names, *job.model.exact_buffers})
         if job.model.factory:
             self.state.layers.register_module(self.module)
         self.layout = self.state.layout
@@ -85,6 +90,8 @@ class DenseRunner:
         self._input_buffer = ReusableBuffer()
         # The model check clears it if no sample affects another's gradient.
         self.mixes_samples = True
+        # The training graph shows that a micro-batch of this size writes to no parameter.
+        self.traced_sample_count = 0
         # The generator is global, so a process that has other threads seeds it only if it must.
         self.seeds_predictions = self.uses_user_code
         self._has_mode_hooks = any(
@@ -266,7 +273,8 @@ class DenseRunner:
 
     def _train_module(self, pooled: PooledVectors) -> tuple[float, list[DenseGradient]]:
         parameters, batch = self.state.parameters, pooled.batch
-        with torch.enable_grad(), self.state.detect_parameter_writes(bool(self.job.model.factory)):
+        may_write = bool(self.job.model.factory) and batch.sample_count != self.traced_sample_count
+        with torch.enable_grad(), self.state.detect_parameter_writes(may_write):
             outputs = self.module(torch.tensor(batch.dense), EmbeddingBatch(pooled))
             loss_sum = backpropagate_loss(outputs, batch, self.spec.label_names, self.loss_function)
         return loss_sum, [take_gradient(parameter) for parameter in parameters]
@@ -303,8 +311,10 @@ class DenseRunner:
             self.module.train(is_training)
         if not self.is_serving:
             self.state.load_copies()
-        if not (is_training or self.seeds_predictions):
-            return
+        if is_training or self.seeds_predictions:
+            self.seed_generator(random_stream)
+
+    def seed_generator(self, random_stream: str) -> None:
         # torch.manual_seed would also visit every accelerator backend, which takes longer.
         seed = xxhash.xxh3_64_intdigest(f"{self.job.seed}/{random_stream}".encode())
         torch.default_generator.manual_seed(seed)

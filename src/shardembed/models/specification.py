@@ -10,6 +10,8 @@ from shardembed.config.job import Feature, Job
 from shardembed.errors import InvalidJobError
 from shardembed.models.layout import LengthPattern
 
+MAX_SYNTHETIC_SAMPLE_COUNT = 256
+
 
 class FeatureColumns(NamedTuple):
     """Properties of all features, as arrays for kernels."""
@@ -33,6 +35,8 @@ class ModelSpec:
         self.label_names = job.data.label_names
         self.table_names = [table.name for table in job.tables]
         self.length_pattern: LengthPattern = "independent"  # Of the fixed micro-batches.
+        self.requires_full_micro_batches = False  # Whether the model rejects smaller ones.
+        self._full_sample_count = min(job.training.micro_batch_size, job.training.batch_size)
         # Their labels, if `model.loss` rejects 0 or 1: [sample_count, label_count].
         self.training_labels: NDArray[np.float32] | None = None
         self._feature_indices: dict[str, list[int]] = {}
@@ -70,6 +74,19 @@ class ModelSpec:
     def has_pooling_weights(self) -> bool:
         """Whether any feature has mean pooling or per-ID weights."""
         return bool((self.columns.is_mean | self.columns.is_weighted).any())
+
+    def get_synthetic_sample_count(self, limit: int = MAX_SYNTHETIC_SAMPLE_COUNT) -> int:
+        """Return the size of a fixed micro-batch: at most `limit` if the model accepts that."""
+        count = self._full_sample_count
+        return count if self.requires_full_micro_batches else min(count, limit)
+
+    def list_unbounded_sequences(self) -> list[int]:
+        """Return the indices of the features whose padded length depends on the micro-batch."""
+        return [i for i, x in enumerate(self.features) if x.pooling == "none" and not x.max_length]
+
+    def describe_unbounded_sequences(self) -> str:
+        names = (self.features[index].name for index in self.list_unbounded_sequences())
+        return ", ".join(f"feature {name!r}" for name in names)
 
     def get_feature(self, name: str, table: str | None = None) -> Feature:
         return self.features[self.get_feature_index(name, table)]

@@ -1,5 +1,6 @@
-"""The bag lengths and labels of the fixed micro-batches, for models that accept only some."""
+"""The sizes, bag lengths and labels of fixed micro-batches, for models that accept only some."""
 
+import itertools
 from collections.abc import Callable
 from typing import TypeVar, get_args
 
@@ -54,6 +55,7 @@ def read_training_labels(job: Job) -> NDArray[np.float32]:
 
 def copy_synthetic_settings(source: ModelSpec, target: ModelSpec) -> None:
     target.length_pattern = source.length_pattern
+    target.requires_full_micro_batches = source.requires_full_micro_batches
     target.training_labels = source.training_labels
 
 
@@ -65,10 +67,12 @@ def is_model_exception(error: InvalidJobError | SystemExit) -> bool:
 def call_with_accepted_lengths(spec: ModelSpec, function: Callable[[], Result]) -> Result:
     """Call `function` with each `spec.length_pattern` in turn until the model raises no exception.
 
-    The input may pair the IDs of two sequences, or always fill them.
+    The input may pair the IDs of two sequences, or always fill them. The calls are then repeated
+    with full micro-batches, since the job may have no others.
     """
     errors: list[BaseException] = []
-    for spec.length_pattern in get_args(LengthPattern):
+    candidates = itertools.product((False, True), get_args(LengthPattern))
+    for spec.requires_full_micro_batches, spec.length_pattern in candidates:
         try:
             return function()
         except (InvalidJobError, SystemExit) as error:

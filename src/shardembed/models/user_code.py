@@ -80,12 +80,23 @@ def prepend_search_path(directory: str) -> Iterator[None]:
         sys.path.remove(directory)
 
 
+@contextlib.contextmanager
+def disable_torchscript() -> Iterator[None]:
+    """Do as `PYTORCH_JIT=0`. Scripted code cannot be traced, and later calls have other bits."""
+    flag = torch.jit._state._enabled
+    was_enabled, flag.enabled = flag.enabled, False
+    try:
+        yield
+    finally:
+        flag.enabled = was_enabled
+
+
 def import_function(setting: str, reference: str, base_directory: str) -> Callable[..., Any]:
     """Import `package.module:function`, searching `base_directory` first."""
     module_name, _, function_name = reference.partition(":")
     with report_model_errors(f'importing {setting} = "{reference}"'):
         register_sources(find_sources([module_name], base_directory), base_directory)
-        with prepend_search_path(base_directory):
+        with prepend_search_path(base_directory), disable_torchscript():
             return getattr(importlib.import_module(module_name), function_name)
 
 
@@ -123,7 +134,11 @@ def register_sources(
                 )
     packages = set(map(get_top_level_name, sources))
     if is_stale:  # Any other module of the user's code can hold a reference to a stale one.
-        for name in {*imported_sources, *sources, *packages}:
+        # A namespace package has no source, and needs its parent in `sys.modules`.
+        names = (
+            name.rsplit(".", count)[0] for name in sources for count in range(name.count(".") + 1)
+        )
+        for name in {*imported_sources, *names}:
             sys.modules.pop(name, None)
     imported_sources.update(sources)
     for package in {*packages, *model_code_finder.directories}:
@@ -172,8 +187,6 @@ class ModelImports:
         self._modules: dict[str, ModuleType] = {}
         self._reusable_modules: dict[str, ModuleType] = {}  # Earlier imports of the same code.
         self._is_imported = False
-        # Whether the model has a module that was imported before, with the variables of that time.
-        self.reuses_modules = False
 
     def _import_again(self) -> None:
         """Repeat earlier imports, since the files and the environment that they read may differ.
@@ -197,6 +210,7 @@ class ModelImports:
                 report_model_errors("importing the model's code again"),
                 prepend_search_path(self._base_directory),
                 torch.random.fork_rng(devices=[]),
+                disable_torchscript(),
             ):
                 for name in sources:
                     importlib.import_module(name)
@@ -204,7 +218,6 @@ class ModelImports:
             if not is_current:
                 raise
             sys.modules.update(previous)
-        self.reuses_modules = any(sys.modules.get(name) is previous[name] for name in sources)
 
     def call_factory(self, factory: Callable[[], Result]) -> Result:
         """Retry with the earlier imports if `factory` fails, as on a registry that is now empty."""
@@ -215,11 +228,7 @@ class ModelImports:
             if not previous or error.__cause__ is None:  # A refusal has no cause.
                 raise
         self._replace_modules(previous)
-        self.reuses_modules = True
         return factory()
-
-    def get_modules_and_sources(self) -> tuple[dict[str, ModuleType], dict[str, SourceFile]]:
-        return self._modules, self._sources
 
     def _get_imported_modules(self) -> dict[str, ModuleType]:
         return {name: sys.modules[name] for name in self._names if name in sys.modules}

@@ -123,7 +123,7 @@ def run_checks(
         f"{table_mebibytes:,.1f} MiB including optimizer state and the dense model",
     )
     if job.warm_start is not None:
-        warm_start = WarmStart(job, layouts, dense_layout, None, trainer.updated_names)
+        warm_start = WarmStart(job, layouts, dense_layout)
         for table_index, layout in enumerate(layouts if is_full else ()):
             for _ in warm_start.iterate_chunks(get_table_region(table_index, layout)):
                 pass  # Reading verifies the checksums and the range of the weights.

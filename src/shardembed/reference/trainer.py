@@ -107,7 +107,6 @@ class ReferenceTrainer:
         dense_layout, self._is_interleaved = description.layout, description.is_interleaved
         self._interleaves_predictions = description.interleaves_predictions
         self.dense_layout = dense_layout
-        self.updated_names = description.updated_names
         self.layouts = build_table_layouts(job, dense_layout.row_count)
         self.tables = [SparseTable(index, item) for index, item in enumerate(self.layouts[:-1])]
         self.dense_values = self.runner.get_initial_values()
@@ -123,7 +122,7 @@ class ReferenceTrainer:
             self.warm_start_index = index = read_warm_start_index(job)
             self.job = inherit_id_notations(job, index.job)
             try:
-                warm_start = WarmStart(job, self.layouts, dense_layout, index, self.updated_names)
+                warm_start = WarmStart(job, self.layouts, dense_layout, index)
                 self._load_warm_start(warm_start)
             except InvalidExportError:
                 check_warm_start_unchanged(job, index)

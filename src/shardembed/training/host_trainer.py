@@ -64,7 +64,7 @@ class HostTrainer:
         hooks: StepHooks,
     ) -> None:
         self._job, self._pool, self._mesh = job, pool, mesh
-        self._dense_layout, self._hooks = dense_layout, hooks
+        self._dense_layout, self._hooks = dense_layout.remove_large_graph(), hooks
         self._scope = Scope(store.arena)
         self._routing = Routing(job, plan, host_index, store, self._scope, pool.worker_count)
         self._gather = GatherGraph(plan.host_count, plan.control_route)

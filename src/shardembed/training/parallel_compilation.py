@@ -6,8 +6,7 @@ import os
 from collections.abc import Callable, Sequence
 
 from shardembed.jit.cache_locks import KernelUnavailableError, acquire_lock, policy
-from shardembed.system.linux import get_core_count
-from shardembed.training.model_check import exit_with_parent
+from shardembed.system.linux import exit_with_parent, get_core_count
 
 # More processes would only wait for the slowest kernel, and each takes about 200 MB.
 MAX_PROCESS_COUNT = 12

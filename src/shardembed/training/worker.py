@@ -20,6 +20,7 @@ from shardembed.models.fast_products import install_fast_products
 from shardembed.models.network import has_compiled_tasks
 from shardembed.models.runner import DenseRunner
 from shardembed.system.arena import Arena
+from shardembed.system.linux import exit_with_parent
 from shardembed.training.compiled_nodes import load_compiled_tasks
 from shardembed.training.dense_sums import load_shared_sum_kernels
 from shardembed.training.kernel_loading import (
@@ -29,7 +30,7 @@ from shardembed.training.kernel_loading import (
     load_worker_kernels,
 )
 from shardembed.training.micro_batches import WorkerContext
-from shardembed.training.model_check import describe_model_before_fork, exit_with_parent
+from shardembed.training.model_check import describe_model_before_fork
 from shardembed.training.parallel_compilation import (
     Loader,
     compile_in_parallel,

@@ -352,12 +352,11 @@ class CommandHandler:
         host.checkpointer.load_dense_values(prepared.workers.pool.get_initial_dense_values())
         if not host.job.warm_start:
             return RestoreResult(digest)
-        names = prepared.workers.describe_model().updated_names
         try:
             index = read_warm_start_index(host.job)
         except InvalidJobError as error:  # The coordinator has read it, so the cause is this host.
             raise_unavailable(str(error))
-        warm_start = WarmStart(host.job, prepared.layouts, prepared.dense_layout, index, names)
+        warm_start = WarmStart(host.job, prepared.layouts, prepared.dense_layout, index)
         mark_rows = host.checkpointer.mark_loaded_rows
         load_warm_start(warm_start, prepared.store.shards, mark_rows, self.record_work)
         report = warm_start.report.format_summary() if self.host_index == 0 else ()

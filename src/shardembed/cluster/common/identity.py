@@ -9,7 +9,17 @@ from shardembed.config.job import Job
 from shardembed.config.redaction import redact_text
 from shardembed.data.listing import Listing, check_same_listing
 from shardembed.errors import InvalidJobError
-from shardembed.models.layout import PROBE_KEY, ModelDescription, describe_constant
+from shardembed.models.layout import (
+    GRAPH_KEY,
+    PROBE_KEY,
+    TENSOR_KEY,
+    ModelDescription,
+    describe_constant,
+)
+
+PORTABLE_ARITHMETIC_ADVICE = (
+    "For mixed CPU types, set training.portable_arithmetic = true on all hosts."
+)
 
 
 class JobIdentity(Struct, frozen=True):
@@ -18,8 +28,9 @@ class JobIdentity(Struct, frozen=True):
     model_fingerprint: str
     # Settings that may change between runs, but not between the hosts of one run.
     run_settings: dict[str, str]
-    # The model fingerprint covers only what its fixed samples read. Empty before 0.4.1.
+    # The model fingerprint covers only what its fixed samples read. See `ModelDescription`.
     constant_hashes: dict[str, str] = {}
+    line_hashes: dict[str, str] = {}
 
     def get_fingerprint(self) -> str:
         parts = (
@@ -45,6 +56,7 @@ def build_identity(
 ) -> JobIdentity:
     run_settings = {
         "data.max_invalid_rows": format_value(job.data.max_invalid_rows),
+        "model.execution": format_value(job.model.execution),
         "model.raw_outputs": format_value(job.model.raw_outputs),
         "training.epochs": format_value(job.training.epochs),
         "training.max_steps": format_value(job.training.max_steps),
@@ -59,15 +71,20 @@ def build_identity(
         "--output": redact_text(format_value(output)),
     }
     return JobIdentity(
-        describe_arithmetic(job), listing, model.fingerprint, run_settings, model.constant_hashes
+        describe_arithmetic(job),
+        listing,
+        model.fingerprint,
+        run_settings,
+        model.constant_hashes,
+        model.line_hashes,
     )
 
 
-def build_constant_error(path: str) -> InvalidJobError:
+def build_constant_error(path: str, line: str | None = None) -> InvalidJobError:
     return InvalidJobError(
-        f"{describe_constant(path)} differs from the one that the job was started with. Restore "
-        "the files and environment variables that the model's code reads, or use a new state "
-        "directory."
+        f"{describe_constant(path)} differs from the one that the job was started with"
+        f"{f' ({line})' if line else ''}. Restore the model code and the files and environment "
+        "variables that it reads, or use a new state directory."
     )
 
 
@@ -76,23 +93,22 @@ def check_resumable(stored: JobIdentity, current: JobIdentity) -> None:
     check_same_arithmetic(stored.arithmetic, current.arithmetic)
     check_same_listing(stored.listing, current.listing)
     hashes = current.constant_hashes
-    paths = [
-        path for path, value in stored.constant_hashes.items() if hashes.get(path, value) != value
-    ]
-    if paths and paths != [PROBE_KEY]:
-        raise build_constant_error(paths[0])
+    keys = {key for key, value in stored.constant_hashes.items() if hashes.get(key, value) != value}
+    lines = (x for x, value in current.line_hashes.items() if stored.line_hashes.get(x) != value)
+    if keys == {TENSOR_KEY}:
+        error = build_constant_error(TENSOR_KEY, next(lines, None))
+        raise InvalidJobError(f"{error} {PORTABLE_ARITHMETIC_ADVICE}")
+    if GRAPH_KEY in keys:
+        raise build_constant_error(GRAPH_KEY, next(lines, None))
     if stored.model_fingerprint != current.model_fingerprint:
         raise InvalidJobError(
             "The dense model computes other bits than the one that the job was started with "
             f"(fingerprint {current.model_fingerprint}, expected {stored.model_fingerprint}). The "
-            "model code, the PyTorch version or the CPU type differs. For mixed CPU types, set "
-            "training.portable_arithmetic = true on all hosts."
+            "model code, the PyTorch version or the CPU type differs. "
+            f"{PORTABLE_ARITHMETIC_ADVICE}"
         )
-    # The hashes of edited code may have other paths, which the fingerprint has now ruled out.
-    if paths or (
-        stored.constant_hashes and (paths := sorted(stored.constant_hashes.keys() ^ hashes))
-    ):
-        raise build_constant_error(paths[0])
+    if PROBE_KEY in keys:
+        raise build_constant_error(PROBE_KEY)
 
 
 def check_same_identity(expected: JobIdentity, current: JobIdentity) -> None:

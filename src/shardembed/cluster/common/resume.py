@@ -18,7 +18,7 @@ from shardembed.errors import InvalidJobError
 from shardembed.export.baseline import Baseline
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import InvalidExportError
-from shardembed.models.layout import DenseLayout
+from shardembed.models.layout import GRAPH_KEY, DenseLayout
 
 
 class WarmStartMismatchError(InvalidJobError):
@@ -94,6 +94,8 @@ def check_same_constants(
     stored: DenseLayout, current: DenseLayout, has_same_arithmetic: bool = True
 ) -> None:
     """Compare with a tolerance, for a commit whose `constant_hashes` are absent or do not apply."""
+    if stored.graphs and current.graphs and not stored.graphs.is_equivalent(current.graphs):
+        raise build_constant_error(GRAPH_KEY)
     stored_constants, constants = (each.code and each.code.constants for each in (stored, current))
     if not (stored_constants and constants):
         return

@@ -13,7 +13,6 @@ from numpy.typing import NDArray
 from shardembed.config.identity import describe_arithmetic
 from shardembed.config.job import DataConfig, Job
 from shardembed.data.listing import Listing, get_content_key
-from shardembed.export.model_identity import describe_layout
 from shardembed.export.provenance import Provenance, hash_document
 from shardembed.models.layout import DenseLayout
 
@@ -63,10 +62,6 @@ def select_hashed_settings(arithmetic: dict[str, str]) -> dict[str, str]:
     }
 
 
-def hash_model_code(dense_layout: DenseLayout) -> str:
-    return hash_document(describe_layout(dense_layout).get("code"))
-
-
 def hash_initial_values(inputs: RunInputs, initial_values: NDArray[np.float32]) -> str | None:
     """The settings determine those of a built-in model, but a factory may read them from a file."""
     if inputs.job.warm_start or not inputs.job.model.factory:
@@ -92,7 +87,7 @@ def build_provenance(inputs: RunInputs, initial_values_hash: str | None) -> Prov
         training_hash=hash_document((settings, extent, source_hashes, train_hash)),
         evaluation_hash=None if is_in_sample else evaluation_hash,
         start_time=time.time(),
-        run_key=hash_document((work_key, hash_model_code(layout), initial_values_hash)),
+        run_key=hash_document((work_key, layout.code_hash, initial_values_hash)),
         work_key=work_key,
         run_name=job.training.run_name,
         initial_values_hash=initial_values_hash,

@@ -3,16 +3,15 @@
 import io
 from typing import Any, NamedTuple
 
-import numpy as np
 import torch
 from torch import Tensor, nn
 
 from shardembed.export.serving.program_check import ProgramChecker
 from shardembed.models.attention import disable_attention_fast_path
-from shardembed.models.embedding_batch import Bags, EmbeddingBatch, PaddedSequence, UnpaddedSequence
 from shardembed.models.loss import extract_logits
 from shardembed.models.runner import DenseRunner
 from shardembed.models.specification import ModelSpec
+from shardembed.models.tensor_embeddings import TensorEmbeddingBatch
 from shardembed.models.user_code import report_model_errors
 
 EXAMPLE_SEQUENCE_LENGTH = 3
@@ -26,60 +25,6 @@ class DenseProgram(NamedTuple):
     batch_size: int
     # True if the traced path depends on the sample count, as it does after `len(dense)`.
     is_batch_size_fixed: bool
-
-
-class TensorEmbeddingBatch(EmbeddingBatch):
-    """Computes the same values with operations that `torch.export` can trace."""
-
-    def __init__(
-        self,
-        spec: ModelSpec,
-        pooled: Tensor,
-        lengths: Tensor,
-        sequences: tuple[Tensor, ...],
-        masks: tuple[Tensor, ...] = (),
-    ) -> None:
-        """Without `masks`, no sequence has a null element."""
-        self._masks = masks
-        self.spec, self.sample_count = spec, lengths.shape[0]
-        self._pooled, self._lengths, self._sequences = pooled, lengths, sequences
-
-    def get_feature(self, name: str, table: str | None = None) -> Tensor:
-        feature = self._find_feature(name, table, is_sequence=False)
-        start, stop = self.spec.columns.padded_starts[feature : feature + 2].tolist()
-        return self._pooled[:, start:stop].clone()
-
-    def get_padded(self) -> Tensor:
-        return self._pooled.clone()
-
-    def get_bags(self, embedding_dim: int | None = None) -> Bags:
-        columns, width = self.spec.columns, self._find_width(embedding_dim)
-        features = (~columns.is_sequence & (columns.widths == width)).nonzero()[0]
-        indices, samples = self._lengths.T[torch.tensor(features)].nonzero(as_tuple=True)
-        pooled = self._pooled
-        if len(features) * width < self.spec.padded_width:
-            # One operation for all features, since tracing takes about 20 ms for each.
-            vector_columns = columns.padded_starts[features, None] + np.arange(width)
-            pooled = pooled.index_select(1, torch.tensor(vector_columns.ravel()))
-        vectors = pooled.reshape(-1, width).index_select(0, samples * len(features) + indices)
-        return Bags(vectors, samples, torch.tensor(features)[indices])
-
-    def get_sequence(self, name: str, table: str | None = None) -> PaddedSequence:
-        feature = self._find_feature(name, table, is_sequence=True)
-        index = self.spec.columns.is_sequence[:feature].sum()
-        vectors = self._sequences[index]
-        if self._masks:
-            return PaddedSequence(vectors.clone(), self._masks[index].clone())
-        mask = torch.arange(vectors.shape[1]) < self._lengths[:, feature, None]
-        return PaddedSequence(vectors.clone(), mask)
-
-    def get_unpadded_sequence(self, name: str, table: str | None = None) -> UnpaddedSequence:
-        vectors, mask = self.get_sequence(name, table)
-        samples, positions = mask.nonzero(as_tuple=True)
-        return UnpaddedSequence(vectors[samples, positions], samples, positions)
-
-    def get_lengths(self, name: str, table: str | None = None) -> Tensor:
-        return self._lengths[:, self.spec.get_feature_index(name, table)].clone()
 
 
 class TensorModel(nn.Module):

@@ -10,7 +10,7 @@ from collections.abc import Iterable
 import numpy as np
 import torch
 
-from shardembed.data.batch import slice_batch
+from shardembed.data.batch import SampleBatch, slice_batch
 from shardembed.errors import InvalidJobError
 from shardembed.export.serving.program_inputs import run_program
 from shardembed.models.determinism import draw_synthetic_input, draw_values
@@ -93,26 +93,20 @@ class ProgramChecker:
         widths = spec.columns.widths.repeat(np.diff(index.vector_starts))
         value_samples = index.sample_indices.repeat(widths)
 
-        def predict_range(first: int, stop: int) -> np.ndarray:
+        def predict_range(first: int, stop: int) -> np.ndarray | None:
             is_selected = (first <= value_samples) & (value_samples < stop)
-            return self._runner.predict_logits(
-                slice_batch(batch, first, stop), vectors[is_selected]
-            )
+            return self._predict_logits(slice_batch(batch, first, stop), vectors[is_selected])
 
         for stop in (start + count, start + 1):
-            try:
-                expected, actual = predict_range(0, count)[start:stop], predict_range(start, stop)
-            except InvalidJobError:  # The model does not accept this input.
+            expected, actual = predict_range(0, count), predict_range(start, stop)
+            if expected is None or actual is None:
                 continue
+            expected = expected[start:stop]
             actual = actual[: len(expected)]
-            # Neither does one that returns NaN, as attention over an empty sequence can.
+            # A model may return NaN, as attention over an empty sequence can.
             is_finite = np.isfinite(actual) & np.isfinite(expected)
             if not is_close(actual[is_finite], expected[is_finite]):
-                sequences = ", ".join(
-                    f"feature {feature.name!r}"
-                    for feature in spec.features
-                    if feature.pooling == "none" and not feature.max_length
-                )
+                sequences = spec.describe_unbounded_sequences()
                 remedy = (
                     f" It may depend on the padded length of {sequences}. Set max_length for the "
                     "feature, or apply the mask."
@@ -136,11 +130,7 @@ class ProgramChecker:
         spec, sample_count = self._runner.spec, min(2, self._batch_size)
         padded_count = self._batch_size if is_batch_size_fixed else sample_count
         boundaries = {length for length in self._boundaries if 0 < length <= MAX_SEQUENCE_LENGTH}
-        indices = [
-            index
-            for index, feature in enumerate(spec.features)
-            if feature.pooling == "none" and not feature.max_length
-        ]
+        indices = spec.list_unbounded_sequences()
         # Some models accept only sequences of one length, such as items and their categories.
         for selected in [[index] for index in indices] + [indices] * (len(indices) > 1):
             for length in sorted({*SEQUENCE_LENGTHS, *boundaries}):
@@ -153,6 +143,27 @@ class ProgramChecker:
                         f"torch.export program {problem}. Set max_length for the feature."
                     )
 
+    def _predict_logits(self, batch: SampleBatch, vectors: np.ndarray) -> np.ndarray | None:
+        """Return None if the model rejects the input. Refuse logits that depend on the seed."""
+        runner = self._runner
+        try:
+            logits = runner.predict_logits(batch, vectors)
+            runner.seeds_predictions = False
+            other_logits = (
+                runner.predict_logits(batch, vectors) if runner.uses_user_code else logits
+            )
+        except InvalidJobError:
+            return None
+        finally:
+            runner.seeds_predictions = runner.uses_user_code
+        if not is_close(other_logits, logits):
+            raise InvalidJobError(
+                "The model's scores depend on random numbers that it draws in evaluation mode, so "
+                "a serving export would not reproduce `predict`. Draw them only if self.training, "
+                "or once in the constructor, as a buffer."
+            )
+        return logits
+
     def _compare(self, sample_count: int, max_lengths: np.ndarray, padded_count: int) -> str | None:
         """Return how the program differs. The first sample has bags of `max_lengths`."""
         spec = self._runner.spec
@@ -160,9 +171,7 @@ class ProgramChecker:
         lengths = (draws * (max_lengths[:, None] + 1)).astype(np.int64)
         lengths[:, 0] = max_lengths
         batch, vectors = draw_synthetic_input(spec, lengths, 0, VECTOR_SCALE)
-        try:
-            expected = self._runner.predict_logits(batch, vectors)
-        except InvalidJobError:  # The model does not accept this input either.
+        if (expected := self._predict_logits(batch, vectors)) is None:
             return None
         try:
             actual = run_program(

@@ -10,7 +10,7 @@ from torch import Tensor
 
 from shardembed.config.job import Job
 from shardembed.data.batch import SampleBatch
-from shardembed.models.determinism import create_synthetic_input, get_synthetic_sample_count
+from shardembed.models.determinism import create_synthetic_input
 from shardembed.models.evaluation_mode import select_serving_runner
 from shardembed.models.loss import LossFunction, build_loss_arguments, check_shape
 from shardembed.models.runner import DenseRunner
@@ -97,9 +97,10 @@ def check_metric_functions(runner: DenseRunner) -> None:
     if not get_metric_functions(runner):
         return
     job, spec = runner.job, runner.spec
-    sample_count = get_synthetic_sample_count(job)
     call_with_accepted_inputs(
         job,
         spec,
-        lambda: predict_with_metrics(runner, *create_synthetic_input(spec, sample_count, key=0)),
+        lambda: predict_with_metrics(
+            runner, *create_synthetic_input(spec, spec.get_synthetic_sample_count(), key=0)
+        ),
     )

@@ -1,0 +1,73 @@
+# The identity of a user's model
+
+## Problem
+
+A factory can read numbers from files and the environment, so equal source and weights need not give
+equal scores. Release 0.4.1 searched the model's objects for constants, and analyzed its bytecode to
+find out which of them a pass reads. Each test of that analysis found another case. It accepted a
+constant that became `None` or affected only the input 77, and refused a run ID in a named tuple.
+Every load imported the user's code, which broke `pickle` and made the gate need yesterday's files.
+
+## Decision
+
+Record the calls of one pass. The record has exactly the constants that the pass reads. Exports store
+it and loads replay it, and hosts and resumes compare its hash.
+
+## Which tracer
+
+| Option | Start | Result |
+|---|---|---|
+| `torch.export` or `make_fx` with symbolic sizes | 1.4 to 2.0 s to import SymPy and Dynamo, on each host | Not built beyond a prototype. Fake tensors guard on sizes inside operators, so `vectors[:, :5]` fixes a range of lengths although the call works for all. `export-serving` shows these limits. `.pt2` is a pickle, tied to one PyTorch release |
+| `torch.jit.trace` | | Not tried: deprecated, and a branch on a size leaves no guard |
+| **A `TorchFunctionMode` on real tensors** | No import | Chosen |
+
+The recorder stores calls of PyTorch's Python interface, such as `functional.linear` or `torch.gru`.
+A replay makes the same calls, so it has the bits of the module at every size, and selections by a mask
+need no special case. A size or an `item()` is a subclass of `torch.SymInt` that holds its value and
+records arithmetic. Only Python's own use of the value (`if`, `range`, `hash`) records a guard. A
+`TorchDispatchMode` below it reads each operator's schema for writes and random draws, and notices
+operators that bypass Python.
+
+Each trace runs in a fork of a process that has run no pass. A lazily filled cache is therefore part of
+the graph, and no traced number stays in the user's objects.
+
+| Guard | Treatment |
+|---|---|
+| On a tensor's values | Refused. Forcing the other branch was rejected: it would run code, such as an alert, that no input has reached |
+| The same in an `assert` or in PyTorch's own code | Kept as a check in scoring. This admits distributions and `pack_padded_sequence` |
+| A comparison of a size | Another graph. Sizes next to the compared integers are tried before training |
+| A converted sample count | Padding, if half of a micro-batch keeps its scores when padded |
+
+`len`, `min` and `max` are replaced in the globals of the user's modules, as `torch.fx.wrap` does.
+Otherwise `len(dense)` would pad each request to a full micro-batch.
+
+The graphs are compared with the code on perturbed weights. That catches what the recorder cannot see:
+other threads and `manual_seed`. `eval()` is inside the graph, since it may fold trained values.
+
+The training graph is only hashed. Autograd's own formulas follow from the forward pass, so only hooks and
+custom backward functions are recorded. A compiler can run `make_fx` on the module with
+`TensorEmbeddingBatch`: the trace has already shown that its Python code depends on no tensor's values.
+
+## Other choices
+
+- **Large constants.** Every manifest has the graph file, so one above 4 MiB is omitted, and
+  `shardembed export` traces it again. Rows of the dense table would be stored once, but change digests.
+- **Eager models load in the caller's process.** A subprocess would isolate their imports, but
+  `dense_module` could not be an instance of the user's class, which two-tower models need for their
+  towers. `shared_layers.py` therefore stays, for the checks and for these loads.
+- **`torch.jit.script`** is disabled around the import and the factory. `PYTORCH_JIT=0` has no effect
+  in a process that has imported PyTorch.
+- **float64 buffers** that only a warm start has exact values for are declared in `model.exact_buffers`.
+  Inheriting the storage type would make the dense layout depend on an export that a resume may lack.
+- **Small micro-batches.** The checks repeat with full ones if the model rejects others, as public DCN-v2
+  code with `squeeze()` does. Only then is the input listed, to try the sizes that the job has.
+
+## What failed
+
+- `requires_grad_(False)` in an `eval` method was recorded as a call. Its replay froze the parameters
+  that the workers train, since no schema declares that write. Calls that only concern autograd are omitted.
+- Two traces of one job differed if an earlier job of the process had filled a module-level cache. A
+  varying constant is now refused only if two new imports differ.
+- `reference` refused every model with `torch.autocast` for hidden state, also in 0.4.1. Its own
+  `autocast(enabled=False)` block kept PyTorch's cache of cast weights alive. The first guess, an
+  exception in `autocast.__enter__` under a function mode, was wrong.

@@ -1,0 +1,182 @@
+"""Finds graphs for the sample counts and sequence lengths that scoring can receive.
+
+Each fixed input is scored by the user's code and by the graphs. One that takes a new branch adds a
+graph, and the sizes next to the integers in that graph's conditions add inputs.
+"""
+
+import contextlib
+from typing import NamedTuple
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import nn
+
+from shardembed.errors import InvalidJobError, ModelAllocationError
+from shardembed.models.determinism import SyntheticInput, draw_synthetic_input, draw_values
+from shardembed.models.graphs.execution import (
+    GraphFunction,
+    GraphInputs,
+    GuardError,
+    run_matching_graph,
+    run_padded_graph,
+)
+from shardembed.models.graphs.records import ScoringGraphs, list_compared_integers
+from shardembed.models.graphs.tracing import Trace, build_refusal, create_arguments, trace_scoring
+from shardembed.models.layout import has_same_logits
+from shardembed.models.loss import extract_logits
+from shardembed.models.runner import DenseRunner
+from shardembed.models.specification import ModelSpec
+from shardembed.models.user_code import report_model_errors
+from shardembed.system.forks import call_in_fork
+
+MAX_GRAPH_COUNT = 16
+SAMPLE_COUNTS = (1, 2, 3)
+SEQUENCE_LENGTHS = (0, 1, 2, 5, 8, 17)
+# Attention needs memory for the square of the length. Beyond it, a guard raises in scoring.
+MAX_SEQUENCE_LENGTH = 2**11 + 1
+BAG_LENGTH = 3
+VECTOR_SCALE, STATE_PERTURBATION = 0.5, 0.05
+
+
+class InputShape(NamedTuple):
+    sample_count: int
+    max_lengths: tuple[int, ...]  # By feature, those of the first sample's bags.
+    is_full: bool = False  # Whether all samples have these lengths.
+
+
+def create_input(spec: ModelSpec, shape: InputShape) -> SyntheticInput:
+    """Features with one maximum have equal lengths, since the model may pair their IDs."""
+    max_lengths = np.array(shape.max_lengths)[:, None]
+    lengths = (draw_values(shape.sample_count, 0) * (max_lengths + 1)).astype(np.int64)
+    lengths[:, : None if shape.is_full else 1] = max_lengths
+    return draw_synthetic_input(spec, lengths, shape.sample_count + lengths.sum(), VECTOR_SCALE)
+
+
+def list_shapes(runner: DenseRunner, integers: set[int], min_count: int) -> list[InputShape]:
+    """Vary each sequence without `max_length` by itself, and all of them together."""
+    features, full_count = runner.spec.features, runner.job.training.micro_batch_size
+    sizes = {value + offset for value in integers for offset in (-1, 0, 1)}
+    lengths = tuple(min(feature.max_length or BAG_LENGTH, BAG_LENGTH) for feature in features)
+    limits = tuple((each.pooling == "none" and each.max_length) or 1 for each in features)
+    counts = sorted(count for count in {*SAMPLE_COUNTS, *sizes} if 0 < count < full_count)
+    shapes = [InputShape(count, lengths) for count in (full_count, *counts)]
+    shapes += [InputShape(count, limits, is_full=True) for count in (full_count, *counts[:2])]
+    shapes.append(InputShape(min_count, (0,) * len(features)))
+    unbounded = runner.spec.list_unbounded_sequences()
+    for selected in [[index] for index in unbounded] + [unbounded] * (len(unbounded) > 1):
+        for length in sorted({*SEQUENCE_LENGTHS, *sizes}):
+            if 0 <= length <= MAX_SEQUENCE_LENGTH:
+                varied = (length if i in selected else each for i, each in enumerate(lengths))
+                shapes.append(InputShape(min_count, tuple(varied), is_full=True))
+    return shapes
+
+
+def predict_with_code(runner: DenseRunner, shapes: list[InputShape]) -> dict[InputShape, NDArray]:
+    """Return the logits for those of `shapes` that the user's code accepts. Call it in a fork."""
+    runner.enter_serving_mode()
+    logits = {}
+    for shape in shapes:
+        try:
+            logits[shape] = runner.predict_logits(*create_input(runner.spec, shape))
+        except ModelAllocationError:
+            raise
+        except (InvalidJobError, SystemExit):
+            continue
+    return logits
+
+
+def bind_perturbed_values(runner: DenseRunner) -> None:
+    """A layer that is initialized to zero would hide the others."""
+    values, layout = runner.get_initial_values(), runner.layout
+    for key, tensor in enumerate(layout.tensors):
+        if tensor.row_start < layout.buffer_row_start:
+            stored = tensor.get_stored_values(values)
+            stored += STATE_PERTURBATION * (draw_values(len(stored), key) - 0.5 * stored.any())
+    runner.bind_values(values)
+
+
+class ScoringTracer:
+    """Runs no code of the user in this process."""
+
+    def __init__(self, runner: DenseRunner) -> None:
+        self._runner, self._full_count = runner, runner.job.training.micro_batch_size
+        self._state = runner.module.state_dict(keep_vars=True)
+        self._functions: list[GraphFunction] = []
+        self._allows_padding = False
+        self.traces: list[Trace] = []
+
+    def trace_paths(self) -> ScoringGraphs:
+        """This binds the runner to a temporary dense table."""
+        runner, min_count = self._runner, min(2, self._full_count)
+        bind_perturbed_values(runner)
+        shapes = list_shapes(runner, set(), min_count)
+        if not (expected := call_in_fork(predict_with_code, runner, shapes)):
+            runner.bind_values(runner.get_initial_values())
+            expected = call_in_fork(predict_with_code, runner, shapes)
+        first = next(iter(expected), shapes[0])
+        self._add_graph(first)
+        self._allows_padding = first.sample_count > 1 and self._has_independent_samples(first)
+        if all(shape.sample_count != min_count for shape in expected):
+            min_count = self._full_count
+        visited = set[InputShape]()
+        while shapes:
+            for shape, logits in expected.items():
+                if not has_same_logits(logits, self._predict_with_new_graphs(shape)):
+                    raise build_refusal(
+                        f"for {shape.sample_count} samples, the graph has other outputs than the "
+                        "code, which may compute in another thread, or set a seed or another "
+                        "global state of PyTorch"
+                    )
+            visited.update(shapes)
+            integers = list_compared_integers([trace.graph for trace in self.traces])
+            shapes = [x for x in list_shapes(runner, integers, min_count) if x not in visited]
+            expected = call_in_fork(predict_with_code, runner, shapes) if shapes else {}
+        names = [(name, isinstance(each, nn.Parameter)) for name, each in self._state.items()]
+        graphs = [trace.graph for trace in self.traces]
+        return ScoringGraphs(1, graphs, self._full_count * self._allows_padding, names)
+
+    def _add_graph(self, shape: InputShape) -> None:
+        trace = call_in_fork(trace_scoring, self._runner, create_input(self._runner.spec, shape))
+        self.traces.append(trace)
+        self._functions.append(GraphFunction(trace.graph, trace.constants))
+
+    def _has_independent_samples(self, shape: InputShape) -> bool:
+        count = shape.sample_count // 2
+        with contextlib.suppress(InvalidJobError):
+            return has_same_logits(self._predict(shape)[:count], self._predict(shape, count))
+        return False
+
+    def _predict(self, shape: InputShape, kept_count: int = 0) -> NDArray[np.float32]:
+        """With `kept_count`, pad that many samples to a full micro-batch."""
+        spec = self._runner.spec
+        arguments = create_arguments(spec, create_input(spec, shape))
+        inputs = GraphInputs(*arguments, self._state.__getitem__)
+        self._runner.seed_generator("evaluation")
+        with report_model_errors("its graph"), torch.no_grad():
+            if kept_count:
+                outputs = run_padded_graph(self._functions, inputs, kept_count, self._full_count)
+            else:
+                outputs = run_matching_graph(self._functions, inputs)
+            logits = extract_logits(outputs, spec.label_names, kept_count or shape.sample_count)
+        return logits.detach().numpy()
+
+    def _predict_with_new_graphs(self, shape: InputShape) -> NDArray[np.float32]:
+        kept_count, traced_shape = 0, shape
+        while True:
+            try:
+                return self._predict(shape, kept_count)
+            except GuardError as error:
+                if error.is_branch and len(self.traces) < MAX_GRAPH_COUNT:
+                    self._add_graph(traced_shape)
+                elif self._allows_padding and traced_shape.sample_count < self._full_count:
+                    kept_count = shape.sample_count
+                    traced_shape = shape._replace(sample_count=self._full_count)
+                else:
+                    raise build_refusal(self._describe_guard(error)) from None
+
+    def _describe_guard(self, error: GuardError) -> str:
+        reason = f"its Python code takes another path for each size of the input ({error.location})"
+        if names := self._runner.spec.describe_unbounded_sequences():
+            return f"{reason}. If that is the length of {names}: Set max_length for the feature"
+        return reason

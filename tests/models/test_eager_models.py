@@ -1,0 +1,132 @@
+"""A model without a graph is refused, or runs as Python code with `model.execution = "eager"`."""
+
+import re
+import sys
+
+import numpy as np
+import pytest
+
+import shardembed
+from shardembed.cluster.common.identity import check_same_identity
+from shardembed.errors import InvalidJobError
+from shardembed.models import user_code
+from shardembed.reference.trainer import run_reference
+from tests.support.model_changes import (
+    EAGER,
+    LOSS,
+    change_setting,
+    check_change_is_ignored,
+    check_scores_are_equal,
+    describe_host,
+    predict_rows,
+)
+from tests.support.stateful_models import create_model_job
+
+UNTRACEABLE_STATEMENTS = {
+    "if (dense == 77).any(): extra = 1": "depends on the values",
+    "extra = int(embeddings.get_lengths('item').max())": "depends on the values",
+    "extra = math.tanh(self.head.bias.item())": "depends on the values",
+    "if len(dense[dense[:, 0] == 77] * 2): extra = 1": "depends on the values",
+    "if embeddings.get_bags(8).vectors.shape[0] > 999: extra = 1": "depends on the values",
+    "if self.training and torch.rand(()) < 0.01: extra = 1": "depends on the values",
+    "x = torch.zeros(2); x[:1].add_(dense.max()); extra = 1 if x[0] > 77 else 0": "depends on",
+    "extra = torch.from_numpy(np.sin(dense.numpy()))[:, 0]": "NumPy",
+    "extra = torch.FloatTensor(len(dense)).normal_() * float(dense.max())": "depends",
+}
+
+
+@pytest.mark.parametrize(("statement", "reason"), UNTRACEABLE_STATEMENTS.items())
+def test_refusal_names_the_line_and_the_setting(tmp_path, statement, reason):
+    location = rf"stateful_ranking\.py, line \d+: {re.escape(statement)}"
+    with pytest.raises(InvalidJobError, match=f'{reason}.*{location}.*model.execution = "eager"$'):
+        describe_host(create_model_job(tmp_path, "", statement))
+    check_change_is_ignored(tmp_path, create_model_job(tmp_path, "", statement, model=EAGER))
+
+
+@pytest.mark.parametrize(
+    "forward",
+    [
+        "with ThreadPoolExecutor() as executor: extra = executor.submit(torch.sum, dense).result()",
+        "with torch.random.fork_rng():\n    torch.manual_seed(1)\n    extra = torch.rand(())",
+    ],
+)
+def test_graph_with_other_outputs_than_the_code_is_refused(tmp_path, forward):
+    job = create_model_job(
+        tmp_path, "", forward, "from concurrent.futures import ThreadPoolExecutor"
+    )
+    with pytest.raises(InvalidJobError, match=r"other outputs than the code.*model\.execution"):
+        describe_host(job)
+
+
+def test_loss_with_a_branch_needs_eager_execution(tmp_path):
+    definitions = (
+        "def compute_loss(outputs, labels):\n"
+        "    return outputs['label'] ** (2 if 77 in labels['label'].tolist() else 4)"
+    )
+    with pytest.raises(InvalidJobError, match=r"77 in labels.*model\.execution"):
+        describe_host(create_model_job(tmp_path, definitions=definitions, model=LOSS))
+    check_change_is_ignored(
+        tmp_path, create_model_job(tmp_path, definitions=definitions, model=LOSS | EAGER)
+    )
+
+
+def test_load_and_hosts_refuse_other_outputs_on_fixed_samples(tmp_path):
+    forward = "dense = dense.clamp(max=CAP)"
+    job = create_model_job(tmp_path, "", forward, "CAP = read_setting()", setting=1e4, model=EAGER)
+    identity = describe_host(job)[1]
+    check_scores_are_equal(tmp_path, job, 1e4)
+    change_setting(tmp_path, 1e5)
+    with pytest.raises(InvalidJobError, match="other outputs than in training"):
+        predict_rows(tmp_path)
+    with pytest.raises(InvalidJobError, match="outputs on fixed samples"):
+        check_same_identity(identity, describe_host(job)[1])
+
+
+@pytest.mark.parametrize(
+    "forward",
+    [
+        "if dense.abs().max() > 1e5: sys.exit('dense is out of range')",
+        "if dense.abs().max() > 1e13: Path(__file__).with_name('alert').touch()",
+        "assert not SCOPES\nSCOPES.append('clamp')\n"
+        "if dense.abs().max() > 1e9: dense = dense.clamp(-1e9, 1e9)\nSCOPES.pop()",
+    ],
+)
+def test_checks_use_no_extreme_values_and_interrupt_no_pass(tmp_path, forward):
+    job = create_model_job(tmp_path, "", forward, "import sys\nSCOPES = []", model=EAGER)
+    run_reference(job, tmp_path / "model")
+    expected = predict_rows(tmp_path)
+    change_setting(tmp_path, 0)
+    np.testing.assert_array_equal(predict_rows(tmp_path), expected)
+    assert not (tmp_path / "alert").exists()
+
+
+OPERATOR = """
+LIBRARY = torch.library.Library({name!r}, 'DEF')
+THRESHOLD = read_setting()
+"""
+
+
+THRESHOLD_FORWARD = "extra = (dense[:, 0] > THRESHOLD).float()"
+
+
+def test_each_load_reads_the_current_files_of_the_import(tmp_path):
+    job = create_model_job(
+        tmp_path, "", THRESHOLD_FORWARD, "THRESHOLD = read_setting()", setting=3e9, model=EAGER
+    )
+    run_reference(job, tmp_path / "model")
+
+    expected = predict_rows(tmp_path, dense_0=[2e9])
+    sys.modules["stateful_ranking"].THRESHOLD = 1e9  # Of an earlier export.
+    model = shardembed.load_model(tmp_path / "model")
+    assert type(model.dense_module).forward.__globals__["THRESHOLD"] == 3e9
+    np.testing.assert_array_equal(predict_rows(tmp_path, dense_0=[2e9]), expected)
+
+
+def test_module_that_cannot_be_imported_again_is_reused(tmp_path, monkeypatch):
+    definitions = OPERATOR.format(name=re.sub(r"\W", "_", str(tmp_path)))
+    job = create_model_job(tmp_path, "", THRESHOLD_FORWARD, definitions, setting=3e9, model=EAGER)
+    run_reference(job, tmp_path / "model")
+    # As in a process that has imported the module, and no model.
+    monkeypatch.delitem(user_code.imported_sources, "stateful_ranking")
+    model_class = sys.modules["stateful_ranking"].Model
+    assert type(shardembed.load_model(tmp_path / "model").dense_module) is model_class
