@@ -176,7 +176,9 @@ def test_export_is_not_scored_on_the_labels_of_another_column(tmp_path):
     nights.run_job(write_text_job(nights, lambda item, _: f"{item},{item % 2}", column_names=names))
     job_path = write_text_job(nights, lambda item, _: f"{item},{item % 2}")
     expected = compute_text_loss(nights, "{}")
-    summary = nights.run_job(job_path, "export.max_data_shift=off")
+    summary = nights.run_job(
+        job_path, "export.max_data_shift=off", "export.max_label_rate_change=off"
+    )
     assert get_baseline_loss(summary) == expected
 
 

@@ -56,11 +56,9 @@ def run_job_with_truncated_read(job, output, read_index):
 
 def test_rollback_that_truncates_any_read_of_the_index_withholds_the_descendant(tmp_path):
     nights, original = Nights(tmp_path), tmp_path / "original"
-    # The first index is the longer one, because its training file has a longer name.
-    job_path, long_name = nights.write_job(sample_count=256), "x" * 200 + ".parquet"
-    (tmp_path / "night-0-train.parquet").rename(tmp_path / long_name)
-    patterns = ("data.train=" + long_name, "data.eval=" + long_name)
-    expected = nights.run_job(job_path, *patterns)["model_digest"]
+    # A long setting makes the first index the longer one, although it has no input baselines.
+    export = {"unchecked_columns": ["label"] * 2000}
+    expected = nights.run_night(sample_count=256, export=export)["model_digest"]
     options = {"sample_count": 256, "export": {"max_log_loss_increase": "off"}}
     withdrawn = nights.run_night(**options)["model_digest"]
     job, output = load_job(nights.write_job(**options)), nights.output_directory

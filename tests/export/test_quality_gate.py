@@ -80,7 +80,8 @@ def test_corrupt_log_with_a_corrupt_holdout_is_withheld(tmp_path, sections, corr
 def test_intended_shift_is_published_on_request(tmp_path):
     nights = Nights(tmp_path)
     nights.run_night()
-    summary = nights.run_night({"label": invert}, export={"max_data_shift": "off"})
+    export = {"max_data_shift": "off", "max_label_rate_change": "off"}
+    summary = nights.run_night({"label": invert}, export=export)
     assert summary["model_digest"] == nights.read_published_digest()
 
 
@@ -165,16 +166,22 @@ def test_loss_that_works_only_in_training_is_not_evaluated(tmp_path):
 
 def test_run_says_when_no_gate_is_active(tmp_path, caplog):
     nights = Nights(tmp_path)
+    input_limits = ("max_label_rate_change", "max_coverage_drop", "min_sample_ratio")
     for options, reason in (
         ({}, "no warm_start"),
         ({}, None),
-        ({"data": {"eval": None}}, "without data.eval"),
+        (
+            {"data": {"eval": None}, "export": dict.fromkeys(input_limits, "off")},
+            "without data.eval",
+        ),
         ({"export": {"max_log_loss_increase": "off"}}, 'is "off"'),
     ):
         caplog.clear()
         nights.run_night(**options)
         assert ("No quality gate is active" in caplog.text) == (reason is not None)
         assert (reason or "") in caplog.text
+    nights.run_night(data={"eval": None})
+    assert "checks only the training input, because the job started without" in caplog.text
 
 
 @pytest.mark.parametrize(

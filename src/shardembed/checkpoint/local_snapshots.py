@@ -35,6 +35,7 @@ from shardembed.checkpoint.redundancy.retention import select_job_files
 from shardembed.checkpoint.redundancy.writer import PieceSender, get_block_bytes
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedSample
+from shardembed.data.statistics.counts import EncodedCounts
 from shardembed.faults import reach_fault_point
 from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME, SNAPSHOT_DIRECTORY_NAME
 from shardembed.storage.plan import Plan
@@ -65,6 +66,7 @@ class SnapshotContext(Struct, frozen=True, kw_only=True):
     progress: TrainingProgress
     # Those that this host decoded for the steps since the commit.
     skipped_samples: tuple[SkippedSample, ...] = ()
+    input_counts: tuple[EncodedCounts, ...] = ()
     training_seconds: float = 0.0  # Of the steps since the commit.
 
 

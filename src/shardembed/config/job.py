@@ -250,6 +250,17 @@ class ExportConfig(Section, frozen=True, kw_only=True):
     max_data_shift: Literal["off"] | PositiveFloat = 0.5
     # The exports that the output keeps for `rollback`, including the published one.
     keep_count: PositiveInt = 3
+    # Limits of the training input, relative to that of the warm start's job.
+    max_label_rate_change: Literal["off"] | NonNegativeFloat = 0.3
+    max_coverage_drop: Literal["off"] | Annotated[float, Meta(ge=0, le=1)] = 0.5
+    min_sample_ratio: Literal["off"] | NonNegativeFloat = 0.1
+    # The labels and features to which those limits do not apply.
+    unchecked_columns: tuple[str, ...] = ()
+
+    @property
+    def checks_input(self) -> bool:
+        limits = {self.max_label_rate_change, self.max_coverage_drop, self.min_sample_ratio}
+        return self.max_log_loss_increase != "off" and limits != {"off"}
 
 
 class FeatureConfig(Section, frozen=True, kw_only=True):

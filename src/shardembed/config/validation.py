@@ -128,6 +128,11 @@ def validate_job(job: Job) -> None:
     require_unique((table.name for table in job.tables), "tables.name")
     for table in job.tables:
         validate_table(table)
+    for name in job.export.unchecked_columns:
+        require(
+            name in job.get_column_names(),
+            f"export.unchecked_columns has {name!r}, which is no label or feature of the job.",
+        )
     require(
         job.data.eval or job.data.eval_fraction or job.evaluation == EvaluationConfig(),
         "[evaluation] requires data.eval or data.eval_fraction.",

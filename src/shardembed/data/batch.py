@@ -35,6 +35,8 @@ class SampleBatch(NamedTuple):
     ids: NDArray[np.int64]
     id_weights: NDArray[np.float32]  # As long as `ids`, or empty if no feature has weights.
     sequence_masks: Bags | None = None
+    # Which values of `dense` were null, if any. Only the host that has decoded them knows it.
+    dense_nulls: NDArray[np.bool_] | None = None
 
     @property
     def sample_count(self) -> int:
@@ -59,6 +61,15 @@ def create_empty_batch(job: Job, sample_count: int = 0) -> SampleBatch:
         *create_empty_bags(len(job.features) * sample_count),
         create_empty_bags(sequence_count * sample_count) if sequence_count else None,
     )
+
+
+def find_placeholders(batch: SampleBatch) -> NDArray[np.bool_]:
+    """Return which samples `create_placeholder` has made: they have the weight -0.0 and no ID."""
+    is_placeholder = np.signbit(batch.sample_weights)
+    if is_placeholder.any():
+        for offsets, _, _ in filter(None, (batch.bags, batch.sequence_masks)):
+            is_placeholder &= ~np.diff(offsets).reshape(-1, batch.sample_count).any(axis=0)
+    return is_placeholder
 
 
 def allocate_array(dtype: DTypeLike, length: int) -> NDArray:
@@ -97,6 +108,7 @@ def slice_batch(batch: SampleBatch, start: int, stop: int) -> SampleBatch:
         batch.dense[start:stop],
         *slice_bags(*batch.bags, batch.sample_count, start, stop),
         batch.sequence_masks and slice_bags(*batch.sequence_masks, batch.sample_count, start, stop),
+        None if batch.dense_nulls is None else batch.dense_nulls[start:stop],
     )
 
 
@@ -117,6 +129,7 @@ def permute_batch(
         batch.dense[order],
         *permute_bags(batch.bags),
         batch.sequence_masks and permute_bags(batch.sequence_masks),
+        None if batch.dense_nulls is None else batch.dense_nulls[order],
     )
 
 
@@ -146,12 +159,23 @@ def concatenate_batches(batches: Sequence[SampleBatch]) -> SampleBatch:
         return (parts or batches)[0]
     sample_counts = [part.sample_count for part in parts]
     masks = [part.sequence_masks for part in parts if part.sequence_masks]
+    dense_nulls = None
+    if any(part.dense_nulls is not None for part in parts):
+        dense_nulls = np.concatenate(
+            [
+                np.zeros(part.dense.shape, np.bool_)
+                if part.dense_nulls is None
+                else part.dense_nulls
+                for part in parts
+            ]
+        )
     return SampleBatch(
         np.concatenate([part.labels for part in parts]),
         np.concatenate([part.sample_weights for part in parts]),
         np.concatenate([part.dense for part in parts]),
         *concatenate_bags([part.bags for part in parts], sample_counts),
         concatenate_bags(masks, sample_counts) if masks else None,
+        dense_nulls,
     )
 
 

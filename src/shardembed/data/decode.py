@@ -168,6 +168,8 @@ class SampleDecoder:
         self.has_labels = has_labels
         self.skips_unseen_ids = skips_unseen_ids
         self.unseen_id_count = 0
+        # Leaves the keys of hashed tables in `ids`, for `hash_bags`. Set it before any decoding.
+        self.defers_hashing = False
         self.nested_names = nested.select_nested_names(job.get_column_names(has_labels))
         data = job.data
         weight_names = [data.sample_weight] if data.sample_weight else []
@@ -205,9 +207,9 @@ class SampleDecoder:
         if self.descriptors is None or not batch.schema.equals(self.described_schema):
             self.descriptors = self.describe_features(batch.schema, plan.feature_indices)
             self.described_schema = batch.schema
-        labels, weights, dense = self.decode_numbers(rows)
+        labels, weights, dense, dense_nulls = self.decode_numbers(rows)
         if bags := self.decode_bags(rows, batch, self.descriptors):
-            return SampleBatch(labels, weights, dense, *bags)
+            return SampleBatch(labels, weights, dense, *bags, dense_nulls)
         for index in np.flatnonzero(self.descriptors["needs_conversion"]):
             self.converted_names.add(self.job.features[index].name)
         self.plan = None
@@ -296,14 +298,15 @@ class SampleDecoder:
                     feature.max_length or 0,
                     self.job.has_mask(feature),
                     self.job.data.sequence_nulls is None,
+                    self.defers_hashing,
                 )
             )
         return np.array(descriptors, arrow_bags.FEATURE_DTYPE)
 
     def decode_numbers(
         self, rows: RawRows
-    ) -> tuple[NDArray[np.float32], NDArray[np.float32], NDArray[np.float32]]:
-        """Return the labels, sample weights and dense features."""
+    ) -> tuple[NDArray[np.float32], NDArray[np.float32], NDArray[np.float32], NDArray | None]:
+        """Return the `labels`, `sample_weights`, `dense` and `dense_nulls` of a batch."""
         data, sample_count = self.job.data, rows.batch.num_rows
         batch = rows.batch.select(self.number_names)
         if not all(map(columns.is_native_number, set(batch.schema.types))):
@@ -324,8 +327,10 @@ class SampleDecoder:
                 value = format_value(rows.batch[name][index].as_py())
                 raise rows.describe_error(index, f"column {name!r}", f"{value} is not {expected}")
 
+        dense_nulls = None
         if not np.isfinite(values).all():
-            np.copyto(values[:, :dense_count], 0, where=np.isnan(values[:, :dense_count]))
+            dense_nulls = np.isnan(values[:, :dense_count])
+            np.copyto(values[:, :dense_count], 0, where=dense_nulls)
             require(np.isfinite(values), 0, "a finite float32 number")
         dense = np.ascontiguousarray(values[:, :dense_count])
         if data.dense_transform == "signed_log1p":
@@ -339,7 +344,7 @@ class SampleDecoder:
             if data.sample_weight:
                 weights[:] = values[:, -1]
                 require(weights[:, None] >= 0, dense_count + label_count, "a weight of 0 or more")
-        return labels, weights, dense
+        return labels, weights, dense, dense_nulls
 
     def decode_bags(
         self, rows: RawRows, batch: pa.RecordBatch, descriptors: NDArray

@@ -4,8 +4,11 @@ import numpy as np
 
 from shardembed.data.batch import allocate_bags
 from shardembed.data.kernels import arrow_bags, parquet_pages
+from shardembed.data.kernels.bags import gather_bags, slice_bags
+from shardembed.data.kernels.keys import hash_bags
 from shardembed.data.listing import Listing
 from shardembed.data.page_decoder import MIN_ROW_COUNT
+from shardembed.data.statistics.kernels import count_bags, sketch_bags, sum_labels
 from shardembed.jit.compilation import load_kernel
 
 FEATURES = np.zeros(1, arrow_bags.FEATURE_DTYPE)
@@ -36,8 +39,19 @@ def load_page_kernels() -> None:
     load_kernel(parquet_pages.read_chunk_table, np.frombuffer(b"", np.uint8), chunks)
 
 
+def load_statistics_kernels() -> None:
+    offsets, ids, weights = allocate_bags(0, 0, False)
+    load_kernel(sum_labels, np.empty((0, 0), np.float32), weights, np.empty((0, 0, 0), np.int64))
+    load_kernel(count_bags, offsets, 0, 0, np.empty((0, 0), np.int64))
+    load_kernel(sketch_bags, offsets, ids, 0, 0, np.empty((0, 0, 0), np.uint16), 0)
+    load_kernel(hash_bags, offsets, ids, 0, 0, ids)
+    load_kernel(slice_bags, offsets, ids, weights, 0, 0, 0)
+    load_kernel(gather_bags, offsets, ids, weights, ids, offsets, ids, weights)
+
+
 def load_input_kernels(*listings: Listing) -> None:
     files = (file for listing in listings for file in listing.files if not file.text_blocks)
     if any(run[0] >= MIN_ROW_COUNT for file in files for run in file.extent_runs):
         load_page_kernels()
     load_arrow_kernels()
+    load_statistics_kernels()

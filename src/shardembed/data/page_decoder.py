@@ -201,8 +201,9 @@ class PageDecoder:
         if unseen_id_count < 0 or table.num_rows != row_count:
             return None
         rows = RawRows(table.combine_chunks().to_batches()[0], source.url)
-        numbers = decoder.decode_numbers(
+        labels, weights, dense, dense_nulls = decoder.decode_numbers(
             append_nested_columns(decoder.job, decoder.nested_names, rows)
         )
         decoder.unseen_id_count += unseen_id_count
-        return SampleBatch(*numbers, offsets, ids[: offsets[-1]], id_weights, trim_masks(masks))
+        bags = offsets, ids[: offsets[-1]], id_weights
+        return SampleBatch(labels, weights, dense, *bags, trim_masks(masks), dense_nulls)

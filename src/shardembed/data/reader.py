@@ -7,6 +7,7 @@ from shardembed.data.batch import SampleBatch
 from shardembed.data.invalid_rows import SkippedSampleQueue
 from shardembed.data.listing import Listing, Split
 from shardembed.data.sample_loader import SampleLoader
+from shardembed.data.statistics.collector import CountCollector
 
 
 def iterate_batches(
@@ -15,6 +16,7 @@ def iterate_batches(
     split: Split,
     start_step: int = 0,
     skipped_samples: SkippedSampleQueue | None = None,
+    collector: CountCollector | None = None,
 ) -> Iterator[SampleBatch]:
     """Yield the global batch of each step from `start_step` on. A thread decodes ahead."""
     yield from iterate_loader(
@@ -26,6 +28,7 @@ def iterate_batches(
             host_count=1,
             start_step=start_step,
             skipped_samples=skipped_samples,
+            collector=collector,
         )
     )
 

@@ -26,10 +26,14 @@ from shardembed.data.batch import (
 from shardembed.data.extents import InputReader
 from shardembed.data.interleaving import PREDICTION_STEP, compute_interleaved_order
 from shardembed.data.invalid_rows import SkippedSample, SkippedSampleQueue, read_valid_batches
+from shardembed.data.kernels.keys import hash_bags
 from shardembed.data.listing import Listing, Split
 from shardembed.data.row_limits import limit_row_counts
 from shardembed.data.sample_messages import Buffer, SampleCodec
 from shardembed.data.schedule import Run, StepSchedule, draw_permutation
+from shardembed.data.statistics.collector import CountCollector
+from shardembed.data.statistics.counter import SampleCounter
+from shardembed.data.statistics.counts import SampleCounts
 from shardembed.errors import AbortedError
 from shardembed.faults import reach_fault_point
 
@@ -82,6 +86,7 @@ class DecoderState:
     sample_ranges: dict[int, list[tuple[int, NDArray[np.uint8]]]]
     # By step, with the read index.
     skipped_samples: dict[int, list[tuple[int, SkippedSample]]]
+    counts: dict[int, list[SampleCounts]]  # By step.
     buffered_bytes: int = 0
     read_index: int = 0  # The one that is being decoded, or that raised `error`.
     error: Exception | None = None
@@ -111,8 +116,12 @@ class SampleLoader:
         thread_count: int = 1,
         host_weights: Sequence[int] = (),
         row_counts: dict[str, int] | None = None,
+        collector: CountCollector | None = None,
     ) -> None:
-        """`row_counts` limits the decoded IDs, not the tables for which messages are encoded."""
+        """`row_counts` limits the decoded IDs, not the tables for which messages are encoded.
+
+        `collector` receives the input statistics of each step that is read.
+        """
         self.job = job
         self.skipped_samples = skipped_samples or SkippedSampleQueue(job)
         self.is_training = split == "train"
@@ -123,6 +132,14 @@ class SampleLoader:
         self.start_step = start_step
         self.shuffle_buffer_size = job.data.shuffle_buffer_size
         self.codec = SampleCodec(job)
+        self.collector, self.counter = collector, None
+        if collector:
+            extents = self.schedule.extents
+            self.counter = SampleCounter(job, listing, extents, collector.known_sketches)
+        is_hashed = [job.tables[feature.table_index].hash for feature in job.features]
+        # The statistics need the keys, since the rows of a full table hide a change of its IDs.
+        self.defers_hashing = collector is not None and any(is_hashed)
+        self.hashed_row_counts = self.codec.row_counts * is_hashed
         # Rises with each read, also while a thread skips to its first row.
         self.activity_counter = 0
         self.condition = threading.Condition()
@@ -134,8 +151,11 @@ class SampleLoader:
         for _ in range(thread_count):
             reader = InputReader.create_for_listing(decoding_job, listing)
             reader.uses_threads, reader.on_progress = thread_count > 1, self.record_activity
+            reader.decoder.defers_hashing = self.defers_hashing
             self.states.append(
-                DecoderState(reader, start_step, defaultdict(list), defaultdict(list))
+                DecoderState(
+                    reader, start_step, defaultdict(list), defaultdict(list), defaultdict(list)
+                )
             )
         # At a lower priority, a thread could be preempted while it holds the agent's GIL.
         self.threads = [
@@ -201,9 +221,12 @@ class SampleLoader:
             for state in self.states:
                 sample_ranges += (taken := state.sample_ranges.pop(step, []))
                 state.buffered_bytes -= sum(len(sample_range) for _, sample_range in taken)
+            counts = [each for state in self.states for each in state.counts.pop(step, ())]
             self.next_step = step + 1
             if any(map(self.may_decode, self.states)):
                 self.condition.notify_all()
+        if self.collector:
+            self.collector.add_step(step, counts)
         sample_messages = defaultdict(list)
         for host_index, sample_range in sample_ranges:
             sample_messages[host_index].append(sample_range)
@@ -313,6 +336,18 @@ class SampleLoader:
         order = np.argsort(run_hosts, kind="stable")
         return permute_batch(slice_batch(batch, run.start, run.stop), order), parts
 
+    def count_run(
+        self, state: DecoderState, step: int, batch: SampleBatch, run: Run, rows: NDArray[np.int64]
+    ) -> None:
+        if self.counter and step < self.schedule.steps_per_epoch:
+            index, run_rows = (
+                self.schedule.get_extent_index(run.read_index),
+                rows[run.start : run.stop],
+            )
+            counts = self.counter.count_samples(batch, run.start, index, run_rows)
+            with self.condition:
+                state.counts[step] += counts
+
     def encode_run(self, state: DecoderState, step: int, batch: SampleBatch, run: Run) -> None:
         """Queue samples `run.start` to `run.stop` of `batch` for the hosts that train on them."""
         if self.is_interleaved and self.host_count > 1:
@@ -344,16 +379,17 @@ class SampleLoader:
                     batch = None  # Only compact sample ranges stay in memory while this waits.
                     yield step
                     reach_fault_point("input.read", step=step, host_index=self.host_index)
-                    batch = next(batches)
+                    batch, rows = next(batches)
                     batch_start, batch_stop = batch_stop, batch_stop + batch.sample_count
                 stop = min(run.stop, batch_stop)
                 position = run.position + start - run.start
-                self.encode_run(
-                    state,
-                    step,
-                    batch,
-                    Run(read_index, start - batch_start, stop - batch_start, position),
-                )
+                part = Run(read_index, start - batch_start, stop - batch_start, position)
+                self.count_run(state, step, batch, part, rows)
+                if self.defers_hashing:
+                    hash_bags(
+                        batch.offsets, batch.ids, part.start, part.stop, self.hashed_row_counts
+                    )
+                self.encode_run(state, step, batch, part)
                 start = stop
             for index in [index for index in errors if run.start <= index < run.stop]:
                 message, position = errors.pop(index), run.position + index - run.start
@@ -364,10 +400,11 @@ class SampleLoader:
 
     def read_extent(
         self, reader: InputReader, read_index: int, start: int, errors: dict[int, str]
-    ) -> Iterator[SampleBatch]:
+    ) -> Iterator[tuple[SampleBatch, NDArray[np.int64]]]:
         """Return an extent's samples from `start` on, in the order in which steps take them.
 
-        Each batch first adds the errors of its skipped rows to `errors`, by index in that order.
+        Each batch comes with its samples' rows in the extent. It first adds the errors of its
+        skipped rows to `errors`, by index in that order.
         """
         schedule = self.schedule
         index = schedule.get_extent_index(read_index)
@@ -382,10 +419,16 @@ class SampleLoader:
             row_start + row_count,
             lambda row, message: row_errors.setdefault(row - row_start, message),
         )
-        if not schedule.is_shuffled:
-            return batches
 
-        def shuffle_batch(batch: SampleBatch) -> SampleBatch:
+        def number_rows(batch: SampleBatch) -> tuple[SampleBatch, NDArray[np.int64]]:
+            nonlocal start
+            start += batch.sample_count
+            return batch, np.arange(start - batch.sample_count, start)
+
+        if not schedule.is_shuffled:
+            return map(number_rows, batches)
+
+        def shuffle_batch(batch: SampleBatch) -> tuple[SampleBatch, NDArray[np.int64]]:
             nonlocal buffer_index, skipped_count
             order = draw_permutation(batch.sample_count, schedule.seed, read_index, buffer_index, 1)
             batch = permute_batch(batch, order)
@@ -395,7 +438,8 @@ class SampleLoader:
                     errors[offset + index] = row_errors.pop(offset + int(order[index]))
             if skipped_count:
                 batch = slice_batch(batch, skipped_count, batch.sample_count)
+            rows = buffer_index * buffer_size + order[skipped_count:]
             buffer_index, skipped_count = buffer_index + 1, 0
-            return batch
+            return batch, rows
 
         return map(shuffle_batch, rebatch_samples(batches, buffer_size))

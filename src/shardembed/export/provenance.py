@@ -6,6 +6,8 @@ import msgspec
 import xxhash
 from msgspec import Struct
 
+from shardembed.data.statistics.records import InputStatistics
+
 EndReason = Literal["completed", "deadline"]
 
 
@@ -57,6 +59,7 @@ class Provenance(Struct, frozen=True, omit_defaults=True):
     # Whether the warm start was the oldest export of its location, which no rollback withdraws.
     has_oldest_warm_start: bool = False
     initial_values_hash: str | None = None  # Of the dense tensors of a factory's cold start.
+    input_statistics: InputStatistics | None = None  # None if the run began before release 0.5.0.
     # Only in commits. An export has both in its lineage file.
     own_files: TrainedFiles | None = None
     inherited_files: tuple[TrainedFiles, ...] = ()

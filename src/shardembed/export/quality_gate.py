@@ -43,13 +43,15 @@ METRIC_NAMES = {
 
 
 def describe_inactive_gate(job: Job, has_baseline: bool) -> str | None:
-    """Return why any model of the job would be published, or None."""
+    """Return why the quality of the job's model is not judged, or None."""
     if job.export.max_log_loss_increase == "off":
         reason = 'export.max_log_loss_increase is "off"'
     elif job.warm_start is None:
         reason = "the job has no warm_start to compare with"
     elif not has_baseline:
         reason = "the job started without data.eval or data.eval_fraction"
+        if job.export.checks_input:
+            return f"The quality gate checks only the training input, because {reason}."
     else:
         return None
     return f"No quality gate is active, because {reason}."

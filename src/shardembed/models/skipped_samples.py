@@ -5,16 +5,7 @@ from collections.abc import Callable
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.data.batch import SampleBatch
-
-
-def find_placeholders(batch: SampleBatch) -> NDArray[np.bool_]:
-    """Return which samples `create_placeholder` has made: they have the weight -0.0 and no ID."""
-    is_placeholder = np.signbit(batch.sample_weights)
-    if is_placeholder.any():
-        for offsets, _, _ in filter(None, (batch.bags, batch.sequence_masks)):
-            is_placeholder &= ~np.diff(offsets).reshape(-1, batch.sample_count).any(axis=0)
-    return is_placeholder
+from shardembed.data.batch import SampleBatch, find_placeholders
 
 
 def count_empty_micro_batches(batch: SampleBatch, micro_batch_size: int) -> int:

@@ -11,20 +11,23 @@ from shardembed.config.deadline import check_deadline, parse_deadline
 from shardembed.config.job import Job
 from shardembed.config.tables import TableLayout
 from shardembed.data.batch import SampleBatch, slice_batch
-from shardembed.data.extents import InputReader, build_extents
 from shardembed.data.groups import check_group_column
-from shardembed.data.invalid_rows import SkippedRows, SkippedSample, read_valid_batches
+from shardembed.data.invalid_rows import SkippedRows
 from shardembed.data.listing import Listing, list_dataset, list_empty_files
 from shardembed.data.overlap import check_held_out
 from shardembed.data.sampling import read_sample_batches
 from shardembed.data.schedule import StepSchedule
+from shardembed.data.statistics.records import InputStatistics
+from shardembed.data.statistics.summary import describe_feature, summarize_input
+from shardembed.export.input_baselines import add_export_baselines
+from shardembed.export.input_checks import find_input_change
 from shardembed.export.quality_gate import describe_inactive_gate
 from shardembed.export.rows import get_table_region
-from shardembed.export.warm_start import WarmStart
+from shardembed.export.warm_start import WarmStart, read_warm_start_index
 from shardembed.export.writer import check_output, check_writable
 from shardembed.models.environment import get_worker_environment
+from shardembed.reference.input_validation import decode_all_rows, format_statistics
 from shardembed.reference.trainer import ReferenceTrainer
-from shardembed.system.threads import map_lazily
 
 CHECKED_SAMPLE_COUNT = 16384
 MIN_USEFUL_STEP_COUNT = 100
@@ -36,32 +39,22 @@ class Check(NamedTuple):
     is_warning: bool = False
 
 
-def decode_all_rows(job: Job, listing: Listing, skipped: SkippedRows) -> SkippedRows:
-    def decode_extent(extent: tuple[int, int, int]) -> list[SkippedSample]:
-        file_index, start, row_count = extent
-        reader = InputReader.create_for_listing(job, listing)
-        file, errors = listing.files[file_index], dict[int, str]()
-        for _ in read_valid_batches(reader, file, start, start + row_count, errors.setdefault):
-            pass
-        return [SkippedSample(0, row, message) for row, message in errors.items()]
-
-    columns = (column.tolist() for column in build_extents(listing))
-    for samples in map_lazily(decode_extent, zip(*columns, strict=True)):
-        skipped = skipped.add_samples(samples, job)
-    return skipped
-
-
 def check_data(
     job: Job, listing: Listing, is_full: bool, skipped: SkippedRows
-) -> tuple[str, SampleBatch, SkippedRows]:
-    """Return a description of the listing, its first samples, and `skipped` plus its own."""
+) -> tuple[str, SampleBatch, SkippedRows, InputStatistics | None]:
+    """Return a description of the listing, its first samples, and `skipped` plus its own.
+
+    Also return its statistics if all rows were decoded.
+    """
+    statistics = None
     batches = read_sample_batches(job, listing, CHECKED_SAMPLE_COUNT)
     decoded_count = sum(batch.sample_count for batch in batches)
     if is_full or decoded_count == listing.sample_count:
-        decoded_count, skipped = listing.sample_count, decode_all_rows(job, listing, skipped)
+        decoded_count = listing.sample_count
+        skipped, statistics = decode_all_rows(job, listing, skipped)
     counts = f"{listing.sample_count:,} samples, {decoded_count:,} decoded"
     description = f"{counts}, files: {len(listing.files):,}"
-    return description, batches[0], skipped
+    return description, batches[0], skipped, statistics
 
 
 def count_table_bytes(layout: TableLayout) -> int:
@@ -89,13 +82,13 @@ def run_checks(
     os.environ.update(get_worker_environment(job))  # PyTorch reads these variables on import.
     check_deadline(job.training, parse_deadline(job.training.deadline, datetime.datetime.now()))
     listing = list_dataset(job, "train")
-    description, samples, skipped = check_data(job, listing, is_full, SkippedRows())
+    description, samples, skipped, statistics = check_data(job, listing, is_full, SkippedRows())
     schedule = StepSchedule(job, listing, "train")
     step_count = schedule.step_count
     yield Check("training data", f"{description}, steps: {step_count:,}")
     yield from list_size_warnings(schedule, worker_count)
     if (eval_listing := list_dataset(job, "eval")).files:
-        description, _, skipped = check_data(job, eval_listing, is_full, skipped)
+        description, _, skipped, _ = check_data(job, eval_listing, is_full, skipped)
         check_group_column(job, eval_listing)
         check_held_out(job, listing, eval_listing)
         yield Check("evaluation data", description)
@@ -123,11 +116,19 @@ def run_checks(
         f"{table_mebibytes:,.1f} MiB including optimizer state and the dense model",
     )
     if job.warm_start is not None:
-        warm_start = WarmStart(job, layouts, dense_layout)
+        index = read_warm_start_index(job)
+        warm_start = WarmStart(job, layouts, dense_layout, index)
         for table_index, layout in enumerate(layouts if is_full else ()):
             for _ in warm_start.iterate_chunks(get_table_region(table_index, layout)):
                 pass  # Reading verifies the checksums and the range of the weights.
         yield Check("warm start", "\n".join(warm_start.report.format_lines()))
+        statistics = statistics and add_export_baselines(job, statistics, index)
+    if is_full and (summary := summarize_input(statistics)):
+        yield Check("input statistics", format_statistics(summary))
+        if names := [describe_feature(each) for each in summary.features if each.null_rate == 1]:
+            yield Check("null columns", f"no sample has {', '.join(names)}", is_warning=True)
+        if reason := find_input_change(job.export, statistics):
+            yield Check("quality gate", f"the model will be withheld: {reason}", is_warning=True)
 
     micro_batch = slice_batch(samples, 0, job.training.micro_batch_size)
     trainer.run_step(micro_batch)

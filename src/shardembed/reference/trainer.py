@@ -34,6 +34,7 @@ from shardembed.data.reader import iterate_batches, iterate_loader
 from shardembed.data.row_limits import limit_row_counts
 from shardembed.data.sample_loader import SampleLoader
 from shardembed.data.schedule import StepSchedule
+from shardembed.data.statistics.collector import CountCollector
 from shardembed.errors import QualityGateError
 from shardembed.export.baseline import build_baseline, get_row_counts
 from shardembed.export.baseline_scoring import ScoringShare, merge_shares, run_share
@@ -41,6 +42,7 @@ from shardembed.export.index import ExportIndex, InvalidExportError
 from shardembed.export.lineage.publication_decision import Candidate, publish_candidate
 from shardembed.export.lineage.run import (
     EarlierResult,
+    add_input_counts,
     check_warm_start_unchanged,
     end_run,
     start_run,
@@ -365,11 +367,14 @@ def run_reference(
             )
         step_times = [time.monotonic()]
         skipped, queue = SkippedRows(), SkippedSampleQueue(job)
-        for batch in iterate_batches(job, train_listing, "train", skipped_samples=queue):
+        collector = CountCollector(job)
+        for batch in iterate_batches(job, train_listing, "train", 0, queue, collector):
             trainer.run_step(batch)
             if on_step is not None:
                 on_step(trainer)
             step_times.append(time.monotonic())
+        counts = collector.encode_steps(range(step_count))
+        provenance = add_input_counts(job, provenance, 0, counts)
         provenance = end_run(job, provenance, output, "completed")
         skipped = skipped.add_samples(queue.take_samples(), job)
         eval_loader = SampleLoader(
@@ -392,7 +397,7 @@ def run_reference(
         train_loss=progress.train_loss,
         empty_file_count=len(list_empty_files(train_listing, eval_listing)) or msgspec.UNSET,
     )
-    summary = summary.add_skipped_rows(skipped)
+    summary = summary.add_skipped_rows(skipped).add_input_statistics(provenance.input_statistics)
     reported = evaluation if eval_listing.sample_count else None  # As `train` reports it.
     summary = summary.add_evaluation(reported, baseline.served_result if baseline else None)
     if progress.step:

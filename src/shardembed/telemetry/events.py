@@ -14,6 +14,7 @@ import msgspec
 from msgspec import Struct
 
 from shardembed.config.redaction import encode_redacted_json
+from shardembed.data.statistics.summary import InputSummary
 from shardembed.models.evaluation_result import LabelMetrics
 
 WRITE_TIMEOUT_SECONDS = 1.0
@@ -150,6 +151,11 @@ class EvaluatedEvent(Event, frozen=True):
     metrics: dict[str, LabelMetrics]
     host_index: int = 0
     seconds: float = 0.0
+
+
+class InputMeasuredEvent(Event, frozen=True):
+    step: int
+    statistics: InputSummary
 
 
 class RowSkippedEvent(Event, frozen=True):

@@ -17,6 +17,7 @@ from shardembed.telemetry.events import (
     AgentStoppedEvent,
     EvaluatedEvent,
     Event,
+    InputMeasuredEvent,
     JobFinishedEvent,
     ProgressEvent,
     StepCommittedEvent,
@@ -74,6 +75,7 @@ class JobHistory:
     finish_times: list[float] = field(default_factory=list)
     # The last `job_finished`, `agent_stopped` or `training_started`.
     outcome: Event | None = None
+    measured_input: InputMeasuredEvent | None = None  # The last one.
     invalid_line_count: int = 0
 
     def add(self, host_name: str, event: Event) -> None:
@@ -91,6 +93,9 @@ class JobHistory:
                 keep_earliest(self.evaluations, event.step, event)
             case TrainingPausedEvent():
                 self.pauses.append(event)
+            case InputMeasuredEvent():
+                if self.measured_input is None or event.time > self.measured_input.time:
+                    self.measured_input = event
             case JobFinishedEvent():
                 self.finish_times.append(event.time)
         is_outcome = isinstance(event, JobFinishedEvent | AgentStoppedEvent | TrainingStartedEvent)

@@ -83,7 +83,11 @@ class Outcome(Struct, frozen=True, kw_only=True):
         document = msgspec.json.decode(encoded)
         document["message"] = self.message[:MAX_TEXT_LENGTH]
         for key, value in (document["summary"] or {}).items():
-            if isinstance(value, list):
+            if key == "input_statistics":
+                value |= {
+                    name: value[name][:MAX_SHORTENED_ITEM_COUNT] for name in ("labels", "features")
+                }
+            elif isinstance(value, list):
                 lines = value[:MAX_SHORTENED_ITEM_COUNT]
                 document["summary"][key] = [line[:MAX_TEXT_LENGTH] for line in lines]
             elif isinstance(value, dict):

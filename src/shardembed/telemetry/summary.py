@@ -7,6 +7,8 @@ import msgspec
 from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
+from shardembed.data.statistics.records import InputStatistics
+from shardembed.data.statistics.summary import InputSummary, summarize_input
 from shardembed.models.evaluation_result import EvaluationResult, LabelMetrics
 
 if TYPE_CHECKING:
@@ -74,6 +76,7 @@ class Summary(Struct, frozen=True, kw_only=True):
     recovery_count: int | UnsetType = UNSET
     host_count: int | UnsetType = UNSET
     warm_start_report: list[str] | UnsetType = UNSET
+    input_statistics: InputSummary | UnsetType = UNSET
     wall_seconds: float | UnsetType = UNSET
 
     def add_skipped_rows(self, skipped: "SkippedRows | None") -> Self:
@@ -82,6 +85,10 @@ class Summary(Struct, frozen=True, kw_only=True):
             skipped_sample_count=skipped.sample_count if skipped else None,
             skipped_rows=list(skipped.messages) if skipped else None,
         )
+
+    def add_input_statistics(self, statistics: InputStatistics | None) -> Self:
+        summary = summarize_input(statistics)
+        return replace(self, input_statistics=summary.limit_features() if summary else UNSET)
 
     def add_evaluation(
         self, evaluation: EvaluationResult | None, baseline: EvaluationResult | None = None

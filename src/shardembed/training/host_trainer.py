@@ -15,6 +15,7 @@ from shardembed.data.invalid_rows import SkippedSampleQueue
 from shardembed.data.listing import Listing
 from shardembed.data.sample_loader import SampleLoader, count_decoding_threads
 from shardembed.data.schedule import StepSchedule
+from shardembed.data.statistics.collector import CountCollector
 from shardembed.engine.engine import Drain, Engine
 from shardembed.engine.gather import GatherGraph
 from shardembed.engine.monitor import EngineCounters
@@ -106,6 +107,7 @@ class HostTrainer:
         listing: Listing,
         progress: TrainingProgress,
         skipped_samples: SkippedSampleQueue | None,
+        collector: CountCollector | None = None,
     ) -> SampleLoader:
         """Begin to decode the samples of `train`. Later calls return the same object."""
         self._loader = self._loader or SampleLoader(
@@ -119,6 +121,7 @@ class HostTrainer:
             skipped_samples,
             thread_count=count_decoding_threads(self._pool.worker_count),
             host_weights=self._routing.plan.micro_batch_counts,
+            collector=collector,
         )
         return self._loader
 

@@ -48,6 +48,7 @@ from shardembed.config.id_rules import adopt_unrecorded_settings
 from shardembed.config.job import Route
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedSampleQueue
+from shardembed.data.statistics.collector import CountCollector
 from shardembed.errors import InvalidJobError
 from shardembed.exchange.routing import list_routes
 from shardembed.export.baseline_scoring import ScoringShare, ShareResult, run_share
@@ -103,6 +104,7 @@ class CommandHandler:
         self._on_error = on_error
         self._meter: ResourceMeter | None = None
         self._skipped_samples = SkippedSampleQueue(host.job)
+        self._input_counts = CountCollector(host.job)
         self._plan: Plan | None = None
         self.prepared = prepared
         self.generation = begin.generation
@@ -205,9 +207,12 @@ class CommandHandler:
         snapshots = self._host.checkpointer.local_snapshots.list_snapshots()
         return [s for s in snapshots if s.context.fingerprint == self._get_snapshot_fingerprint()]
 
-    def _build_snapshot_context(self, progress: TrainingProgress) -> SnapshotContext:
+    def _get_uncommitted_steps(self, stop_step: int) -> range:
         head = self._host.checkpointer.confirmed_head
-        steps = range(head.step if head else 0, progress.step)
+        return range(head.step if head else 0, stop_step)
+
+    def _build_snapshot_context(self, progress: TrainingProgress) -> SnapshotContext:
+        steps = self._get_uncommitted_steps(progress.step)
         return SnapshotContext(
             generation_nonce=self.generation.nonce,
             host_index=self.host_index,
@@ -215,6 +220,7 @@ class CommandHandler:
             plan=None if self.host_index else self._plan,
             progress=progress,
             skipped_samples=tuple(self._skipped_samples.copy_steps(steps).take_samples()),
+            input_counts=self._input_counts.encode_steps(steps),
             training_seconds=len(steps) * self._host.recorder.get_recent_times().step_seconds,
         )
 
@@ -280,6 +286,8 @@ class CommandHandler:
                 self.engine_starter.start_engine(command.head_progress, slot_map)
 
         self.live_rows = None
+        if command.head_progress:
+            self._input_counts = CountCollector(self._host.job, command.head_progress.step)
         arguments = (self.generation.number, self.prepared.store, command.plan, self.host_index)
         callbacks = (start_engine, self.engine_starter.report_loaded_rows)
         digest = self._host.checkpointer.restore_shards(*arguments, command.is_full, *callbacks)
@@ -291,7 +299,7 @@ class CommandHandler:
 
     def _prepare_trainer(self, progress: TrainingProgress) -> HostTrainer:
         trainer, prepared = self._create_trainer(), self.prepared.sort_files(progress.file_order)
-        trainer.start_loader(prepared.listing, progress, self._skipped_samples)
+        trainer.start_loader(prepared.listing, progress, self._skipped_samples, self._input_counts)
         return trainer
 
     def _create_trainer(self) -> HostTrainer:
@@ -323,6 +331,9 @@ class CommandHandler:
         digest = checkpointer.resume_rows(self.host_index, live_rows.history.undo_steps(progress))
         uncommitted_steps = range(head.step, progress.step)
         self._skipped_samples = live_rows.skipped_samples.copy_steps(uncommitted_steps)
+        counts = live_rows.input_counts.encode_steps(uncommitted_steps)
+        self._input_counts = CountCollector(self._host.job, progress.step, counts)
+        live_rows.input_counts = self._input_counts
         live_rows.skipped_samples, self.live_rows = self._skipped_samples, live_rows
         reach_fault_point("undo.finished", step=progress.step, host_index=self.host_index)
         if uncommitted_steps:
@@ -344,6 +355,8 @@ class CommandHandler:
         )
         reach_fault_point("local_snapshot.loaded", step=progress.step, host_index=self.host_index)
         self._skipped_samples = SkippedSampleQueue(self._host.job, snapshot.context.skipped_samples)
+        counts = snapshot.context.input_counts
+        self._input_counts = CountCollector(self._host.job, progress.step, counts)
         self.hooks.start_commit(progress)
         return digest
 
@@ -385,6 +398,7 @@ class CommandHandler:
             self._plan,
             trainer.start_history(command.progress),
             self._skipped_samples,
+            self._input_counts,
         )
         self._meter = ResourceMeter(self.mesh, host.settings.worker_count)
         host.recorder.begin_training(command.progress)
@@ -402,6 +416,9 @@ class CommandHandler:
                 host_count=len(self.addresses),
                 host_index=self.host_index,
             )
+        )
+        trainer.start_loader(
+            self.prepared.listing, command.progress, self._skipped_samples, self._input_counts
         )
         try:
             progress = trainer.train(
@@ -459,12 +476,16 @@ class CommandHandler:
                 on_progress=lambda _: self.record_work(),
             )
 
-    def _submit_commit(self, index: int, wait_for_part: Callable[[], CommitPart]) -> None:
+    def _submit_commit(
+        self, index: int, step: int, wait_for_part: Callable[[], CommitPart]
+    ) -> None:
+        counts = self._input_counts.begin_commit(self._get_uncommitted_steps(step))
+
         def submit_part() -> None:
             try:
                 part = wait_for_part()
                 samples = self._skipped_samples.take_samples(part.commit.progress.step)
-                part = msgspec.structs.replace(part, skipped_samples=samples)
+                part = msgspec.structs.replace(part, skipped_samples=samples, input_counts=counts)
                 self.record_work()
                 self._results.submit_result(get_commit_key(index), part)
             except Exception as error:

@@ -50,7 +50,7 @@ FIXED_FINAL_FRACTION = 1 / 10
 DELAY_POLL_SECONDS = 0.01
 
 # Receives the index of the commit in this generation and a function that waits for its part.
-CommitSubmitter = Callable[[int, Callable[[], CommitPart]], None]
+CommitSubmitter = Callable[[int, int, Callable[[], CommitPart]], None]
 
 
 class CommitScheduler:
@@ -179,6 +179,7 @@ class CommitScheduler:
         self._reset_measurements()
         self._submit_commit(
             self.commit_count,
+            progress.step,
             lambda: CommitPart(future.result(), traffic, time.monotonic() - start_time),
         )
         self.commit_count += 1

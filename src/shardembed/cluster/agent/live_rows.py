@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from shardembed.cluster.common.live_state import LiveStateOffer
 from shardembed.data.invalid_rows import SkippedSampleQueue
+from shardembed.data.statistics.collector import CountCollector
 from shardembed.storage.plan import Plan
 from shardembed.training.step_history import StepHistory
 
@@ -16,6 +17,7 @@ class LiveRows:
     history: StepHistory
     # Has at least those of the uncommitted steps.
     skipped_samples: SkippedSampleQueue
+    input_counts: CountCollector
 
     def build_offer(self, commit_ids: tuple[tuple[int, int], ...]) -> LiveStateOffer:
         return LiveStateOffer(

@@ -16,6 +16,7 @@ from shardembed.config.progress import TrainingProgress
 from shardembed.config.run_record import RunRecord
 from shardembed.data.invalid_rows import SkippedSample
 from shardembed.data.read_errors import FileKey
+from shardembed.data.statistics.counts import EncodedCounts
 from shardembed.models.metrics import EvaluationResult
 from shardembed.planner.cluster import HostDescription
 from shardembed.planner.drift import TrafficCounters
@@ -240,6 +241,7 @@ class CommitPart(Struct, frozen=True):
     commit_seconds: float  # Since the snapshot.
     # Those that this host decoded for the steps since the previous snapshot.
     skipped_samples: list[SkippedSample] = []
+    input_counts: tuple[EncodedCounts, ...] = ()  # Of the steps since the confirmed commit.
 
 
 class TrainResult(Struct, frozen=True):

@@ -51,10 +51,12 @@ class AdoptingDriver(GenerationDriver):
         plan, host_commits = record.placement.result.plan, [part.commit for part in parts]
         commits.adopt_generation(generation.number, plan, self.addresses, host_commits)
         if commit_count and commits.manifest:
+            committed_state = decode_cluster_state(commits.manifest)
+            self._publisher.provenance = committed_state.provenance
             self._update_state(
                 confirmed_head=head,
                 is_redundant=commits.is_redundant,
-                skipped_rows=decode_cluster_state(commits.manifest).skipped_rows,
+                skipped_rows=committed_state.skipped_rows,
                 committed_disk_ids=record.cluster_state.disk_ids,
                 commit_count=commit_count,
             )

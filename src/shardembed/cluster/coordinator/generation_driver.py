@@ -78,6 +78,7 @@ from shardembed.config.redaction import redact_text
 from shardembed.config.run_record import RunRecord
 from shardembed.data.invalid_rows import SkippedRows
 from shardembed.data.listing import list_empty_files
+from shardembed.data.statistics.summary import summarize_input
 from shardembed.errors import InvalidInputError, PeerError
 from shardembed.export.baseline import Baseline
 from shardembed.export.location import raise_unavailable
@@ -90,7 +91,12 @@ from shardembed.storage.plan import Plan
 from shardembed.storage.shards import has_same_placement
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
-from shardembed.telemetry.events import PhaseStartedEvent, PlanChosenEvent, RowSkippedEvent
+from shardembed.telemetry.events import (
+    InputMeasuredEvent,
+    PhaseStartedEvent,
+    PlanChosenEvent,
+    RowSkippedEvent,
+)
 from shardembed.telemetry.outcome import Outcome
 from shardembed.telemetry.status import Phase
 from shardembed.telemetry.summary import HostTotals, StopReason
@@ -449,6 +455,8 @@ class GenerationDriver:
         prepared = self._host.get_prepared_job()
         progress = self._commit_snapshots(commits, cluster_state)
         self._update_state(progress=progress)
+        if statistics := summarize_input(self._publisher.input_statistics):
+            self._host.events.append(InputMeasuredEvent(progress.step, statistics))
         self._update_state(totals=tuple(self._run_command(ReportTotals(), HostTotals)))
 
         if progress.step >= prepared.step_count:
@@ -703,6 +711,7 @@ class GenerationDriver:
         dense_layout = self._host.get_prepared_job().dense_layout
         host_commits = [part.commit for part in parts]
         skipped_rows = self._add_skipped_samples(parts)
+        self._publisher.count_input(commits.head, parts)
         provenance = self._record_end_reason(host_commits[0].progress.step)
         content = msgspec.msgpack.encode(
             msgspec.structs.replace(cluster_state, skipped_rows=skipped_rows, provenance=provenance)
@@ -755,6 +764,7 @@ class GenerationDriver:
             self._update_state(skipped_rows=self._add_skipped_samples(results))
             evaluation = results[0].result
         summary = self._state.build_summary(stop_reason, evaluation)
+        summary = summary.add_input_statistics(self._publisher.input_statistics)
         outcome = self._publisher.publish_model(
             commits,
             self._state,

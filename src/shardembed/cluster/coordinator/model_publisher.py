@@ -12,6 +12,7 @@ from shardembed.cluster.common.cluster_state import ClusterState
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.messages import (
     Command,
+    CommitPart,
     Evaluate,
     EvaluationPart,
     Export,
@@ -25,6 +26,7 @@ from shardembed.config.deadline import Deadline, check_deadline, get_stop_time
 from shardembed.config.id_rules import inherit_id_notations
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.overlap import check_held_out
+from shardembed.data.statistics.records import InputStatistics
 from shardembed.errors import InvalidJobError, ShardembedError
 from shardembed.export.attempts import create_owner
 from shardembed.export.baseline import Baseline, build_baseline, get_row_counts, starts_as_export
@@ -42,6 +44,7 @@ from shardembed.export.lineage.publication_decision import (
 from shardembed.export.lineage.run import (
     EarlierResult,
     ResumedCommit,
+    add_input_counts,
     build_earlier_result,
     check_warm_start_unchanged,
     end_run,
@@ -101,6 +104,17 @@ class ModelPublisher:
         if head and output and has_same_deadline and self._is_expired():
             return self._find_deadline_outcome(head, output)
         return None
+
+    @property
+    def input_statistics(self) -> InputStatistics | None:
+        return self.provenance.input_statistics if self.provenance else None
+
+    def count_input(self, head: CommitHead | None, parts: Sequence[CommitPart]) -> None:
+        """Precedes the commit of `parts`, which follows `head`."""
+        if self.provenance:
+            counts = (each for part in parts for each in part.input_counts)
+            step = head.step if head else 0
+            self.provenance = add_input_counts(self._host.job, self.provenance, step, counts)
 
     def end_training(self, reason: EndReason) -> None:
         """Precedes the commit of the last step."""

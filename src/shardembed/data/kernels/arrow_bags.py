@@ -34,6 +34,7 @@ FEATURE_DTYPE = np.dtype(
         ("max_length", np.int64),  # 0 for no truncation
         ("has_mask", np.int64),  # Whether it is one of `Job.masked_feature_indices`
         ("checks_padding", np.int64),  # Whether trailing padding must not displace an ID
+        ("defers_hashing", np.int64),  # Whether the caller hashes the keys
     ]
 )
 
@@ -342,10 +343,10 @@ def convert_bags(
             if bounds[sample + 1] - bounds[sample] == longest:
                 return BAG_TOO_LONG, feature_index, sample, longest
         rows = keys[: bounds[sample_count] - first]
-        if feature.is_hashed:
+        if feature.is_hashed and not feature.defers_hashing:
             for index in range(len(rows)):
                 rows[index] = hash_key(rows[index], feature.row_count)
-        invalid_index = find_invalid_key(rows, feature.row_count)
+        invalid_index = -1 if feature.is_hashed else find_invalid_key(rows, feature.row_count)
         if invalid_index >= 0:
             bag, value = 0, rows[invalid_index]
             while bounds[bag + 1] - first <= invalid_index:

@@ -16,8 +16,30 @@ ATANH_COEFFICIENTS = tuple(1 / denominator for denominator in range(19, 0, -2))
 
 
 @inline_kernel
+def mix_key(key: np.int64) -> np.uint64:
+    return mix_bits(np.uint64(key) + SPLITMIX_INCREMENT)
+
+
+@inline_kernel
 def hash_key(key: np.int64, row_count: int) -> np.int64:
-    return np.int64(mix_bits(np.uint64(key) + SPLITMIX_INCREMENT) % np.uint64(row_count))
+    return np.int64(mix_key(key) % np.uint64(row_count))
+
+
+@kernel
+def hash_bags(
+    offsets: NDArray[np.int32],
+    keys: NDArray[np.int64],
+    start: int,
+    stop: int,
+    row_counts: NDArray[np.int64],
+) -> None:
+    """Hash the keys of samples `start` to `stop` in place, except where `row_counts` is 0."""
+    sample_count = (len(offsets) - 1) // len(row_counts)
+    for feature in range(len(row_counts)):
+        first_bag, row_count = feature * sample_count, row_counts[feature]
+        feature_keys = keys[offsets[first_bag + start] : offsets[first_bag + stop]]
+        for index in range(len(feature_keys) if row_count else 0):
+            feature_keys[index] = hash_key(feature_keys[index], row_count)
 
 
 @kernel

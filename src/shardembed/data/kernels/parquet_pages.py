@@ -392,10 +392,10 @@ def convert_keys(
         for index in range(len(stops)):
             stops[index] = first + bounds[index]
         keys, longest = keys[: bounds[-1]], find_max_length(stops)
-    for index in range(len(keys) if feature.is_hashed else 0):
+    for index in range(len(keys) if feature.is_hashed and not feature.defers_hashing else 0):
         keys[index] = hash_key(keys[index], feature.row_count)
-    is_valid = find_invalid_key(keys, feature.row_count) < 0 and longest <= MAX_BAG_LENGTH
-    return unseen_count if is_valid else -1
+    is_in_range = feature.is_hashed != 0 or find_invalid_key(keys, feature.row_count) < 0
+    return unseen_count if is_in_range and longest <= MAX_BAG_LENGTH else -1
 
 
 @kernel

@@ -11,6 +11,7 @@ from shardembed.export.baseline import Baseline, read_recorded_evaluation, start
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.history import OutputState, read_output_state
 from shardembed.export.index import ExportIndex, InvalidExportError
+from shardembed.export.input_checks import find_input_change
 from shardembed.export.lineage.run import read_optional
 from shardembed.export.lineage.start_decision import NAME_REMEDY, is_run_withdrawn
 from shardembed.export.location import check_output_location, raise_unavailable
@@ -249,6 +250,8 @@ def decide_publication(candidate: Candidate, output_url: str | None) -> Publicat
     evaluations = (candidate.evaluation, candidate.baseline)
     evaluation_hash = candidate.provenance.evaluation_hash
     if reason := find_gate_failure(candidate.job, *evaluations, evaluation_hash):
+        return withhold_model(reason, is_final=True)
+    if reason := find_input_change(candidate.job.export, candidate.provenance.input_statistics):
         return withhold_model(reason, is_final=True)
     if output_url is None:
         return PublicationDecision(False)

@@ -1,7 +1,7 @@
 """The start, the resume and the last step of a run, for both `reference` and a cluster."""
 
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple, TypeVar
 
 import msgspec
@@ -11,11 +11,13 @@ from numpy.typing import NDArray
 
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_text
+from shardembed.data.statistics.counts import EncodedCounts, add_host_counts, create_statistics
 from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
 from shardembed.export.ancestry import get_result_key, list_lineage
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.history import OutputState, read_output_state
 from shardembed.export.index import INDEX_FILE_NAME, ExportIndex, InvalidExportError
+from shardembed.export.input_baselines import add_export_baselines
 from shardembed.export.inspection import has_model
 from shardembed.export.lineage.repeated_files import find_repeated_file, identify_files
 from shardembed.export.lineage.run_key import RunInputs, build_provenance, hash_initial_values
@@ -162,8 +164,11 @@ def start_run(
     provenance = build_provenance(inputs, hash_initial_values(inputs, initial_values))
     if inputs.step_count:
         provenance = replace(provenance, own_files=identify_files(job, inputs.listing))
+    statistics = create_statistics(job, inputs.listing.sample_count)
     if warm_start:
         provenance = record_warm_start(job, provenance, warm_start)
+        statistics = add_export_baselines(job, statistics, warm_start)
+    provenance = replace(provenance, input_statistics=statistics)
     state = read_output_state(ExportDirectory(url)) if url else None
     if state and state.published not in (None, warm_start):
         check_warm_start_unchanged(job, warm_start)  # The run must not replace its successor.
@@ -239,6 +244,7 @@ def resume_run(
         own_files=own_files or identify_files(job, inputs.listing) if inputs.step_count else None,
         inherited_files=stored.inherited_files,
         has_all_inherited_files=stored.has_all_inherited_files,
+        input_statistics=stored.input_statistics,
     )
     provenance = update_output(inputs, provenance, provenance.end_reason is None)
     if commit.end_reason:
@@ -251,6 +257,15 @@ def resume_run(
     checks_files = stored.own_files is None  # The run had no steps so far.
     checked = load_inherited_files(job, provenance, waits=True) if checks_files else provenance
     return check_start(inputs, checked, state, None, checks_files, on_progress) or provenance
+
+
+def add_input_counts(
+    job: Job, provenance: Provenance, step: int, parts: Iterable[EncodedCounts]
+) -> Provenance:
+    """Return the provenance of the next commit. `provenance` is that of the commit of `step`."""
+    if (statistics := provenance.input_statistics) is None:
+        return provenance
+    return replace(provenance, input_statistics=add_host_counts(job, statistics, step, parts))
 
 
 def end_run(job: Job, provenance: Provenance, url: str | None, reason: EndReason) -> Provenance:

@@ -1,0 +1,1 @@
+"""Statistics of the training input. See journal/input-statistics.md."""

@@ -1,0 +1,73 @@
+"""Counts the decoded samples of a training listing."""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.config.job import Job
+from shardembed.data.batch import SampleBatch, find_placeholders, permute_batch, slice_batch
+from shardembed.data.extents import Extents
+from shardembed.data.listing import Listing
+from shardembed.data.schedule import draw_permutation
+from shardembed.data.statistics.counts import CountLayout, SampleCounts
+from shardembed.data.statistics.kernels import count_bags, sketch_bags, sum_labels
+from shardembed.data.statistics.sketches import Sketch
+
+# Limits the extents whose IDs are sketched, and so the registers that any number of hosts send to
+# the coordinator.
+MAX_SENT_REGISTER_COUNT = 2**24
+NO_UPDATES = np.empty(0, np.int64)
+
+
+class SampleCounter:
+    """Any thread may use it. Updates that would not lower `known_sketches` are omitted."""
+
+    def __init__(
+        self, job: Job, listing: Listing, extents: Extents, known_sketches: Sketch
+    ) -> None:
+        self._layout, self._known_sketches = CountLayout(job), known_sketches
+        self._feature_count, row_counts = len(job.features), extents.row_counts
+        # Per extent, the index of its row with which the second half of the input begins.
+        self._middle_rows = listing.sample_count // 2 - (np.cumsum(row_counts) - row_counts)
+        # A fixed seed would select the same partitions of users on some nights, but not on others.
+        seed = sum(file.size for file in listing.files if file.extent_runs)
+        order = draw_permutation(len(row_counts), seed)
+        self._is_sketched = order < MAX_SENT_REGISTER_COUNT // math.prod(known_sketches.shape[1:])
+
+    def count_samples(
+        self, batch: SampleBatch, start: int, extent_index: int, rows: NDArray[np.int64]
+    ) -> list[SampleCounts]:
+        """Count the samples from `start` on that are the `rows` of an extent.
+
+        `batch` must be from a decoder with `defers_hashing`.
+        """
+        stop, is_second_half = start + len(rows), rows >= self._middle_rows[extent_index]
+        second_count = int(np.count_nonzero(is_second_half))
+        if 0 < second_count < len(rows):
+            batch = permute_batch(slice_batch(batch, start, stop), np.argsort(is_second_half))
+            start, stop = 0, len(rows)
+        ranges = (start, stop - second_count), (stop - second_count, stop)
+        return [
+            self._count_range(batch, first, last, half, self._is_sketched[extent_index])
+            for half, (first, last) in enumerate(ranges)
+            if first < last
+        ]
+
+    def _count_range(
+        self, batch: SampleBatch, start: int, stop: int, half: int, is_sketched: bool
+    ) -> SampleCounts:
+        values = np.zeros(self._layout.value_count, np.int64)
+        samples, label_sums, feature_counts = self._layout.split_values(values)
+        weights, sample_count = batch.sample_weights[start:stop], stop - start
+        if np.signbit(weights).any():
+            sample_count -= int(find_placeholders(slice_batch(batch, start, stop)).sum())
+        samples[0], samples[1] = sample_count, sample_count if is_sketched else 0
+        sum_labels(batch.labels[start:stop], weights, label_sums)
+        count_bags(batch.offsets, start, stop, feature_counts[: self._feature_count])
+        null_counts = 0 if batch.dense_nulls is None else batch.dense_nulls[start:stop].sum(axis=0)
+        feature_counts[self._feature_count :, 0] = sample_count - null_counts
+        if not is_sketched:
+            return SampleCounts(values, NO_UPDATES)
+        updates = sketch_bags(batch.offsets, batch.ids, start, stop, self._known_sketches, half)
+        return SampleCounts(values, updates)
