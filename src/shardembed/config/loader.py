@@ -17,6 +17,7 @@ from shardembed.config.model_arguments import encode_arguments
 from shardembed.config.paths import map_paths
 from shardembed.config.stored_job import REMOVED_SETTINGS, find_sections
 from shardembed.config.suggestions import suggest_name
+from shardembed.config.urls import check_location
 from shardembed.config.validation import check_keys, describe_schema_error, validate_job
 from shardembed.errors import InvalidJobError
 
@@ -211,6 +212,7 @@ def select_tables(document: Document, name: str) -> list[Document]:
 
 def resolve_path(path: str, base_directory: str) -> str:
     """Return a URL unchanged, and a local path as an absolute one."""
+    check_location(path)
     if "://" in path:
         return path
     return get_absolute_path(os.path.join(base_directory, os.path.expanduser(path)))
