@@ -11,7 +11,9 @@ Now absence never means that nothing was rolled back. It is an outage, so the ex
 | Who creates the ID | The coordinator alone: without its mount, it would exclude all other hosts. Each agent at its start: a late host could not be told from the first | Each first member, after the coordinator, when the run is created |
 | Which ID counts | That of a majority: two mounted hosts of five would never train | That of the largest group. Each bare mount point gets its own ID, so those hosts form none |
 | The identity of a warm start | Its `location.json`: exports of earlier releases and imports have none, it may be read-only, and jobs of earlier releases recorded none | Its publication log has the loaded digest. That outlasts the export's eviction |
-| A host without the location | Leaving it out of training | It only stops being the coordinator, and is left out after an export has failed |
+| A host without the output | Leaving it out of training | It only stops being the coordinator, and is left out after an export has failed |
+| A `commit.url` whose ID no host reads | Waiting: the hosts have the model, and each minute without a commit risks it | It gets a new ID and is filled again, unless the head records another mount |
+| A host that reads no ID at `commit.url` | Excluding it at once: its periodic read may precede the creation | Its heartbeat also has the ID that it expected before that read |
 | A deleted output | Always waiting breaks the documented rerun that exports a finished job again | That rerun restores the ID if the output had no earlier export, so that no rollback was possible |
 
 The last row is a limit: a rerun of such a first job on hosts that all lack the mount exports below the mount point.

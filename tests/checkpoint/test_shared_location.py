@@ -9,12 +9,11 @@ import psutil
 import pytest
 
 from shardembed.checkpoint.branching import copy_commit
-from shardembed.checkpoint.directory import CommitDirectory
 from shardembed.checkpoint.errors import CommitUnavailableError, CommitWriteError
 from shardembed.checkpoint.inspection import verify_commit
 from shardembed.checkpoint.object_store import open_store
 from shardembed.checkpoint.reader import open_commit
-from shardembed.checkpoint.shared_location import check_separate_location, read_location
+from shardembed.checkpoint.shared_location import check_separate_location
 from shardembed.errors import InvalidJobError
 from shardembed.outages import is_outage
 from tests.support.checkpoints import (
@@ -141,19 +140,6 @@ def test_host_refuses_its_commit_directory_as_the_url(tmp_path):
     job = build_job(url=str(tmp_path / "host-0" / "commits"))
     with CheckpointCluster(tmp_path, job) as cluster, pytest.raises(InvalidJobError):
         cluster.begin_generation([0])
-
-
-def test_hosts_that_create_markers_at_the_same_time_have_one_in_common(url):
-    views = []
-
-    def start_second_host(name, **context):
-        if name == "commit.rename" and not views:
-            views.append(None)
-            views[0] = read_location(CommitDirectory(url), "00000000")
-
-    with inject_faults(start_second_host):
-        first_view = read_location(CommitDirectory(url), "00000000")
-    assert len(first_view.marker_names) == 2 and first_view.marker_names & views[0].marker_names
 
 
 def test_read_error_at_the_url_is_an_outage(shared_cluster):

@@ -8,8 +8,7 @@ import pytest
 
 from shardembed.checkpoint.shared_location import LocationView
 from shardembed.cluster.common.messages import FENCE_CHECK_NAME, StorageCheck
-from shardembed.cluster.coordinator.exclusions import Exclusions
-from shardembed.cluster.coordinator.locations import exclude_other_locations
+from shardembed.cluster.coordinator.exclusions import Exclusions, exclude_other_locations
 from tests.cluster.test_decisions import POLICY, observe
 from tests.cluster.test_host_exclusions import SHORT_TIMEOUT, UNSHARE_COMMAND
 from tests.cluster.test_member_choice import build_heartbeat
@@ -19,10 +18,8 @@ from tests.support.nights import Nights
 
 def test_majority_without_the_mount_of_commit_url_does_not_exclude_the_mounted_hosts():
     mounted_names, names = "ab", "abcde"
-    markers = {name: "shared" if name in mounted_names else name for name in names}
-    changes = {
-        name: {"location": LocationView(frozenset([markers[name]]), False)} for name in names
-    }
+    location_ids = {name: "shared" if name in mounted_names else name for name in names}
+    changes = {name: {"location": LocationView(location_ids[name])} for name in names}
     heartbeats = [
         build_heartbeat(
             name,
@@ -34,7 +31,7 @@ def test_majority_without_the_mount_of_commit_url_does_not_exclude_the_mounted_h
         )
         for name in names
     ]
-    agents = exclude_other_locations(observe(names, changes).agents)
+    agents = exclude_other_locations(observe(names, changes).agents, ["shared"])
     agents = Exclusions().mark_agents(agents, heartbeats, replace(POLICY, required_host_count=1), 0)
     usable_names = [a.name for a in agents if not (a.has_other_location or a.is_backing_off)]
     assert usable_names == list(mounted_names)
@@ -64,18 +61,22 @@ def test_majority_without_the_mount_of_the_output_does_not_exclude_the_mounted_h
     harness.check_result(agents[0])
 
 
-@pytest.mark.parametrize("name", ["model", "base"])
+@pytest.mark.parametrize("name", ["model", "base", "commits"])
 def test_first_coordinator_without_a_mount_does_not_create_the_run(harness, etcd, name):
     if not shutil.which("unshare") or subprocess.run([*UNSHARE_COMMAND, "true"]).returncode:
         pytest.skip("cannot create a mount namespace")
     nights = Nights(harness.directory, export={"max_log_loss_increase": "off"})
     nights.run_night(sample_count=256)
     shutil.copytree(harness.output_directory, harness.directory / "base")
-    harness.job_path = nights.write_job(sample_count=256, warm_start={"path": "base"})
+    (url := harness.directory / "commits").mkdir()
+    min_host_count = 3 if name == "commits" else 4  # Without that mount, a host cannot train.
+    harness.job_path = nights.write_job(
+        sample_count=256, warm_start={"path": "base"}, commit={"url": str(url)}
+    )
     script = 'mount -t tmpfs none "$0" && exec "$@"'
     prefix = (*UNSHARE_COMMAND, "sh", "-c", script, harness.directory / name)
-    harness.start_agent("a", etcd, 4, *SHORT_TIMEOUT, command_prefix=prefix)
+    harness.start_agent("a", etcd, min_host_count, *SHORT_TIMEOUT, command_prefix=prefix)
     harness.wait_for_event("coordinator_elected")
-    agents = [harness.start_agent(each, etcd, 4, *SHORT_TIMEOUT) for each in "bcd"]
+    agents = [harness.start_agent(each, etcd, min_host_count, *SHORT_TIMEOUT) for each in "bcd"]
     assert agents[0].get_summary()["model_digest"] == nights.read_published_digest()
     assert harness.read_events("coordinator_resigned", host="a")

@@ -12,7 +12,9 @@ from shardembed.checkpoint.format.records import CommitHead, Piece, StoredFile
 from shardembed.checkpoint.object_store import open_store
 from shardembed.checkpoint.redundancy.retention import write_head
 from shardembed.checkpoint.shared_location import LocationView
-from shardembed.cluster.coordinator.locations import exclude_other_locations
+from shardembed.cluster.common.location_checks import LocationReport
+from shardembed.cluster.coordinator.exclusions import exclude_other_locations
+from shardembed.cluster.coordinator.location_survey import select_location_id
 from shardembed.cluster.coordinator.observation import AgentView, select_ready
 from shardembed.config.loader import load_job
 from shardembed.errors import InvalidInputError, InvalidJobError
@@ -39,22 +41,25 @@ def other(tmp_path):
         yield harness
 
 
-def build_agent(name, marker_names, has_head=False, **fields):
-    location = LocationView(frozenset(marker_names), has_head)
-    return AgentView(agent_id=name, name=name, location=location, **fields)
+@pytest.mark.parametrize(
+    ("location_ids", "head_id", "expected"), [("xzzy", "", "z"), ("yyx", "x", "x"), ("yx", "", "y")]
+)
+def test_location_with_the_commits_or_with_most_hosts_is_used(location_ids, head_id, expected):
+    reports = [LocationReport(key, key == head_id) for key in (None, None, None, *location_ids)]
+    assert select_location_id(reports) == expected
 
 
 @pytest.mark.parametrize(
-    ("agents", "expected"),
-    [
-        ([build_agent("a", "x"), build_agent("b", "yz"), build_agent("c", "z")], "bc"),
-        ([build_agent("a", "x", True), build_agent("b", "y"), build_agent("c", "y")], "a"),
-        ([build_agent("a", "x"), build_agent("b", "y", is_commit_member=True)], "b"),
-        ([build_agent("a", "x"), build_agent("b", "y", fingerprint="other")], "ab"),
-    ],
+    ("location_ids", "expected"), [("xy", "aef"), ("zy", "bcdef"), ("z", "abcdef")]
 )
-def test_location_with_the_commits_or_with_most_hosts_is_used(agents, expected):
-    assert "".join(a.name for a in select_ready(exclude_other_locations(agents))) == expected
+def test_hosts_without_the_recorded_id_are_left_out_if_one_has_it(location_ids, expected):
+    views = {"a": ("x",), "b": ("y",), "c": ("y",), "d": (None, "x"), "e": ()}
+    agents = [AgentView(agent_id=n, name=n, location=LocationView(*views[n])) for n in views]
+    agents.append(
+        AgentView(agent_id="f", name="f", location=LocationView("w"), fingerprint="other")
+    )
+    ready = select_ready(exclude_other_locations(agents, location_ids))
+    assert "".join(agent.name for agent in ready) == expected
 
 
 def test_host_without_the_mount_is_named_and_joins_once_it_has_it(harness, etcd, url, tmp_path):
@@ -166,6 +171,8 @@ def test_copy_without_later_commits_is_resumed_only_by_its_own_job(harness, url)
 
     expected_ids = [read_job_id(harness.state_directory), choose_job_id(9), choose_job_id(10)]
     assert len(set(expected_ids)) == 3
+    named_job = load_job(harness.job_path, ["training.max_steps=8", "training.run_name=other"])
+    assert read_latest_head(url, job_ids.choose_job_id(named_job, str(url))) is None
     assert [choose_job_id(max_steps) for max_steps in (8, 9, 10)] == expected_ids
 
 

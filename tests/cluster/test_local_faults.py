@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 
+from shardembed.export.location import LOCATION_FILE_NAME, encode_location_id
 from tests.cluster.test_host_exclusions import (
     SHORT_TIMEOUT,
     UNSHARE_COMMAND,
@@ -99,7 +100,7 @@ def test_host_with_a_copy_of_commit_url_is_left_out(harness, etcd, copy_name):
     if not shutil.which("unshare") or subprocess.run([*UNSHARE_COMMAND, "true"]).returncode:
         pytest.skip("cannot create a mount namespace")
     (url := harness.directory / "commits").mkdir()
-    (url / "location-0123456789abcdef").touch()
+    (url / LOCATION_FILE_NAME).write_bytes(encode_location_id())
     copy = shutil.copytree(url, harness.directory / "copy")
     harness.write_job(24, commit={"url": str(url), "interval_steps": 4})
     script = 'mount --bind "$0" "$1" && shift && exec "$@"'

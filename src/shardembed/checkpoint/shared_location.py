@@ -3,8 +3,6 @@
 import contextlib
 import errno
 import os
-import re
-import secrets
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 
@@ -19,27 +17,35 @@ from shardembed.checkpoint.format.records import SHARED_ADDRESS, CommitHead, Sto
 from shardembed.checkpoint.redundancy.retention import select_job_files
 from shardembed.checkpoint.redundancy.stripes import get_piece_size
 from shardembed.errors import InvalidJobError
+from shardembed.export.location import (
+    LOCATION_FILE_BYTES,
+    LOCATION_FILE_NAME,
+    decode_location_id,
+    encode_location_id,
+)
 from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME, SNAPSHOT_DIRECTORY_NAME
 
-MARKER_PATTERN = re.compile(r"location-[0-9a-f]{16}")
+
+class LocationView(Struct, frozen=True, array_like=True):
+    """The ID that a host has read at `commit.url`, and that of its run before this read."""
+
+    location_id: str | None = None
+    expected_id: str | None = None
 
 
-class LocationView(Struct, frozen=True):
-    """What one host sees at `commit.url`. Hosts at the same location have a marker in common."""
+def read_store_id(store: ManagedFileStore) -> str | None:
+    try:
+        content = store.read_range(LOCATION_FILE_NAME, 0, LOCATION_FILE_BYTES)
+    except (FileNotFoundError, CorruptFileError):
+        return None
+    return decode_location_id(bytes(content))
 
-    marker_names: frozenset[str]
-    has_head: bool  # Of this job.
 
-
-def read_location(store: ManagedFileStore, job_tag: str) -> LocationView:
-    """Of two hosts that create a marker at the same time, at least one lists that of the other."""
-    if not any(map(MARKER_PATTERN.fullmatch, names := store.list_files())):
-        store.publish_file(f"location-{secrets.token_hex(8)}", b"")
-        names = store.list_files()
-    return LocationView(
-        frozenset(filter(MARKER_PATTERN.fullmatch, names)),
-        has_head(names, job_tag),
-    )
+def create_store_id(store: ManagedFileStore) -> str | None:
+    if location_id := read_store_id(store):
+        return location_id
+    store.publish_file(LOCATION_FILE_NAME, encode_location_id())
+    return read_store_id(store)
 
 
 def has_head(names: Iterable[str], job_tag: str) -> bool:

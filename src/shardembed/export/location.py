@@ -12,6 +12,7 @@ from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import ExportError
 
 LOCATION_FILE_NAME = "location.json"
+LOCATION_FILE_BYTES = len('{"location_id":"0123456789abcdef"}')
 
 
 class LocationFile(msgspec.Struct, frozen=True):
@@ -28,8 +29,9 @@ def raise_unavailable(message: str) -> NoReturn:
     raise LocationUnavailableError(message) from OSError(errno.ENOTCONN, "location is absent")
 
 
-def encode_location_id(location_id: str) -> bytes:
-    return msgspec.json.encode(LocationFile(location_id))
+def encode_location_id(location_id: str | None = None) -> bytes:
+    """Without `location_id`, the content has a new random one."""
+    return msgspec.json.encode(LocationFile(location_id or secrets.token_hex(8)))
 
 
 def decode_location_id(content: bytes | None) -> str | None:
@@ -40,22 +42,13 @@ def decode_location_id(content: bytes | None) -> str | None:
         return None
 
 
-def describe_other_location(setting: str, url: str, actual: str | None, expected: str) -> str:
-    found = f"the location ID {actual}" if actual else f"no {LOCATION_FILE_NAME}"
-    return (
-        f"{setting} {url} has {found}, but the run has recorded the ID {expected}. It is not "
-        "mounted, or was moved or deleted. Restore it. If this directory replaces it, write "
-        f"{encode_location_id(expected).decode()} to its {LOCATION_FILE_NAME}"
-    )
-
-
 def read_location_id(directory: ExportDirectory) -> str | None:
     return decode_location_id(directory.read_file_if_exists(LOCATION_FILE_NAME))
 
 
 def create_location_id(directory: ExportDirectory, location_id: str | None = None) -> str:
     """Return the ID of `directory`. One without an ID gets `location_id`, or a random one."""
-    content = encode_location_id(location_id or secrets.token_hex(8))
+    content = encode_location_id(location_id)
     while True:
         stored_content = directory.read_file_if_exists(LOCATION_FILE_NAME)
         if stored_id := decode_location_id(stored_content):
@@ -73,4 +66,10 @@ def create_location_id(directory: ExportDirectory, location_id: str | None = Non
 
 def check_output_location(url: str, expected_id: str) -> None:
     if (location_id := read_location_id(ExportDirectory(url))) != expected_id:
-        raise_unavailable(describe_other_location("--output", url, location_id, expected_id))
+        found = f"the location ID {location_id}" if location_id else f"no {LOCATION_FILE_NAME}"
+        raise_unavailable(
+            f"the run has recorded the location ID {expected_id}, but its --output is another "
+            f"directory: {url} has {found}. It is not mounted, or was moved or deleted. Restore "
+            f"it. If this directory replaces it, write {encode_location_id(expected_id).decode()} "
+            f"to its {LOCATION_FILE_NAME}"
+        )

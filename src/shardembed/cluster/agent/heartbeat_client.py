@@ -58,7 +58,7 @@ class HeartbeatClient:
         self._has_head = membership.has_head = head is not None
         self._checks: HostChecks | None = None
         watch_seconds = host.timeouts.get_watch_interval(host.settings.min_host_count)
-        self.location_watcher = LocationWatcher(host.checkpointer.job_tag, watch_seconds)
+        self.location_watcher = LocationWatcher(host.checkpointer, watch_seconds)
         self._is_closed = False
         self._relay = HeartbeatRelay(host.clock)
         self._sequences = itertools.count(random.randrange(DIRECT_HEARTBEAT_PERIOD))

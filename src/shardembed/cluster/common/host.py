@@ -25,7 +25,11 @@ from shardembed.cluster.common.identity import (
 )
 from shardembed.cluster.common.job_metadata import MemberRecord
 from shardembed.cluster.common.listings import ListingProvider
-from shardembed.cluster.common.location_checks import survey_locations
+from shardembed.cluster.common.location_checks import (
+    LocationReport,
+    LocationSetting,
+    report_location,
+)
 from shardembed.cluster.common.messages import PreloadRequest
 from shardembed.cluster.common.prefaulting import start_prefaulting
 from shardembed.cluster.common.rpc import ControlRpcClient
@@ -146,9 +150,7 @@ class Host:
         self.control_rpc.register_method(
             "inventory", type(None), lambda _: self.checkpointer.get_inventory()
         )
-        self.control_rpc.register_method(
-            "locations", type(None), lambda _: survey_locations(self.job, settings.output)
-        )
+        self.control_rpc.register_method("location", LocationSetting, self.report_location)
 
     def prepare_job(self, workers: Workers) -> PreparedJob:
         """Check the input and the output while the workers start."""
@@ -208,6 +210,9 @@ class Host:
         )
         self.startup_wait_reason = ""
         return result
+
+    def report_location(self, setting: LocationSetting) -> LocationReport:
+        return report_location(setting, self.job, self.settings.output, self.checkpointer)
 
     def get_prepared_job(self) -> PreparedJob:
         assert self.prepared, "the coordinator selects only hosts that are ready"

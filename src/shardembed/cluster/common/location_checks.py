@@ -1,11 +1,12 @@
-"""Whether a host finds the same output and warm start as the run. See journal/location-ids.md."""
+"""Whether a host finds the same locations as the run. See journal/location-ids.md."""
 
 import contextlib
-from collections import Counter
-from collections.abc import Sequence
+from typing import Literal
 
 from msgspec import Struct
 
+from shardembed.checkpoint.host import HostCheckpointer
+from shardembed.checkpoint.shared_location import create_store_id, has_head
 from shardembed.config.job import Job
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.history import read_output_state
@@ -14,19 +15,20 @@ from shardembed.export.lineage.publication_decision import check_warm_start_loca
 from shardembed.export.location import check_output_location, create_location_id
 from shardembed.export.provenance import Provenance
 
+LocationSetting = Literal["--output", "commit.url", "warm_start.path"]
+
 
 class RunLocations(Struct, frozen=True, omit_defaults=True):
     """What a host must find before it can publish the run's model."""
 
     output_id: str | None = None
     warm_start_digest: str | None = None  # Set if a rollback in `warm_start.path` would count.
+    commit_location_id: str | None = None  # Only until the run record has it.
 
 
-class LocationSurvey(Struct, frozen=True):
-    """What one of a run's first members finds. An unreachable location counts as absent."""
-
-    output_id: str | None
-    has_warm_start: bool
+class LocationReport(Struct, frozen=True):
+    location_id: str | None = None
+    has_job_files: bool = False  # A head of this job, or the index of its warm start.
 
 
 def get_run_locations(job: Job, provenance: Provenance) -> RunLocations:
@@ -44,18 +46,17 @@ def check_run_locations(job: Job, output_url: str | None, locations: RunLocation
         check_warm_start_location(url, state, locations.warm_start_digest)
 
 
-def survey_locations(job: Job, output_url: str | None) -> LocationSurvey:
+def report_location(
+    setting: LocationSetting, job: Job, output_url: str | None, checkpointer: HostCheckpointer
+) -> LocationReport:
     """Each bare mount point gets an ID of its own, so hosts without the mount form no group."""
-    output_id, has_warm_start = None, False
-    with contextlib.suppress(OSError):
-        output_id = create_location_id(ExportDirectory(output_url)) if output_url else None
-    with contextlib.suppress(OSError):
-        if job.warm_start:
-            has_warm_start = ExportDirectory(job.warm_start.path).has_file(INDEX_FILE_NAME)
-    return LocationSurvey(output_id, has_warm_start)
-
-
-def select_common_id(location_ids: Sequence[str | None]) -> str | None:
-    """Return the ID that most hosts read. A tie goes to the earlier one."""
-    counts = Counter(filter(None, location_ids))
-    return max(counts, key=counts.__getitem__, default=None)
+    with contextlib.suppress(OSError):  # The other hosts decide.
+        if setting == "--output" and output_url:
+            return LocationReport(create_location_id(ExportDirectory(output_url)))
+        if setting == "commit.url" and (store := checkpointer.locations.shared_store):
+            location_id = create_store_id(store)
+            return LocationReport(location_id, has_head(store.list_files(), checkpointer.job_tag))
+        if setting == "warm_start.path" and job.warm_start:
+            has_index = ExportDirectory(job.warm_start.path).has_file(INDEX_FILE_NAME)
+            return LocationReport(has_job_files=has_index)
+    return LocationReport()

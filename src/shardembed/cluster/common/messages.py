@@ -69,7 +69,7 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     disk_blocked_seconds: float = 0.0  # The duration of the running write of the status file.
     # Whether a recent read succeeded. An agent reads only if a reply's `has_lease` is false.
     can_read_store: bool = False
-    location: LocationView | None = None  # Of `commit.url`.
+    location: LocationView = LocationView()  # Of `commit.url`.
     # None while the host cannot train: its workers are starting, or its last generation is stuck.
     fingerprint: str | None = None
     description: HostDescription | None = None

@@ -68,6 +68,44 @@ def find_unfit_coordinators(heartbeats: Sequence[Heartbeat], min_seconds: float)
     return reasons if len(reasons) < len(errors) else {}
 
 
+def exclude_other_locations(
+    agents: Sequence[AgentView], location_ids: Sequence[str | None]
+) -> tuple[AgentView, ...]:
+    """`commit.url` has the first of `location_ids` that a host reads. Others count as starting."""
+    ready = [agent for agent in agents if agent.fingerprint is not None and agent.is_registered]
+    matches = (
+        a for key in filter(None, location_ids) for a in ready if a.location.location_id == key
+    )
+    if (match := next(matches, None)) is None:
+        return tuple(agents)
+    location_id = match.location.location_id
+    other_ids = {
+        agent.agent_id
+        for agent in ready
+        # An agent with other settings, which include the URL, is refused instead.
+        if agent.fingerprint == match.fingerprint and agent.location.location_id != location_id
+        # Otherwise its last read may precede the creation of the ID.
+        if agent.location.location_id or agent.location.expected_id == location_id
+    }
+    reason = (
+        f"commit.url is not the same location as on {match.name}. Mount the same directory, or "
+        "use the same S3 endpoint"
+    )
+    return tuple(
+        replace(
+            agent,
+            fingerprint=None,
+            has_other_location=True,
+            lacks_storage=True,
+            waiting_for=reason,
+            exclusion_reason=reason,
+        )
+        if agent.agent_id in other_ids
+        else agent
+        for agent in agents
+    )
+
+
 def find_copied_locations(
     heartbeats: Sequence[Heartbeat],
     check_name: str,
@@ -115,6 +153,10 @@ def delay_suspect_joins(
     )
     suspect_ids = {key for key, names in failed_names.items() if names - common_names}
     suspect_ids.update(beat.member.agent_id for beat in connected if beat.has_pending_check)
+    if any(beat.location.location_id for beat in connected if beat.member.agent_id in running_ids):
+        suspect_ids.update(
+            b.member.agent_id for b in connected if b.fingerprint and not b.location.location_id
+        )
     return tuple(
         replace(agent, is_backing_off=True)
         if agent.agent_id in suspect_ids and agent.agent_id not in running_ids

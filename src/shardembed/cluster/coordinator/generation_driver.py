@@ -40,13 +40,7 @@ from shardembed.cluster.common.live_state import (
     find_live_state,
     find_local_snapshot,
 )
-from shardembed.cluster.common.location_checks import (
-    LocationSurvey,
-    RunLocations,
-    get_run_locations,
-    select_common_id,
-    survey_locations,
-)
+from shardembed.cluster.common.location_checks import get_run_locations
 from shardembed.cluster.common.messages import (
     Begin,
     Command,
@@ -66,6 +60,7 @@ from shardembed.cluster.common.resume import check_commit, migrate_baseline
 from shardembed.cluster.common.runs import REFUSAL_METHOD
 from shardembed.cluster.coordinator.capacity import UndersizedHostsError, find_undersized_hosts
 from shardembed.cluster.coordinator.generation_state import GenerationState
+from shardembed.cluster.coordinator.location_survey import LocationSurvey
 from shardembed.cluster.coordinator.model_publisher import ModelPublisher
 from shardembed.cluster.coordinator.planning import Hardware, MemberPlacement, Planning
 from shardembed.cluster.coordinator.replicator import Replicator
@@ -81,7 +76,6 @@ from shardembed.data.listing import list_empty_files
 from shardembed.data.statistics.summary import summarize_input
 from shardembed.errors import InvalidInputError, PeerError
 from shardembed.export.baseline import Baseline
-from shardembed.export.location import raise_unavailable
 from shardembed.export.provenance import Provenance
 from shardembed.faults import reach_fault_point
 from shardembed.planner.cluster import format_byte_count
@@ -90,7 +84,6 @@ from shardembed.replication.events import RepairRequested
 from shardembed.storage.plan import Plan
 from shardembed.storage.shards import has_same_placement
 from shardembed.system.cancellation import Cancellation
-from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import (
     InputMeasuredEvent,
     PhaseStartedEvent,
@@ -235,7 +228,7 @@ class GenerationDriver:
     def _begin_run(self, previous_state: ClusterState | None) -> Outcome | None:
         """Return an outcome if the job has nothing to do."""
         if previous_state is None and not self._host.settings.local_agent_count:
-            self._compare_locations()
+            self._create_survey().check_coordinator()
         self._announce_locations(previous_state.provenance if previous_state else None)
         outcome = self._publisher.begin_generation(
             self._state.head, previous_state, self.request.is_restart, self._record_activity
@@ -247,23 +240,20 @@ class GenerationDriver:
         if provenance:
             self._update_state(run_locations=get_run_locations(self._host.job, provenance))
 
-    def _compare_locations(self) -> None:
-        """A coordinator that lacks a mount of the first members must not create the run."""
-        host, url = self._host, self._host.settings.output
-        own = self._cancellation.get_result(start_thread("survey", survey_locations, host.job, url))
-        others = {address: None for address in self.addresses if address != host.member.address}
-        calls = host.control_rpc.start_calls(
-            "locations", others, LocationSurvey, host.timeouts.host_seconds
+    def _create_survey(self) -> LocationSurvey:
+        return LocationSurvey(
+            self._host,
+            self.addresses,
+            self._cancellation,
+            lambda locations: self._update_state(run_locations=locations),
         )
-        replies = self._cancellation.get_result(calls).values()
-        surveys = [own, *(each for each in replies if isinstance(each, LocationSurvey))]
-        if (output_id := select_common_id([each.output_id for each in surveys])) != own.output_id:
-            self._update_state(run_locations=RunLocations(output_id))
-            raise_unavailable(f"--output {url} is not the location that most hosts find there")
-        if not own.has_warm_start and any(each.has_warm_start for each in surveys):
-            raise_unavailable(
-                "other hosts find an export in warm_start.path, but this one does not"
-            )
+
+    def _identify_commit_location(self) -> str | None:
+        if not self._host.job.commit.url or self._host.settings.local_agent_count:
+            return None  # The hosts of `train` share their machine's mounts.
+        heartbeats = (*self.request.members, *self.request.spares)
+        with self._track_call("url_call_time"):
+            return self._create_survey().identify_commit_location(heartbeats)
 
     def _has_new_url(self, commits: CommitCoordinator) -> bool:
         """Readers of the state directories use the `commit.url` that the latest commit names."""
@@ -503,6 +493,7 @@ class GenerationDriver:
         """Fence the earlier generations in the store and on the hosts, and find the head."""
         request, host = self.request, self._host
         min_number, is_recovery = request.min_number, request.is_recovery
+        location_id = self._identify_commit_location()
         while True:
             self._update_state(store_call_time=time.monotonic())
             generation, head = self._metadata.raise_generation(
@@ -529,7 +520,7 @@ class GenerationDriver:
             min_number, is_recovery = max(used_numbers) + 1, False
             if generation.number >= min_number:
                 break
-        self._publish_run(run if head else self._prepare_first_commit(run))
+        self._publish_run(run := run if head else self._prepare_first_commit(run))
         known_heads = [self._state.head, *(inventory.head for inventory in inventories)]
         if head and not all(is_ancestor(each, head) for each in set(known_heads) if each):
             results = [BeginResult(None, ())] * len(results)  # They may build on another commit.
@@ -543,7 +534,10 @@ class GenerationDriver:
         self._update_state(
             has_live_state=bool(live_state and head and live_state.progress.step > head.step)
         )
-        return self._create_commit_coordinator(head, inventories), live_state
+        commits = self._create_commit_coordinator(head, inventories)  # It checks the mount.
+        if location_id not in (None, run.commit_location_id):
+            self._publish_run(msgspec.structs.replace(run, commit_location_id=location_id))
+        return commits, live_state
 
     def _create_commit_coordinator(
         self, head: CommitHead | None, inventories: Sequence[Inventory]

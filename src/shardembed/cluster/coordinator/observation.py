@@ -59,8 +59,8 @@ class AgentView:
     is_unreachable: bool = False
     has_failed_disk: bool = False
     has_recent_disk_stall: bool = False  # Set before the agent itself reports a blocked disk.
-    location: LocationView | None = None
-    has_other_location: bool = False  # Than most hosts, or than the job's commits.
+    location: LocationView = field(default_factory=LocationView)
+    has_other_location: bool = False  # Than the run's `commit.url`.
     straggler: Straggler | None = None  # Set while it is penalized.
     waiting_for: str = ""
     address: str = ""

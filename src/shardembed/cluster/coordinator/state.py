@@ -9,13 +9,12 @@ from shardembed.checkpoint.format.records import CommitHead
 from shardembed.cluster.common.location_checks import RunLocations
 from shardembed.cluster.common.messages import AgedHeartbeat, ResultHeader
 from shardembed.cluster.coordinator.agent_registry import AgentRegistry
-from shardembed.cluster.coordinator.exclusions import Exclusions
+from shardembed.cluster.coordinator.exclusions import Exclusions, exclude_other_locations
 from shardembed.cluster.coordinator.failure_history import FailureHistory
 from shardembed.cluster.coordinator.generation_driver import GenerationDriver
 from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor
 from shardembed.cluster.coordinator.generation_state import GenerationState
 from shardembed.cluster.coordinator.input_errors import InputErrors
-from shardembed.cluster.coordinator.locations import exclude_other_locations
 from shardembed.cluster.coordinator.observation import (
     AgentView,
     Observation,
@@ -169,7 +168,10 @@ class CoordinatorState:
         indices = {disk_id: index for index, disk_id in enumerate(self.committed_disk_ids)}
         indices = indices or self.registry.get_latest_host_indices()
         agents = self.registry.build_views(snapshot.registered_ids, indices, now)
-        agents = exclude_other_locations(agents)
+        records = (snapshot.state.run, self.run_locations)
+        agents = exclude_other_locations(
+            agents, [each.commit_location_id for each in records if each]
+        )
         self._record_progress(agents, now)
         ended = None if self.monitor else self.last_monitor
         if ended and not ended.driver.deadline_reached.is_set() and ended.is_deadline_due():
