@@ -13,7 +13,7 @@ from tests.cluster.test_decisions import POLICY, observe
 from tests.cluster.test_host_exclusions import SHORT_TIMEOUT, UNSHARE_COMMAND
 from tests.cluster.test_member_choice import build_heartbeat
 from tests.support.clusters import wait_until
-from tests.support.nights import Nights
+from tests.support.nights import JobSequence
 
 
 def test_majority_without_the_mount_of_commit_url_does_not_exclude_the_mounted_hosts():
@@ -65,7 +65,7 @@ def test_majority_without_the_mount_of_the_output_does_not_exclude_the_mounted_h
 def test_first_coordinator_without_a_mount_does_not_create_the_run(harness, etcd, name):
     if not shutil.which("unshare") or subprocess.run([*UNSHARE_COMMAND, "true"]).returncode:
         pytest.skip("cannot create a mount namespace")
-    nights = Nights(harness.directory, export={"max_log_loss_increase": "off"})
+    nights = JobSequence(harness.directory, export={"max_log_loss_increase": "off"})
     nights.run_night(sample_count=256)
     shutil.copytree(harness.output_directory, harness.directory / "base")
     (url := harness.directory / "commits").mkdir()

@@ -1,11 +1,11 @@
 """A job that continues a copy of a commit at `commit.url` is ordered by its own start."""
 
 from tests.support.jobs import REPEAT_OPTIONS
-from tests.support.nights import Nights
+from tests.support.nights import JobSequence
 
 
 def test_continuation_replaces_earlier_jobs_and_survives_their_reruns(harness):
-    nights = Nights(harness.directory, commit={"url": str(harness.directory / "url")})
+    nights = JobSequence(harness.directory, commit={"url": str(harness.directory / "url")})
     harness.job_path = nights.write_job()
     nights.run_job(harness.job_path, "seed=5")
     nights.output_directory.rename(harness.directory / "base")
@@ -31,7 +31,7 @@ def test_continuation_replaces_earlier_jobs_and_survives_their_reruns(harness):
 
 
 def test_continuation_has_a_deadline_of_its_own(harness):
-    nights = Nights(harness.directory, commit={"url": str(harness.directory / "url")})
+    nights = JobSequence(harness.directory, commit={"url": str(harness.directory / "url")})
     harness.job_path = nights.write_job()
     deadline = "--set=training.deadline=2020-01-01T06:00:00+00:00"
     harness.start_train(1, deadline).wait_for_exit()

@@ -13,12 +13,12 @@ from tests.support.candidates import (
     train_unpublished,
 )
 from tests.support.exports import run_command
-from tests.support.nights import Nights
+from tests.support.nights import JobSequence
 
 
 @pytest.fixture
 def nights(harness):
-    nights = Nights(harness.directory, export={"max_log_loss_increase": "off"})
+    nights = JobSequence(harness.directory, export={"max_log_loss_increase": "off"})
     nights.run_night(sample_count=256)
     deadline = datetime.datetime.now(datetime.UTC) + datetime.timedelta(days=1)
     training = {

@@ -11,12 +11,12 @@ from tests.export.test_gate_inputs import (
     insert_evaluation_rows,
     write_text_job,
 )
-from tests.support.nights import ITEM_COUNT, ITEM_TABLE, Nights
+from tests.support.nights import ITEM_COUNT, ITEM_TABLE, JobSequence
 
 
 @pytest.fixture
 def nights(harness):
-    nights = Nights(harness.directory)
+    nights = JobSequence(harness.directory)
     nights.run_night()
     return nights
 
@@ -42,7 +42,7 @@ def test_killed_scoring_process_does_not_change_the_verdict(harness, nights):
 
 @pytest.mark.parametrize("row_count", [1, 30])
 def test_hosts_compare_text_formats_on_their_common_rows(harness, row_count):
-    nights = Nights(harness.directory, tables=[HASHED_ITEMS])
+    nights = JobSequence(harness.directory, tables=[HASHED_ITEMS])
     nights.run_job(write_text_job(nights, "{},{}".format))
     names = ["label", "item", "price", "city"]
     harness.job_path = write_text_job(nights, "{},{}".format, column_names=names)

@@ -9,13 +9,13 @@ from shardembed.reference.trainer import run_reference
 from tests.export.test_gate_metrics import ALL_METRICS, METRIC_SOURCE
 from tests.export.test_quality_gate import MASKED
 from tests.support.clusters import JobHarness
-from tests.support.nights import CITY_TABLE, ITEM_TABLE, Nights
+from tests.support.nights import CITY_TABLE, ITEM_TABLE, JobSequence
 
 
 @pytest.fixture
 def harness(tmp_path):
     (tmp_path / "nightly_metrics.py").write_text(METRIC_SOURCE)
-    nights = Nights(tmp_path, **MASKED | ALL_METRICS)
+    nights = JobSequence(tmp_path, **MASKED | ALL_METRICS)
     nights.run_night(sample_count=256)
     with contextlib.closing(JobHarness(tmp_path)) as harness:
         harness.job_path = nights.write_job(tables=[ITEM_TABLE, CITY_TABLE])

@@ -8,7 +8,7 @@ from shardembed.config.loader import load_job
 from shardembed.export.lineage.run import read_published_index
 from shardembed.reference.trainer import run_reference
 from tests.support.exports import run_command
-from tests.support.nights import ITEM_TABLE, Nights
+from tests.support.nights import ITEM_TABLE, JobSequence
 
 
 def read_statistics(directory):
@@ -16,7 +16,7 @@ def read_statistics(directory):
 
 
 def test_resumed_job_is_withheld_and_stores_the_statistics_of_the_reference(harness):
-    nights = Nights(
+    nights = JobSequence(
         harness.directory,
         data={"eval": None, "shuffle": True},
         commit={"interval_steps": 4},

@@ -3,11 +3,11 @@
 from shardembed.config.loader import load_job
 from shardembed.launcher.job_ids import choose_job_id
 from shardembed.launcher.local_cluster import read_job_id
-from tests.support.nights import Nights
+from tests.support.nights import JobSequence
 
 
 def test_other_evaluation_data_of_the_gate_makes_another_job(harness, tmp_path):
-    nights = Nights(harness.directory, commit={"url": str(tmp_path / "url")})
+    nights = JobSequence(harness.directory, commit={"url": str(tmp_path / "url")})
     nights.run_night()
     harness.job_path = nights.write_job()
     job_ids = []
@@ -21,7 +21,7 @@ def test_other_evaluation_data_of_the_gate_makes_another_job(harness, tmp_path):
 
 def test_gated_job_does_not_continue_a_job_without_evaluation_data(harness, tmp_path):
     url = str(tmp_path / "url")
-    nights = Nights(harness.directory, commit={"url": url})
+    nights = JobSequence(harness.directory, commit={"url": url})
     nights.run_night()
     harness.job_path = nights.write_job(data={"eval": None})
     overrides = ["data.eval=night-1-eval.parquet"]
@@ -36,7 +36,7 @@ def test_gated_job_does_not_continue_a_job_without_evaluation_data(harness, tmp_
 
 
 def test_gated_job_does_not_copy_a_shorter_job_that_got_evaluation_data_late(harness, tmp_path):
-    nights = Nights(harness.directory, commit={"url": str(tmp_path / "url")})
+    nights = JobSequence(harness.directory, commit={"url": str(tmp_path / "url")})
     nights.run_night()
     harness.job_path = nights.write_job(data={"eval": None})
     evaluation_option = "--set=data.eval=night-1-eval.parquet"

@@ -3,11 +3,11 @@
 from pathlib import Path
 
 from shardembed.system.temporary_directories import create_locked_directory
-from tests.support.nights import Nights
+from tests.support.nights import JobSequence
 
 
 def test_resume_deletes_the_download_of_a_killed_agent(harness, tmp_path_factory, monkeypatch):
-    nights = Nights(harness.directory)
+    nights = JobSequence(harness.directory)
     nights.run_night()
     warm_start = {"path": f"file://{nights.output_directory}"}
     harness.job_path = nights.write_job(

@@ -17,7 +17,7 @@ from tests.support.nights import (
     CITY_TABLE,
     ITEM_TABLE,
     MASKED_GATE,
-    Nights,
+    JobSequence,
 )
 
 PAST_DEADLINE = "2020-01-01T06:00:00+00:00"
@@ -25,7 +25,7 @@ PAST_DEADLINE = "2020-01-01T06:00:00+00:00"
 
 @pytest.fixture
 def nights(harness):
-    return Nights(harness.directory, commit={"interval_steps": 4})
+    return JobSequence(harness.directory, commit={"interval_steps": 4})
 
 
 def interrupt_training(harness, *options):

@@ -3,11 +3,11 @@
 from shardembed.cluster.agent.commit_reports import read_status_commit
 from tests.cluster.test_reported_steps import delete_records, read_committed_step
 from tests.support.clusters import wait_until
-from tests.support.nights import Nights
+from tests.support.nights import JobSequence
 
 
 def test_retry_that_trained_nothing_can_be_repeated(harness):
-    nights = Nights(harness.directory)
+    nights = JobSequence(harness.directory)
     nights.run_night()
     harness.job_path = nights.write_job()
     digest = nights.run_job(harness.job_path)["model_digest"]

@@ -6,7 +6,7 @@ import pytest
 
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.rollback import describe_history, restore_previous_export
-from tests.support.nights import LOG_LOSS_GATE, Nights
+from tests.support.nights import LOG_LOSS_GATE, JobSequence
 
 PAST_DEADLINE = (
     "--set=training.deadline=2020-01-01T06:00:00+00:00",
@@ -17,7 +17,7 @@ PAST_DEADLINE = (
 
 @pytest.fixture
 def nights(harness):
-    return Nights(harness.directory, commit={"interval_steps": 4})
+    return JobSequence(harness.directory, commit={"interval_steps": 4})
 
 
 def test_rerun_after_the_deadline_does_not_undo_a_rollback(harness, nights):

@@ -14,7 +14,7 @@ from shardembed.planner.search import InfeasiblePlanError
 from shardembed.system.cancellation import Cancellation
 from tests.cluster.test_planning import HARDWARE, build_heartbeat
 from tests.support.candidates import read_index
-from tests.support.nights import Nights
+from tests.support.nights import JobSequence
 from tests.support.planning import (
     SMALL_TABLES,
     build_access_profile,
@@ -29,7 +29,7 @@ def create_host(job, **prepared):
 
 
 def test_only_a_job_that_scores_the_export_reserves_memory(tmp_path):
-    nights = Nights(tmp_path)
+    nights = JobSequence(tmp_path)
     nights.run_night()
     job_path, byte_counts = nights.write_job(), []
     changed, off = "data.dense_transform=signed_log1p", "export.max_log_loss_increase=off"

@@ -13,7 +13,7 @@ from shardembed.storage.plan import Shard
 from shardembed.storage.shards import LocalShard
 from tests.support.exports import draw_model_values, draw_regions, publish_parts, write_host_parts
 from tests.support.jobs import create_job
-from tests.support.nights import Nights
+from tests.support.nights import JobSequence
 
 
 def prepare_warm_start(tmp_path, rng, width, optimizer, growth=0, first_weight=None):
@@ -88,7 +88,9 @@ def test_weight_out_of_range_is_refused(tmp_path, value):
 def test_interrupted_load_is_repeated_and_committed(harness, relocation):
     """With SGD, only the comparison with the shards' values shows which rows have changed."""
     plan = {"relocation": relocation, "scheme": "dedup", "sharding": "row_wise", "hot_rows": 0}
-    nights = Nights(harness.directory, plan=plan, optimizer={"sparse": {"name": "sgd", "lr": 1}})
+    nights = JobSequence(
+        harness.directory, plan=plan, optimizer={"sparse": {"name": "sgd", "lr": 1}}
+    )
     nights.run_job(nights.write_job())
     first = harness.output_directory.rename(harness.directory / "first")
     harness.job_path = nights.write_job(warm_start={"path": str(first)})

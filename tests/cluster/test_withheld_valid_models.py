@@ -10,11 +10,11 @@ from tests.support.candidates import (
     read_index,
 )
 from tests.support.clusters import wait_until
-from tests.support.nights import Nights
+from tests.support.nights import JobSequence
 
 
 def test_return_to_earlier_settings_at_one_commit_url_needs_a_name(harness):
-    nights = Nights(harness.directory, commit={"url": str(harness.directory / "commits")})
+    nights = JobSequence(harness.directory, commit={"url": str(harness.directory / "commits")})
     harness.job_path = nights.write_job(sample_count=256)
 
     def start_job(state_name, seed, *options):
@@ -32,7 +32,7 @@ def test_return_to_earlier_settings_at_one_commit_url_needs_a_name(harness):
 def test_coordinator_without_the_warm_start_mount_is_replaced(harness, etcd):
     if not shutil.which("unshare") or subprocess.run([*UNSHARE_COMMAND, "true"]).returncode:
         pytest.skip("cannot create a mount namespace")
-    nights = Nights(harness.directory, export={"max_log_loss_increase": "off"})
+    nights = JobSequence(harness.directory, export={"max_log_loss_increase": "off"})
     nights.output_directory = harness.directory / "production"
     for _ in range(2):
         nights.run_night(sample_count=256, warm_start=None)

@@ -25,7 +25,7 @@ from tests.support.nights import (
     ITEM_TABLE,
     LOG_LOSS_GATE,
     MODEL_SOURCE,
-    Nights,
+    JobSequence,
     declare_metrics,
 )
 from tests.support.simulated_nights import evaluate_simulated_models
@@ -97,7 +97,7 @@ def fail_scorer(name, **context):
 def create_nights(directory, **sections):
     (directory / "nightly_losses.py").write_text(LOSS_SOURCE)
     (directory / "nightly_towers.py").write_text(TOWER_SOURCE)
-    return Nights(directory, **sections)
+    return JobSequence(directory, **sections)
 
 
 def compute_served_loss(nights):

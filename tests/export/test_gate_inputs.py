@@ -31,7 +31,7 @@ from tests.support.nights import (
     CITY_TABLE,
     ITEM_TABLE,
     LOG_LOSS_GATE,
-    Nights,
+    JobSequence,
     declare_metrics,
 )
 
@@ -69,7 +69,7 @@ def get_baseline_loss(summary):
 
 
 def test_export_reads_a_partition_column_that_the_job_has_removed(tmp_path):
-    nights = Nights(tmp_path, tables=[ITEM_TABLE, CITY_TABLE])
+    nights = JobSequence(tmp_path, tables=[ITEM_TABLE, CITY_TABLE])
     nights.run_night()
     job_path = nights.write_job(tables=[ITEM_TABLE], data={"eval": "cities"})
     expected, table = compute_served_loss(nights), pq.read_table(tmp_path / "night-1-eval.parquet")
@@ -79,14 +79,14 @@ def test_export_reads_a_partition_column_that_the_job_has_removed(tmp_path):
 
 
 def test_lost_list_separator_does_not_lower_the_baseline(tmp_path):
-    nights = Nights(tmp_path, tables=[HASHED_ITEMS])
+    nights = JobSequence(tmp_path, tables=[HASHED_ITEMS])
     nights.run_night(join_items("|"), data={"list_separator": "|"})
     summary = check_withheld(nights, "rose from", join_items("|"))
     assert get_baseline_loss(summary) == compute_served_loss(nights)
 
 
 def test_list_separator_may_change_with_the_data(tmp_path):
-    nights = Nights(tmp_path, tables=[HASHED_ITEMS])
+    nights = JobSequence(tmp_path, tables=[HASHED_ITEMS])
     nights.run_night(join_items("|"), data={"list_separator": "|"})
     job_path = nights.write_job(join_items(";"), data={"list_separator": ";"})
     columns = pq.read_table(tmp_path / "night-1-eval.parquet").to_pydict()
@@ -98,7 +98,10 @@ def test_list_separator_may_change_with_the_data(tmp_path):
 
 
 def test_export_reads_a_list_column_that_the_job_has_removed_with_its_separator(tmp_path):
-    nights, cities = Nights(tmp_path), {"city": lambda values: [f"{each}|0" for each in values]}
+    nights, cities = (
+        JobSequence(tmp_path),
+        {"city": lambda values: [f"{each}|0" for each in values]},
+    )
     nights.run_night(cities, tables=[ITEM_TABLE, CITY_TABLE], data={"list_separator": "|"})
     job_path = nights.write_job(cities)
     expected = compute_served_loss(nights)
@@ -141,7 +144,7 @@ def compute_text_loss(nights, items):
     ids=lambda data: "+".join(data),
 )
 def test_wrong_text_format_does_not_lower_the_baseline(tmp_path, data):
-    nights = Nights(tmp_path, tables=[HASHED_ITEMS])
+    nights = JobSequence(tmp_path, tables=[HASHED_ITEMS])
     nights.run_job(write_text_job(nights))
     job_path = write_text_job(nights, **data)
     with pytest.raises(QualityGateError, match="rose from") as refusal:
@@ -163,7 +166,9 @@ def test_wrong_text_format_does_not_lower_the_baseline(tmp_path, data):
     ],
 )
 def test_text_format_may_change_with_the_data(tmp_path, old_data, new_data, row, max_invalid_rows):
-    nights = Nights(tmp_path, tables=[HASHED_ITEMS], data={"max_invalid_rows": max_invalid_rows})
+    nights = JobSequence(
+        tmp_path, tables=[HASHED_ITEMS], data={"max_invalid_rows": max_invalid_rows}
+    )
     nights.run_job(write_text_job(nights, "id{},{}".format, **old_data))
     job_path = write_text_job(nights, row.format, check_quotes=False, **new_data)
     expected = compute_text_loss(nights, "id{}")
@@ -171,7 +176,7 @@ def test_text_format_may_change_with_the_data(tmp_path, old_data, new_data, row,
 
 
 def test_export_is_not_scored_on_the_labels_of_another_column(tmp_path):
-    nights = Nights(tmp_path, tables=[HASHED_ITEMS])
+    nights = JobSequence(tmp_path, tables=[HASHED_ITEMS])
     names = ["city", "price", "item", "label"]
     nights.run_job(write_text_job(nights, lambda item, _: f"{item},{item % 2}", column_names=names))
     job_path = write_text_job(nights, lambda item, _: f"{item},{item % 2}")
@@ -185,7 +190,7 @@ def test_export_is_not_scored_on_the_labels_of_another_column(tmp_path):
 def test_lower_penalty_of_the_model_does_not_hide_a_worse_model(tmp_path):
     (tmp_path / "penalized.py").write_text(PENALTY_SOURCE)
     model = {"factory": "penalized:Model", "loss": "penalized:compute_loss", "raw_outputs": []}
-    nights = Nights(
+    nights = JobSequence(
         tmp_path, export=LOG_LOSS_GATE, model=model | {"kwargs": {"penalty": 0.5, "scale": 1.0}}
     )
     nights.run_night()
@@ -195,7 +200,7 @@ def test_lower_penalty_of_the_model_does_not_hide_a_worse_model(tmp_path):
 
 
 def test_run_says_that_the_export_was_not_scored(tmp_path, caplog):
-    nights = Nights(tmp_path)
+    nights = JobSequence(tmp_path)
     nights.run_night(tables=[ITEM_TABLE, CITY_TABLE])
     job_path, path = nights.write_job(), tmp_path / "night-1-eval.parquet"
     pq.write_table(pq.read_table(path).drop_columns("city"), path)
@@ -204,7 +209,7 @@ def test_run_says_that_the_export_was_not_scored(tmp_path, caplog):
 
 
 def test_export_in_a_directory_is_scored_without_a_temporary_directory(tmp_path, monkeypatch):
-    nights = Nights(tmp_path)
+    nights = JobSequence(tmp_path)
     nights.run_night()
     monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / "missing"))
     summary = check_withheld(nights, "rose from", data={"dense_features": []})
@@ -212,7 +217,7 @@ def test_export_in_a_directory_is_scored_without_a_temporary_directory(tmp_path,
 
 
 def test_export_is_mapped_without_readahead(tmp_path):
-    nights = Nights(tmp_path)
+    nights = JobSequence(tmp_path)
     nights.run_night()
     index = (directory := ExportDirectory(nights.output_directory)).read_index()
     model = load_predictor(directory, index, index.job)
@@ -223,7 +228,7 @@ def test_export_is_mapped_without_readahead(tmp_path):
 
 
 def test_killed_scoring_process_leaves_no_download(tmp_path, monkeypatch):
-    nights, temporary_directory = Nights(tmp_path), tmp_path / "temporary"
+    nights, temporary_directory = JobSequence(tmp_path), tmp_path / "temporary"
     nights.run_night()
     temporary_directory.mkdir()
     monkeypatch.setenv("TMPDIR", str(temporary_directory))
@@ -239,7 +244,9 @@ def test_killed_scoring_process_leaves_no_download(tmp_path, monkeypatch):
 
 @pytest.mark.parametrize("max_invalid_rows", [0, 10])
 def test_one_invalid_row_does_not_select_the_wrong_format(tmp_path, max_invalid_rows):
-    nights = Nights(tmp_path, tables=[HASHED_ITEMS], data={"max_invalid_rows": max_invalid_rows})
+    nights = JobSequence(
+        tmp_path, tables=[HASHED_ITEMS], data={"max_invalid_rows": max_invalid_rows}
+    )
     nights.run_job(write_text_job(nights))
     job_path = write_text_job(nights, column_names=["label", "city", "item", "price"])
     with (tmp_path / "night-1-eval.csv").open("a") as file:
@@ -261,7 +268,9 @@ def insert_evaluation_rows(nights, row, row_count):
 def test_rows_that_only_a_wrong_format_accepts_do_not_select_it(
     tmp_path, max_invalid_rows, row_count
 ):
-    nights = Nights(tmp_path, tables=[HASHED_ITEMS], data={"max_invalid_rows": max_invalid_rows})
+    nights = JobSequence(
+        tmp_path, tables=[HASHED_ITEMS], data={"max_invalid_rows": max_invalid_rows}
+    )
     nights.run_job(write_text_job(nights, "{},{}".format))
     job_path = write_text_job(
         nights, "{},{}".format, column_names=["label", "item", "price", "city"]
@@ -274,7 +283,7 @@ def test_rows_that_only_a_wrong_format_accepts_do_not_select_it(
 
 @pytest.mark.parametrize("row_count", [1, 600])
 def test_rows_that_only_the_old_format_accepts_do_not_select_it(tmp_path, row_count):
-    nights = Nights(tmp_path, tables=[HASHED_ITEMS], data={"max_invalid_rows": 600})
+    nights = JobSequence(tmp_path, tables=[HASHED_ITEMS], data={"max_invalid_rows": 600})
     nights.run_job(write_text_job(nights, "{},{}".format))
     job_path = write_text_job(
         nights, "{},{}".format, column_names=["label", "item", "price", "city"]
@@ -288,7 +297,9 @@ def test_rows_that_only_the_old_format_accepts_do_not_select_it(tmp_path, row_co
 
 
 def test_format_is_not_selected_for_omitting_rows_with_a_high_loss(tmp_path):
-    nights = Nights(tmp_path, tables=[HASHED_ITEMS, CITY_TABLE], data={"max_invalid_rows": 3000})
+    nights = JobSequence(
+        tmp_path, tables=[HASHED_ITEMS, CITY_TABLE], data={"max_invalid_rows": 3000}
+    )
     nights.run_job(write_text_job(nights, "{},0|0".format, list_separator="|"))
     job_path = write_text_job(nights, "{},0".format, list_separator=";")
     insert_evaluation_rows(nights, "1,30,1,0;0", 20)
@@ -297,7 +308,7 @@ def test_format_is_not_selected_for_omitting_rows_with_a_high_loss(tmp_path):
 
 
 def test_export_is_not_scored_on_rows_that_the_job_skips(tmp_path):
-    nights = Nights(tmp_path, tables=[HASHED_ITEMS], data={"max_invalid_rows": 100})
+    nights = JobSequence(tmp_path, tables=[HASHED_ITEMS], data={"max_invalid_rows": 100})
     nights.run_job(write_text_job(nights))
     job_path = write_text_job(nights, dense_features=["price", "city"])
     insert_evaluation_rows(nights, "1,30,id1,inf", 100)
@@ -307,7 +318,7 @@ def test_export_is_not_scored_on_rows_that_the_job_skips(tmp_path):
 
 @pytest.mark.parametrize(("row_count", "is_scored"), [(10, True), (12, False)])
 def test_invalid_row_limit_applies_to_all_shares_together(tmp_path, row_count, is_scored):
-    nights = Nights(tmp_path, tables=[HASHED_ITEMS], data={"max_invalid_rows": 10})
+    nights = JobSequence(tmp_path, tables=[HASHED_ITEMS], data={"max_invalid_rows": 10})
     nights.run_job(write_text_job(nights))
     job = load_job(write_text_job(nights, dense_features=[]))
     insert_evaluation_rows(nights, "0,inf,id1,1", row_count)
@@ -340,7 +351,7 @@ def test_new_table_that_lowers_a_mean_penalty_does_not_hide_a_worse_model(
 ):
     (tmp_path / "penalized.py").write_text(MEAN_PENALTY_SOURCE)
     model = {"factory": "penalized:Model", "loss": "penalized:compute_loss", "raw_outputs": []}
-    nights = Nights(
+    nights = JobSequence(
         tmp_path, export=LOG_LOSS_GATE, model=model | {"kwargs": {"penalty": 0.6, "scale": 1.0}}
     )
     table = ITEM_TABLE | {"initializer": "normal", "initializer_scale": 1.0}
@@ -358,7 +369,7 @@ def test_new_table_does_not_hide_a_worse_model_with_the_default_warm_start(tmp_p
     source = MEAN_PENALTY_SOURCE.replace("3 * torch.ones", "torch.zeros")
     (tmp_path / "penalized.py").write_text(source)
     model = {"factory": "penalized:Model", "loss": "penalized:compute_loss", "raw_outputs": []}
-    nights = Nights(
+    nights = JobSequence(
         tmp_path, export=LOG_LOSS_GATE, model=model | {"kwargs": {"penalty": 0.6, "scale": 1.0}}
     )
     tables = [ITEM_TABLE | {"initializer": "normal", "initializer_scale": 1.0}, CITY_TABLE]
@@ -370,7 +381,7 @@ def test_new_table_does_not_hide_a_worse_model_with_the_default_warm_start(tmp_p
 
 
 def test_export_is_scored_by_a_python_without_memfd_create(tmp_path, monkeypatch):
-    nights = Nights(tmp_path)
+    nights = JobSequence(tmp_path)
     nights.run_night()
     monkeypatch.delattr("os.memfd_create", raising=False)
     check_withheld(nights, "rose from", data={"dense_features": []})
@@ -391,7 +402,7 @@ def test_pairwise_ranker_is_published_after_a_removed_table_shifts_its_scores(
     source = PENALTY_SOURCE.replace("+ self.bias", "+ (16 - embeddings.get_padded().shape[1]) / 4")
     (tmp_path / "ranker.py").write_text(source + PAIRWISE_LOSS_SOURCE)
     model = {"factory": "ranker:Model", "loss": "ranker:compute_pairwise_loss", "raw_outputs": []}
-    nights = Nights(
+    nights = JobSequence(
         tmp_path, export=AUC_GATE, model=model | {"kwargs": {"penalty": 1e-5, "scale": 1.0}}
     )
     nights.run_night(tables=[ITEM_TABLE, CITY_TABLE])
@@ -406,7 +417,7 @@ def test_worse_model_is_withheld_if_its_loss_ignores_the_labels(tmp_path, penalt
     source += "def compute_metric(outputs, _): return compute_loss(outputs | {'penalty': 0}, {})"
     (tmp_path / "penalized.py").write_text(source)
     model = {"factory": "penalized:Model", "loss": "penalized:compute_loss", "raw_outputs": []}
-    nights = Nights(
+    nights = JobSequence(
         tmp_path,
         export=declare_metrics("penalized:compute_metric"),
         model=model | {"kwargs": {"penalty": 1.0, "scale": 1.0}},
@@ -438,7 +449,7 @@ def compute_loss(outputs, labels):
 
 def test_session_ranker_is_published_after_its_offsets_per_session_change(tmp_path):
     (tmp_path / "ranker.py").write_text(SESSION_RANKER_SOURCE)
-    nights = Nights(
+    nights = JobSequence(
         tmp_path,
         model={"factory": "ranker:Model", "loss": "ranker:compute_loss", "raw_outputs": []},
         evaluation={"group_column": "session"},
@@ -463,7 +474,7 @@ def test_session_ranker_is_published_after_its_offsets_per_session_change(tmp_pa
 def test_lower_penalty_does_not_hide_a_worse_pairwise_ranker(tmp_path):
     (tmp_path / "ranker.py").write_text(PENALTY_SOURCE + PAIRWISE_LOSS_SOURCE)
     model = {"factory": "ranker:Model", "loss": "ranker:compute_pairwise_loss", "raw_outputs": []}
-    nights = Nights(
+    nights = JobSequence(
         tmp_path, export=AUC_GATE, model=model | {"kwargs": {"penalty": 0.5, "scale": 1.0}}
     )
     nights.run_night()
@@ -478,7 +489,7 @@ def test_class_weight_does_not_hide_a_lower_auc_after_a_new_table(tmp_path, labe
     (tmp_path / "penalized.py").write_text(source)
     model = {"factory": "penalized:Model", "loss": "penalized:compute_loss", "raw_outputs": []}
     model |= {"kwargs": {"penalty": 4.0, "scale": 1.0}, "raw_outputs": label_names[1:]}
-    nights = Nights(tmp_path, model=model, data={"label": label_names}, export=AUC_GATE)
+    nights = JobSequence(tmp_path, model=model, data={"label": label_names}, export=AUC_GATE)
     # This table dominates the mean penalty, and the new one lowers that mean.
     table = CITY_TABLE | {"initializer": "normal", "initializer_scale": 3.0, "frozen": True}
     nights.run_night(tables=[ITEM_TABLE, table], sample_count=20000)
@@ -521,6 +532,6 @@ def test_model_is_published_if_a_new_table_changes_the_scale_of_its_loss(tmp_pat
     source = ADDITIONAL_OUTPUT_SOURCE.format(outputs=outputs, loss=loss)
     (tmp_path / "penalized.py").write_text(source)
     model = {"factory": "penalized:Model", "loss": "penalized:compute_loss", "raw_outputs": []}
-    nights = Nights(tmp_path, export=LOG_LOSS_GATE, model=model)
+    nights = JobSequence(tmp_path, export=LOG_LOSS_GATE, model=model)
     nights.run_night()
     check_published(nights, tables=[ITEM_TABLE, CITY_TABLE])

@@ -19,7 +19,7 @@ from tests.export.test_gate_comparability import TOWERS, check_published, create
 from tests.export.test_quality_gate import MASKED, REGRESSION, check_withheld, shuffle
 from tests.models.test_grouped_auc import compare_all_pairs
 from tests.models.test_metrics import compute_rank_auc
-from tests.support.nights import AUC_GATE, CITY_TABLE, ITEM_TABLE, Nights, declare_metrics
+from tests.support.nights import AUC_GATE, CITY_TABLE, ITEM_TABLE, JobSequence, declare_metrics
 
 METRIC_SOURCE = """
 import torch
@@ -54,7 +54,7 @@ ALL_METRICS = {
 @pytest.fixture
 def nights(tmp_path):
     (tmp_path / "nightly_metrics.py").write_text(METRIC_SOURCE)
-    return Nights(tmp_path)
+    return JobSequence(tmp_path)
 
 
 def check_refused_before_training(job_path, message):

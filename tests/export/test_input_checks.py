@@ -18,7 +18,7 @@ from shardembed.export.input_checks import find_input_change
 from shardembed.reference.input_validation import decode_all_rows
 from shardembed.reference.preflight import run_checks
 from tests.support.jobs import create_job
-from tests.support.nights import Nights
+from tests.support.nights import JobSequence
 
 ROW_COUNT = 20_000
 ID_NAMES = ("user", "item", "session", "request", "hour", "coupon")
@@ -179,7 +179,7 @@ def test_unknown_unchecked_column_is_refused(tmp_path):
 
 
 def test_reference_and_validate_judge_a_job_without_evaluation_data(tmp_path):
-    nights = Nights(tmp_path, data={"eval": None})
+    nights = JobSequence(tmp_path, data={"eval": None})
     nights.run_night()
     nights.run_night(training={"max_steps": 0})
     digest, path = nights.read_published_digest(), nights.write_job({"item": make_null})
@@ -194,7 +194,7 @@ def test_reference_and_validate_judge_a_job_without_evaluation_data(tmp_path):
 
 
 def test_export_without_statistics_is_no_baseline(tmp_path):
-    nights = Nights(tmp_path, data={"eval": None})
+    nights = JobSequence(tmp_path, data={"eval": None})
     nights.run_night()
     path = nights.output_directory / "model.json"
     document = json.loads(path.read_text())

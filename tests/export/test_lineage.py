@@ -11,12 +11,12 @@ from shardembed.errors import InvalidJobError, QualityGateError
 from shardembed.export.rollback import describe_history, restore_previous_export
 from shardembed.reference.trainer import run_reference
 from tests.support.jobs import allow_repeats
-from tests.support.nights import Nights
+from tests.support.nights import JobSequence
 
 
 @pytest.fixture
 def nights(tmp_path):
-    nights = Nights(tmp_path)
+    nights = JobSequence(tmp_path)
     nights.run_night()
     return nights
 

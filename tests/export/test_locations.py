@@ -10,12 +10,12 @@ from shardembed.export.location import LOCATION_FILE_NAME, LocationUnavailableEr
 from shardembed.export.rollback import restore_previous_export
 from shardembed.outages import get_exit_status
 from tests.support.candidates import build_candidate, offer_result, read_index, train_unpublished
-from tests.support.nights import Nights
+from tests.support.nights import JobSequence
 
 
 def train_night(tmp_path, export_count=2, **warm_start):
     """The warm start is in `mount/model`, which has `export_count` exports."""
-    nights = Nights(tmp_path, export={"max_log_loss_increase": "off"})
+    nights = JobSequence(tmp_path, export={"max_log_loss_increase": "off"})
     nights.output_directory = tmp_path / "mount/model"
     for _ in range(export_count):
         nights.run_night(sample_count=256, warm_start=None)
@@ -73,7 +73,7 @@ def test_nothing_is_exported_below_an_empty_mount_point(tmp_path, export_count):
 
 
 def test_interrupted_write_of_the_location_file_is_repeated(tmp_path):
-    nights = Nights(tmp_path)
+    nights = JobSequence(tmp_path)
     nights.output_directory.mkdir()
     (nights.output_directory / LOCATION_FILE_NAME).touch()
     assert nights.run_night(sample_count=256)["model_digest"] == nights.read_published_digest()

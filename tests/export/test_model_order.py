@@ -24,7 +24,7 @@ from tests.support.candidates import (
     train_unpublished,
 )
 from tests.support.jobs import allow_repeats
-from tests.support.nights import Nights
+from tests.support.nights import JobSequence
 
 ZERO_STEPS = ("training.max_steps=0", "export.max_log_loss_increase=off")
 OTHER_TRANSFORM = "data.dense_transform=signed_log1p"
@@ -32,7 +32,7 @@ OTHER_TRANSFORM = "data.dense_transform=signed_log1p"
 
 @pytest.fixture
 def nights(tmp_path):
-    nights = Nights(tmp_path)
+    nights = JobSequence(tmp_path)
     nights.run_night()
     return nights
 
@@ -285,7 +285,7 @@ def test_short_job_replaces_only_the_model_that_it_began_as(nights, path, exit_s
 
 @pytest.mark.parametrize("warm_start", [None, {"path": "model"}])
 def test_corrected_raw_outputs_are_published_after_a_rollback(tmp_path, warm_start):
-    nights = Nights(
+    nights = JobSequence(
         tmp_path,
         model={"loss": "nightly_model:compute_masked_loss", "raw_outputs": []},
         data={"label": ["label", "purchase"]},
@@ -308,7 +308,7 @@ def test_corrected_raw_outputs_are_published_after_a_rollback(tmp_path, warm_sta
 
 
 def test_rerun_does_not_replace_the_result_of_a_copy_of_its_state_with_more_steps(tmp_path):
-    nights = Nights(tmp_path)
+    nights = JobSequence(tmp_path)
     job_path = nights.write_job()
     nights.run_job(job_path)
     shorter = read_index(nights.output_directory)

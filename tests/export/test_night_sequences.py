@@ -16,7 +16,7 @@ from shardembed.export.lineage import repeated_files
 from shardembed.export.rollback import describe_history, restore_previous_export
 from shardembed.reference.trainer import run_reference
 from tests.support.jobs import allow_repeats
-from tests.support.nights import Nights
+from tests.support.nights import JobSequence
 
 NEW_FEATURE = 'data.dense_features=["price", "seconds"]'
 
@@ -25,7 +25,9 @@ NEW_FEATURE = 'data.dense_features=["price", "seconds"]'
 def nights(tmp_path, monkeypatch):
     """Content checksums cover only the used columns, as they do in large files."""
     monkeypatch.setattr(parquet, "MAX_HASHED_GAP_BYTES", 0)
-    nights = Nights(tmp_path, export={"max_log_loss_increase": "off"}, data={"train": "window"})
+    nights = JobSequence(
+        tmp_path, export={"max_log_loss_increase": "off"}, data={"train": "window"}
+    )
     for _ in range(7):
         nights.write_job(sample_count=256)
     return nights
@@ -154,7 +156,7 @@ def test_cold_start_returns_to_a_replaced_model_only_under_a_new_name(any_nights
 
 
 def test_slow_export_does_not_replace_a_night_that_started_later(tmp_path, fault_handlers):
-    nights = Nights(tmp_path)
+    nights = JobSequence(tmp_path)
     older_job, digests = load_job(nights.write_job(sample_count=256)), []
 
     def run_later_night(name, file_name="", **context):
@@ -169,7 +171,7 @@ def test_slow_export_does_not_replace_a_night_that_started_later(tmp_path, fault
 
 
 def test_cold_start_replaces_a_night_that_was_published_while_it_trained(tmp_path):
-    nights = Nights(tmp_path)
+    nights = JobSequence(tmp_path)
     job = load_job(nights.write_job(sample_count=128))
     summary = run_reference(
         job, nights.output_directory, lambda _: nights.run_night(sample_count=256, warm_start=None)

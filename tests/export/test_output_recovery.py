@@ -13,12 +13,12 @@ from shardembed.reference.trainer import run_reference
 from tests.export.test_run_keys import check_refused
 from tests.support.exports import write_sharded_export
 from tests.support.jobs import create_job
-from tests.support.nights import Nights
+from tests.support.nights import JobSequence
 
 
 @pytest.fixture
 def nights(tmp_path):
-    nights = Nights(tmp_path)
+    nights = JobSequence(tmp_path)
     nights.run_night()
     return nights
 
@@ -55,7 +55,7 @@ def run_job_with_truncated_read(job, output, read_index):
 
 
 def test_rollback_that_truncates_any_read_of_the_index_withholds_the_descendant(tmp_path):
-    nights, original = Nights(tmp_path), tmp_path / "original"
+    nights, original = JobSequence(tmp_path), tmp_path / "original"
     # A long setting makes the first index the longer one, although it has no input baselines.
     export = {"unchecked_columns": ["label"] * 2000}
     expected = nights.run_night(sample_count=256, export=export)["model_digest"]

@@ -15,7 +15,7 @@ from tests.support.nights import (
     LOG_LOSS_GATE,
     MASKED_GATE,
     MODEL_SOURCE,
-    Nights,
+    JobSequence,
     declare_metrics,
 )
 from tests.support.simulated_nights import evaluate_simulated_models
@@ -71,14 +71,14 @@ def check_withheld(nights, message, *arguments, **options):
     ],
 )
 def test_corrupt_log_with_a_corrupt_holdout_is_withheld(tmp_path, sections, corrupt, message):
-    nights = Nights(tmp_path, **sections)
+    nights = JobSequence(tmp_path, **sections)
     nights.run_night(sample_count=12000)
     check_withheld(nights, message, corrupt)
     assert nights.run_night()["model_digest"] == nights.read_published_digest()
 
 
 def test_intended_shift_is_published_on_request(tmp_path):
-    nights = Nights(tmp_path)
+    nights = JobSequence(tmp_path)
     nights.run_night()
     export = {"max_data_shift": "off", "max_label_rate_change": "off"}
     summary = nights.run_night({"label": invert}, export=export)
@@ -86,13 +86,13 @@ def test_intended_shift_is_published_on_request(tmp_path):
 
 
 def test_inverted_labels_are_withheld_after_a_night_without_evaluation(tmp_path):
-    nights = Nights(tmp_path)
+    nights = JobSequence(tmp_path)
     nights.run_night(data={"eval": None})
     check_withheld(nights, "labels may be inverted", {"label": invert})
 
 
 def test_metrics_on_training_files_are_no_evidence_of_a_shift(tmp_path):
-    nights = Nights(tmp_path, data={"dense_features": []})
+    nights = JobSequence(tmp_path, data={"dense_features": []})
     options = {"sample_count": 40, "training": {"epochs": 100}}
     assert nights.run_night(data={"eval": "night-0-train.parquet"}, **options)["eval_auc"] > 0.9
     assert nights.run_night()["model_digest"] == nights.read_published_digest()
@@ -110,7 +110,7 @@ def test_metrics_on_training_files_are_no_evidence_of_a_shift(tmp_path):
     ids=["added table", "transform", "removed column", "added label", "new dense tensors"],
 )
 def test_baseline_is_the_export_as_it_serves(tmp_path, change):
-    nights = Nights(tmp_path, model=FACTORY)
+    nights = JobSequence(tmp_path, model=FACTORY)
     nights.run_night()
     summary = check_withheld(nights, "rose from", {"label": shuffle}, False, **change)
     paths = [str(tmp_path / "night-1-eval.parquet")]
@@ -119,14 +119,14 @@ def test_baseline_is_the_export_as_it_serves(tmp_path, change):
 
 
 def test_good_night_with_an_added_table_is_published(tmp_path):
-    nights = Nights(tmp_path, **MASKED)
+    nights = JobSequence(tmp_path, **MASKED)
     nights.run_night()
     summary = nights.run_night(tables=[ITEM_TABLE, CITY_TABLE], sample_count=12000)
     assert summary["model_digest"] == nights.read_published_digest()
 
 
 def test_export_whose_code_is_gone_is_scored_by_its_graph(tmp_path):
-    nights = Nights(tmp_path, model=FACTORY)
+    nights = JobSequence(tmp_path, model=FACTORY)
     nights.run_night()
     (tmp_path / "nightly_model.py").write_text(MODEL_SOURCE + "VERSION = 2")
     options = {"warm_start": {"dense_tensors": "initialize"}, "training": {"max_steps": 1}}
@@ -137,7 +137,7 @@ def test_export_whose_code_is_gone_is_scored_by_its_graph(tmp_path):
 
 
 def test_export_whose_code_is_gone_is_judged_by_its_own_metrics(tmp_path):
-    nights = Nights(tmp_path, model=FACTORY | {"execution": "eager"})
+    nights = JobSequence(tmp_path, model=FACTORY | {"execution": "eager"})
     nights.run_night()
     (tmp_path / "nightly_model.py").write_text(MODEL_SOURCE + "VERSION = 2")
     check_withheld(nights, "cannot judge.*code is no longer.*input is intact", {"label": invert})
@@ -147,14 +147,14 @@ def test_export_whose_code_is_gone_is_judged_by_its_own_metrics(tmp_path):
 
 
 def test_masked_task_is_judged_on_the_samples_of_its_mask(tmp_path):
-    nights = Nights(tmp_path, **MASKED)
+    nights = JobSequence(tmp_path, **MASKED)
     for _ in range(8):
         assert nights.run_night()["model_digest"] == nights.read_published_digest()
     check_withheld(nights, r"log loss of label 'purchase\|label' rose", {"purchase": invert}, False)
 
 
 def test_loss_that_works_only_in_training_is_not_evaluated(tmp_path):
-    nights = Nights(
+    nights = JobSequence(
         tmp_path,
         model=FACTORY | {"loss": "nightly_model:compute_training_loss", "raw_outputs": []},
         export=LOG_LOSS_GATE,
@@ -165,7 +165,7 @@ def test_loss_that_works_only_in_training_is_not_evaluated(tmp_path):
 
 
 def test_run_says_when_no_gate_is_active(tmp_path, caplog):
-    nights = Nights(tmp_path)
+    nights = JobSequence(tmp_path)
     input_limits = ("max_label_rate_change", "max_coverage_drop", "min_sample_ratio")
     for options, reason in (
         ({}, "no warm_start"),

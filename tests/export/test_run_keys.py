@@ -13,7 +13,7 @@ from tests.support.candidates import (
     train_unpublished,
 )
 from tests.support.jobs import allow_repeats
-from tests.support.nights import MODEL_SOURCE, Nights
+from tests.support.nights import MODEL_SOURCE, JobSequence
 
 SOURCE = MODEL_SOURCE.replace(
     "self.label_names = spec.label_names",
@@ -32,7 +32,7 @@ WARM_STARTS = [None, {"path": "model"}]
 
 
 def create_nights(directory, **sections):
-    nights = Nights(directory, export={"max_log_loss_increase": "off"}, **sections)
+    nights = JobSequence(directory, export={"max_log_loss_increase": "off"}, **sections)
     (directory / "nightly_model.py").write_text(SOURCE)
     (directory / "nightly_model.py.txt").write_text("0 1")
     nights.run_night(sample_count=256)
@@ -167,7 +167,7 @@ def test_fixed_job_follows_each_new_model_of_its_warm_start(nights, max_steps):
 
 
 def test_run_name_stays_text_and_is_required_for_repeated_files(tmp_path):
-    job_path = Nights(tmp_path).write_job(sample_count=1)
+    job_path = JobSequence(tmp_path).write_job(sample_count=1)
     for name in ("2027-01-09", "2027-01-09T00:00:00Z", "20270109", "1.10"):
         assert load_job(job_path, allow_repeats(name)).training.run_name == name
     with pytest.raises(InvalidJobError, match=r'requires training.run_name.*run_name = "'):

@@ -6,13 +6,13 @@ import pytest
 from shardembed.export import scoring
 from shardembed.export.model import load_model
 from shardembed.export.predictions import write_predictions
-from tests.support.nights import Nights
+from tests.support.nights import JobSequence
 
 
 @pytest.fixture
 def nights(tmp_path, monkeypatch):
     """Night 1 is published after the first listing."""
-    nights, list_input = Nights(tmp_path), scoring.list_input
+    nights, list_input = JobSequence(tmp_path), scoring.list_input
     nights.run_night()
 
     def list_then_publish(*arguments):

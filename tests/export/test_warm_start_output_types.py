@@ -5,7 +5,7 @@ import pytest
 from shardembed.errors import InvalidJobError
 from shardembed.export.model import load_model
 from tests.export.test_gate_comparability import check_published
-from tests.support.nights import AUC_GATE, Nights, declare_metrics
+from tests.support.nights import AUC_GATE, JobSequence, declare_metrics
 
 LOSS_SOURCE = """
 from torch.nn import functional as F
@@ -22,7 +22,7 @@ def compute_two_losses(outputs, labels):
 @pytest.fixture
 def nights(tmp_path):
     (tmp_path / "typed_losses.py").write_text(LOSS_SOURCE)
-    return Nights(
+    return JobSequence(
         tmp_path, export=AUC_GATE, model={"loss": "typed_losses:compute_loss", "raw_outputs": []}
     )
 

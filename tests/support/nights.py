@@ -81,7 +81,7 @@ def draw_columns(rng, sample_count):
     }
 
 
-class Nights:
+class JobSequence:
     """Writes the files of one night after another. All nights share the output `model`."""
 
     def __init__(self, directory, **sections):
