@@ -1,39 +1,144 @@
 # Redundancy, repair and compaction
 
-## Three copies or parity stripes
+## Problem
 
-Both survive any two lost hosts. Three copies is the stripe code with one data stripe, whose parity
-equals the data, so both use the same code (`commit.redundancy`).
+Up to release 0.4.1, a file had a full copy, up to 8 data stripes and one XOR stripe, on the next hosts by index.
+That survives any two losses, but hosts fail by racks and zones. With real agents, destroying 4 of 12 hosts, or
+3 of 9, lost the model, and partitioning 4 of 12 stopped the others. Six random losses among 64 hosts destroyed it
+in 60% of simulated trials.
 
-`benchmarks/micro/commits.py`, 4 hosts with 380 MiB each, 5 Gbit/s, two runs each, on a machine with a load
-average near 100 and a disk shared with other work:
+## How many losses
 
-| | Three copies | Local copy and 2 + 1 stripes |
+| Option | Bytes sent per byte | Outcome |
 |---|---|---|
-| Sent per host | 657 MB | 493 MB |
-| Stored per host | 986 MB | 822 MB |
-| CPU per host, full-speed commit | 3.1 s, 2.7 s | 2.8 s, 2.3 s |
-| Full-speed commit | 6.8 s, 2.6 s | 2.6 s, 2.6 s |
-| Restore after losing a host | 1.2 s, 1.4 s | 1.1 s, 1.2 s |
+| Require `commit.url` | 1 | Rejected: the default must be safe without object storage |
+| Two losses, with labels that spread the pieces | 1.125 | Rejected: ten pieces need five racks, and labels |
+| Copies on a third of the hosts | 2 to 9 | Remains as `commit.redundancy = "copies"` |
+| **A local copy, and Reed-Solomon stripes that tolerate a third** | 1.25 to 1.5 | Chosen |
 
-The times are too noisy to rank the two. The bytes are exact, the XOR costs no visible CPU, and the
-link is the bottleneck of training, so parity is the default. With 4 hosts no scheme sends less: any
-two of the three peers must together have all of a host's data. More hosts use up to 8 data stripes.
+No scheme sends less: any `n - t` of the writer's `n - 1` peers must together have the whole file. Three copies on
+4 hosts sent 657 MB per host against 493 MB for stripes, at about equal CPU time (`benchmarks/micro/commits.py`, with
+XOR). The link is the bottleneck of training, so stripes are the default.
 
-## Repair
+With 12 agents on 5 cores and 100 Mbit/s links, one run each, training now resumes from the reported commit, and
+reaches the reference's digest:
 
-The usual repair rebuilds a lost piece from the others. That does not work when 4 hosts become 3,
-because four pieces no longer have distinct hosts, and it is a second protocol that must be
-published through the head. Here a degraded file is simply retired: the next commit, which starts at
-once, rewrites its live rows from memory with the current members' redundancy. That also covers
-growth from one host, a changed `commit.url` and moving files off former members.
+| Fault | Resumed after |
+|---|---|
+| 4 adjacent hosts destroyed; the same with copies | 5.8 s; 8.6 s |
+| 3 of 9 destroyed, interleaved | 5.6 s |
+| 4 partitioned for 60 s | 5.9 s |
 
-The cost: up to ten hosts each write a full commit, where rebuilding would send less, and nothing is
-repaired while the job waits for hosts. Rewriting from memory could also make a flipped bit
-permanent, so the sweep compares each unchanged row with its stored hash and fails on a difference.
+## The code and its library
 
-That remains the repair of corrupt and of mostly replaced files. [piece-repair.md](piece-repair.md) adds
-the copies of lost pieces.
+PyECLib ships ISA-L in its wheels. Every choice of `k` stripes was decoded:
+
+| Matrix | Result |
+|---|---|
+| `isa_l_rs_vand`, whose first parity stripe is the old XOR | Fails for 10 patterns of 10 + 5, and 820 of 16 + 7 |
+| **`isa_l_rs_cauchy`** | Decodes all 2,449,698 patterns of the groups of 4 to 26 hosts |
+
+The library's fragments have an 80-byte header with its version. Storing those would tie the format to the library
+and prevent reading a range. So only payloads are stored, and the decoder takes headers from an encoding of zeros.
+A test compares the stored bytes with an encoder that was written from the format's page.
+
+The binding holds the GIL and copies its input and output, so the size of a call matters. GB/s on one core:
+
+| Bytes per stripe and call | 16 KiB | 64 KiB | 256 KiB | 1 MiB |
+|---|---|---|---|---|
+| 2 + 1 | 8.4 | 11.9 | 11.3 | 2.9 |
+| 8 + 3 | 10.4 | 11.4 | 8.8 | 2.3 |
+| 16 + 7 | 5.4 | 6.4 | 1.9 | 1.6 |
+
+Calls have 32 KiB per stripe. Calling the wheel's private ISA-L through `ctypes` would avoid the copies, but depends
+on a file name inside the wheel, and was not built.
+
+Stripe units shrank from 1 MiB to 4 KiB. Decoding needs whole rows, so with `k` = 16 a chunk of 2 MiB would read 16 or
+32 MiB. It now reads at most 128 KiB more than its size.
+
+## Groups
+
+Pieces per commit grow with the square of a group's size, so larger clusters have several groups.
+
+| Assignment of the hosts, sorted by domain and address | Outcome |
+|---|---|
+| Round robin | The first design. Of 75 hosts, a contiguous third has 7 of a group of 18, which tolerates 6 |
+| **Round robin that restarts after each third** | No third has more than `t` hosts of a group. Tested for 4 to 149 hosts and around 1,000 |
+
+A declared domain is contiguous in that order, so the same rule covers it. A larger one raises `t`. That must end
+somewhere: with 23 hosts in one zone and 1 in another, the single host would store the whole model. The limit is 3 bytes
+per byte, and `status` then shows that no domain is tolerated.
+
+**Stored files are checked against the losses, not against the groups.** So new groups move nothing: adding 60 hosts to
+1,000 copies no piece. Growth that raises `t`, as from 6 hosts to 7, costs about one byte per stored byte.
+
+**Groups still should not change**, because each further set of hosts that shares a file is another way to lose one.
+Groups that remain whole and safe are kept. The table has the probability that simultaneous random losses destroy the
+model after 8 replacements at random addresses, if files of all 9 generations remain (20,000 trials):
+
+| Lost hosts | Without replacements | All regrouped each time | **Whole groups kept** |
+|---|---|---|---|
+| 13 of 64 | 2.1% | 12.6% | 11.7% |
+| 30 of 200 | 1.5% | 8.1% | 4.1% |
+| 100 of 1,000 | 0.3% | 2.1% | 0.7% |
+
+It gains little with three groups, which have almost no slack under both the contiguous third and the limit of 1.5.
+The first version checked a kept group only for the file of its first host. A random test found groups that were unsafe for
+the other writers.
+
+## Many small pieces
+
+All hosts in one process on 5 cores of a shared machine and disk, so that a time is nearly the sum over the hosts.
+Seconds; two alternating runs, each a median of 7 small or 3 large commits, or of 3 restores.
+
+| | Hosts | XOR, two losses | Reed-Solomon, a third | Copies, a third |
+|---|---|---|---|---|
+| Commit of 100 rows per host | 4 | 0.11, 0.07 | 0.09, 0.07 | |
+| | 12 | 0.56, 0.44 | 0.71, 0.45 | 0.28, 0.55 |
+| | 24 | 1.4, 0.9 | 3.7, 3.4 | 1.3, 1.7 |
+| Commit of 310 MB of rows in all | 4 | 0.29, 0.32 | 0.44, 0.59 | |
+| | 12 | 1.0, 0.9 | 0.9, 1.6 | |
+| | 24 | 1.6, 1.2 | 3.2, 2.6 | |
+| Their restore without two hosts | 4 | 0.5, 0.6 | 0.6, 0.8 | |
+| | 12 | 1.3, 1.5 | 2.0, 1.9 | |
+| | 24 | 1.4, 1.6 | 5.2, then 1.6 | |
+
+A piece costs 4 to 9 ms of CPU here, for its thread, calls, buffer and two fsyncs. That is at most 0.2 s per host and commit.
+
+- **Small segments as copies** would save about 0.1 s of that on 24 hosts, and send 8 bytes per byte. They are not used.
+- **Small manifests are copies**, since the whole job waits for that one file, and any one of its disks can then name the
+  missing files. Above 1 MiB they are striped: 8 copies of 20 MB would occupy the coordinator's link.
+- **The 5.2 s** came from counting a call as 4 KiB. Each chunk was then read from 16 stripes, although one call to the
+  full copy sufficed. The second run counts 64 KiB.
+
+## Reads
+
+A restore waited up to 32 s for hosts that had left after their inventory. The old reader retried a silent host with the
+long timeout before it tried other copies of the same pieces. The reader now has one cost per piece and address, and
+chooses again whenever a read ends or is overdue. After 5 of 10 hosts had left, the restore took 2.7 s.
+
+A fixed hedging delay would duplicate reads exactly when the link is full. So it is four times the recent mean, and at
+least 1 s, because the first reads are small indices.
+
+## Tolerance and repair
+
+Enumerating pairs of hosts does not extend to 8 of 24, which has 735,471 choices. The exact tolerance now comes from a
+branch and bound over only the stripes with several holders, cached by layout. A repair asks it for a fatal loss, adds one
+piece that survives it, and repeats. Bytes per byte of a file, against 1.25 to 1.5 per live byte for a rewrite from memory:
+
+| Hosts | The file's writer survives | It is lost |
+|---|---|---|
+| 12, one replaced | 0.12 | 1.0 |
+| 12 to 11 | 0.5 | 1.9 |
+| 13 to 12 | 0 | 0 |
+| 12, four replaced | 0.5 | 1.4 |
+| 12 to 8 | 0.9 | 1.9 |
+| 24 to 16 | 1.6 | 2.6 |
+
+The usual cost of Reed-Solomon, reading `k` stripes to rebuild one, occurs only once per file of a lost writer. All other
+stripes are computed from a local full copy. The coordinator rewrites a file where that sends less, and always if it has lost
+an XOR stripe, for which no encoder remains. A rewrite could make a flipped bit permanent, so the sweep compares each unchanged
+row with its stored hash. [piece-repair.md](piece-repair.md) has the reasons for copying pieces at all.
 
 ## Compaction
 
@@ -53,9 +158,13 @@ the snapshot and would lag by one commit.
 ## 1,000 hosts
 
 Only the coordinator has the manifest; sending it to every host would be quadratic. CPU time for a
-synthetic manifest with 600 tables and ten pieces per file:
+synthetic manifest with 600 tables and ten pieces per file, as in 0.4.1:
 
 | Files per host | Manifest | Encode, group and check, per commit | Decode, locate and assign, per recovery | Sent to one host |
 |---|---|---|---|---|
 | 3 | 3.2 MB | 0.04 s | 0.12 s | 12 kB |
 | 16 | 16 MB | 0.22 s | 0.67 s | 61 kB |
+
+Groups of 24 make the list of pieces 2.4 times as long: 20 MB for 8 files per host. Checking those against the loss policy
+takes 0.17 s, and the tolerance for `status` 0.04 s. Choosing between copies and rewrites takes 0.1 s after one loss. After
+333 it took 36 s, and takes 5.3 s since the files of one layout share a plan.

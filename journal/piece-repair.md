@@ -9,6 +9,8 @@ and the lower rate of 7 hosts.
 
 ## Options
 
+These figures are for one parity stripe. [commit-redundancy.md](commit-redundancy.md#tolerance-and-repair) has the current planner.
+
 A file has a full copy on its writer, `k` data stripes and a parity stripe, on `k + 2` hosts. After a loss
 there is one host too few for that layout. Bytes are per byte of the file, whose rows may be half replaced.
 

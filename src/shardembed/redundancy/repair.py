@@ -29,6 +29,7 @@ def plan_repair(
         return None
     planned = [set(addresses) for addresses in holders]
     additions: list[PieceAddition] = []
+    receivers = sorted(receivers, key=lambda address: loads.get(address, 0) if loads else 0)
     while (loss := policy.find_fatal_loss(data_stripe_count, planned)) is not None:
         candidates = [address for address in receivers if address not in loss]
         index = choose_piece(data_stripe_count, planned, loss)
@@ -36,9 +37,10 @@ def plan_repair(
             return None
         # Pieces that share a host are lost together.
         piece_counts = Counter(address for addresses in planned for address in addresses)
-        candidates.sort(key=lambda each: (piece_counts[each], (loads or {}).get(each, 0)))
-        unused = [address for address in candidates if not piece_counts[address]]
-        receiver = find_remotest_host(unused, list(piece_counts), policy) or candidates[0]
+        if unused := [address for address in candidates if address not in piece_counts]:
+            receiver = find_least_correlated_host(unused, list(piece_counts), policy)
+        else:
+            receiver = min(candidates, key=piece_counts.__getitem__)
         planned[index].add(receiver)
         additions.append(PieceAddition(index, receiver))
     return additions
@@ -60,9 +62,9 @@ def choose_piece(data_stripe_count: int, holders: Holders, loss: frozenset[str])
     return min((i for i in range(1, len(holders)) if holders[i] <= loss), key=get_rank)
 
 
-def find_remotest_host(
+def find_least_correlated_host(
     candidates: Sequence[str], holder_addresses: Sequence[str], policy: LossPolicy
-) -> str | None:
+) -> str:
     """Return the candidate that shares a domain, and then a third, with the fewest holders."""
     domain_counts: dict[str, int] = {}
     for domain in policy.domains:
@@ -73,5 +75,4 @@ def find_remotest_host(
     return min(
         candidates,
         key=lambda each: (domain_counts.get(each, 0), third_counts[policy.ranks.get(each, -1)]),
-        default=None,
     )

@@ -3,6 +3,7 @@
 import functools
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -51,6 +52,7 @@ class CopyPlanner:
                 self._sources[key].append(address)
         self._sent_bytes: Counter[str] = Counter()
         self._received_bytes: Counter[str] = Counter()
+        self._shared_plans: dict[tuple[object, ...], list[PieceAddition]] = {}
         self.copies: defaultdict[str, list[PieceCopy]] = defaultdict(list)
         self.rebuilds: defaultdict[str, list[StripeRebuild]] = defaultdict(list)
 
@@ -88,9 +90,7 @@ class CopyPlanner:
         if not self._survive_loss(file, holders, ()):
             return None
         for policy in [self.policy, *map(LossPolicy, range(self.policy.loss_count, 0, -1))]:
-            additions = plan_repair(
-                file.data_stripe_count, holders, self._receivers, policy, self._received_bytes
-            )
+            additions = self._plan_additions(file, holders, policy)
             if additions is not None:
                 is_repaired = self._add_pieces(file, additions) and policy is self.policy
                 return self._received_bytes.total() - earlier_bytes if is_repaired else None
@@ -140,6 +140,18 @@ class CopyPlanner:
 
     def _list_holders(self, file: StoredFile) -> list[set[str]]:
         return [addresses - self._leaving_addresses for addresses in self._list_sources(file)]
+
+    def _plan_additions(
+        self, file: StoredFile, holders: list[set[str]], policy: LossPolicy
+    ) -> list[PieceAddition] | None:
+        """Files with one layout share a plan that only replaces hosts, and so keep one layout."""
+        key = (policy is self.policy, file.data_stripe_count, *map(frozenset, holders))
+        additions = self._shared_plans.get(key) or plan_repair(
+            file.data_stripe_count, holders, self._receivers, policy, self._received_bytes
+        )
+        if additions and {each.receiver for each in additions}.isdisjoint(chain(*holders)):
+            self._shared_plans[key] = additions
+        return additions
 
     def _add_pieces(self, file: StoredFile, additions: Sequence[PieceAddition]) -> bool:
         """Return False if a stripe of an earlier commit format is lost, which needs a rewrite."""

@@ -28,10 +28,10 @@ HEDGE_FACTOR = 4
 MIN_HEDGE_SECONDS = 1.0
 SMOOTHING_FACTOR = 0.2
 # The cost of a read is that of its address, times the sum of its size and CALL_BYTES.
-CALL_BYTES = 2**12
+CALL_BYTES = 2**16
 LOCAL_COST, PEER_COST, NON_MEMBER_COST, SLOW_COST, UNREACHABLE_COST = 0.1, 1.0, 1e2, 1e4, 1e6
 # A few stripes precede a peer's full copy, since they use several links.
-FULL_COPY_FACTOR = 1.01
+FULL_COPY_FACTOR = 1.05
 PENDING_FACTOR, OVERDUE_FACTOR = 0.5, 100.0
 
 
