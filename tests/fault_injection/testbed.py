@@ -257,8 +257,9 @@ class Testbed:
 
         self.wait_until(have_all_agents_started, "the records of all disks")
         disks = json.loads(run_job_command("status", "--json"))["disks"]
-        disk = max(disks, key=lambda disk: (disk["step"], disk["commit_time"]))
-        run_job_command("resume", "--from-commit", disk["commit_id"])
+        if disks:  # Otherwise the job starts again, which the checker reports.
+            disk = max(disks, key=lambda disk: (disk["step"], disk["commit_time"]))
+            run_job_command("resume", "--from-commit", disk["commit_id"])
 
     def list_workers(self, host):
         """Return the worker processes that `host` has reported and that are alive."""
