@@ -40,9 +40,11 @@ def test_command_reaches_1000_hosts_once_with_a_bounded_fanout(broken_pairs):
         )
     addresses = tuple(network.control_clients)
     network.control_clients["500"].broadcast_command(
-        CommandHeader("id", addresses), Export("out"), 60
+        CommandHeader("id", addresses), Export("out", "location"), 60
     )
-    assert sorted(received) == sorted((address, "id", Export("out")) for address in addresses)
+    assert sorted(received) == sorted(
+        (address, "id", Export("out", "location")) for address in addresses
+    )
     assert max(map(len, network.destinations.values())) <= 2 * BROADCAST_FANOUT
     assert network.dropped_pairs == broken_pairs
 

@@ -52,10 +52,10 @@ from shardembed.data.statistics.collector import CountCollector
 from shardembed.errors import InvalidJobError
 from shardembed.exchange.routing import list_routes
 from shardembed.export.baseline_scoring import ScoringShare, ShareResult, run_share
-from shardembed.export.location import raise_unavailable
+from shardembed.export.location import check_output_location, raise_unavailable
 from shardembed.export.rows import build_array_source
 from shardembed.export.warm_start import WarmStart, read_warm_start_index
-from shardembed.export.writer import write_part
+from shardembed.export.writer import translate_write_errors, write_part
 from shardembed.faults import reach_fault_point
 from shardembed.planner.cluster import LinkDescription
 from shardembed.storage.plan import Plan
@@ -187,7 +187,9 @@ class CommandHandler:
                 assert self.trainer
                 self.trainer.stop_workers(self._host.timeouts.host_seconds)
                 return self._host.checkpointer.return_rows(self.prepared.store, segments)
-            case Export(output):
+            case Export(output, location_id):
+                with translate_write_errors(output):  # No part goes below a bare mount point.
+                    check_output_location(output, location_id)
                 self.has_unfinished_work = True
                 return self._export_shards(output)
             case ReportTotals():

@@ -274,6 +274,7 @@ class ReturnRows(Struct, frozen=True, tag=True):
 
 class Export(Struct, frozen=True, tag=True):
     output: str
+    location_id: str
 
 
 class ReportTotals(Struct, frozen=True, tag=True):

@@ -280,7 +280,8 @@ class ModelPublisher:
             job_key = hash_document((self._host.settings.job_id, provenance.start_time))
             owner = create_owner(job_key, generation.number)
             with register_attempt(url, generation.generation_id, owner, on_progress):
-                parts = self._write_parts(commits, url)
+                assert provenance.output
+                parts = self._write_parts(commits, Export(url, provenance.output.location_id))
                 model = (job, prepared.layouts, prepared.dense_layout, parts, summary, progress)
                 publish_export(
                     url, *model, provenance, check_output_state, on_progress, begin_publication
@@ -290,10 +291,10 @@ class ModelPublisher:
             begin_export()  # The checks read the output, so its outage belongs to this phase.
         return self._build_outcome(publish_candidate(candidate, output, export_model), summary)
 
-    def _write_parts(self, commits: CommitCoordinator, output: str) -> list[PartInfo]:
+    def _write_parts(self, commits: CommitCoordinator, command: Export) -> list[PartInfo]:
         if commits.manifest and has_relocation(commits.manifest.plan):
             commits.check_digests(self._run_command(ReturnRows(commits.manifest.segments), int))
-        host_parts = self._run_command(Export(output), list[PartInfo])
+        host_parts = self._run_command(command, list[PartInfo])
         return [part for parts in host_parts for part in parts]
 
     def _build_outcome(self, decision: PublicationDecision, summary: Summary) -> Outcome:
