@@ -48,6 +48,26 @@ The training graph is only hashed. Autograd's own formulas follow from the forwa
 custom backward functions are recorded. A compiler can run `make_fx` on the module with
 `TensorEmbeddingBatch`: the trace has already shown that its Python code depends on no tensor's values.
 
+## Measurements
+
+A DIN with an MMoE over 21 features and 64 history items, on 3 cores of a busy AMD EPYC virtual machine.
+Medians of 3 alternating runs, with their ranges:
+
+| | Eager | Traced |
+|---|---|---|
+| `validate`, s | 4.7 (4.5 to 5.0) | 5.4 (5.2 to 5.6) |
+| `train` of one step, s | 7.3 (7.2 to 7.3) | 7.8 (7.5 to 8.0) |
+| `predict` of 16,384 rows, s | 5.8 (5.4 to 5.9) | 5.4 (4.8 to 5.8) |
+| `load_model` and one row, CPU s | 2.2 (2.2 to 2.3) | 2.3 (2.2 to 2.4) |
+| One more row, CPU ms | 1.6 (1.5 to 1.9) | 2.1 (1.8 to 2.4) |
+| 8,192 rows, CPU s | 1.27 (1.23 to 1.29) | 1.35 (1.30 to 1.50) |
+
+Its graph file has 8 kB. In single runs, tracing added about 0.25 s for one linear layer and 2 s for 600.
+Built-in models without `model.loss` are not traced.
+
+Release 0.4.1 wrote 208 exports in its own tests of constants. The reader that remains, without the
+bytecode analysis, gave 0.4.1's scores bit for bit for 206, and its error for the other 2.
+
 ## Other choices
 
 - **Large constants.** Every manifest has the graph file, so one above 4 MiB is omitted, and

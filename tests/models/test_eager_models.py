@@ -4,6 +4,7 @@ import re
 import sys
 
 import numpy as np
+import pyarrow.parquet as pq
 import pytest
 
 import shardembed
@@ -27,6 +28,7 @@ UNTRACEABLE_STATEMENTS = {
     "extra = int(embeddings.get_lengths('item').max())": "depends on the values",
     "extra = math.tanh(self.head.bias.item())": "depends on the values",
     "if len(dense[dense[:, 0] == 77] * 2): extra = 1": "depends on the values",
+    "if len((dense[:, 0] > 0).nonzero().flatten()): extra = 1": "depends on the values",
     "if embeddings.get_bags(8).vectors.shape[0] > 999: extra = 1": "depends on the values",
     "if self.training and torch.rand(()) < 0.01: extra = 1": "depends on the values",
     "x = torch.zeros(2); x[:1].add_(dense.max()); extra = 1 if x[0] > 77 else 0": "depends on",
@@ -56,6 +58,37 @@ def test_graph_with_other_outputs_than_the_code_is_refused(tmp_path, forward):
     )
     with pytest.raises(InvalidJobError, match=r"other outputs than the code.*model\.execution"):
         describe_host(job)
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "self.layer.to(dense.device)(dense)",
+        "torch.autograd.Variable(dense).type(torch.FloatTensor)",
+        "torch.FloatTensor(dense.size(0), 2).fill_(2) * dense",
+        "nn.init.constant_(dense.new(dense.size()), 2) * dense",
+        "torch.distributions.Normal(dense, 1.0).log_prob(dense.flip(1))",
+        "dense.view(int(np.prod(dense.shape[:-1])), -1).topk(1).values",
+        "dense / dense.shape[1] ** 0.5 + torch.tensor(dense.shape[1]).sqrt()",
+        "torch.special.expit(torch.fft.rfft(dense).real) * copy.deepcopy(dense)",
+    ],
+)
+def test_traced_expression_has_the_scores_of_eager_execution(tmp_path, expression):
+    scores = []
+    for execution in ("traced", "eager"):
+        statements = (
+            "self.layer = nn.Linear(2, 2)",
+            f"extra = ({expression}).sum(1)",
+            "import copy",
+        )
+        run_reference(
+            create_model_job(tmp_path, *statements, model={"execution": execution}),
+            tmp_path / execution,
+        )
+        scores.append(
+            shardembed.load_model(tmp_path / execution).predict(pq.read_table(tmp_path / "eval"))
+        )
+    np.testing.assert_allclose(*scores, atol=1e-6)
 
 
 def test_loss_with_a_branch_needs_eager_execution(tmp_path):

@@ -13,8 +13,11 @@ from msgspec.structs import replace
 import shardembed
 from shardembed.config.job import WarmStartConfig
 from shardembed.errors import InvalidJobError
+from shardembed.models.evaluation_mode import select_serving_runner
 from shardembed.models.runner import DenseRunner
 from shardembed.reference.trainer import run_reference
+from shardembed.training.model_check import describe_model_before_fork
+from tests.support.models import draw_micro_batch
 from tests.support.stateful_models import create_model_job
 
 DEFINITIONS = """
@@ -123,16 +126,19 @@ def test_weight_cache_in_a_shared_layer_is_refused(tmp_path):
         run_reference(job)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a factory may write to it")
-def test_instances_do_not_copy_a_module_level_constant(tmp_path):
-    constructor = "self.register_buffer('table', TABLE, persistent=False)"
-    job = create_model_job(tmp_path, constructor, "extra = self.table[0]", "TABLE = torch.ones(9)")
-    runners, addresses = [], set()
-    for _ in range(3):
-        runners.append(DenseRunner(job))
-        addresses.add(runners[-1].module.table.data_ptr())
-    assert runners[0].module.table is runners[-1].module.table
-    assert len(addresses) == 1
+def test_workers_do_not_copy_a_module_level_constant(tmp_path):
+    constructor = "self.register_buffer('table', TABLE, persistent=False)\nINSTANCES.append(self)"
+    definitions = "TABLE, INSTANCES = torch.ones(9), []\nADDRESS = TABLE.data_ptr()"
+    job = create_model_job(
+        tmp_path, constructor, "extra = self.table[0]", definitions, EVAL.format("pass")
+    )
+    describe_model_before_fork(runner := DenseRunner(job))
+    inputs = draw_micro_batch(runner)
+    runner.train_micro_batch(*inputs, 0, 0)
+    select_serving_runner(runner).predict_logits(*inputs)
+    variables = type(runner.module).forward.__globals__
+    assert variables["INSTANCES"] == [runner.module]
+    assert runner.module.table.data_ptr() == variables["ADDRESS"]
 
 
 def test_factory_that_fills_a_shared_buffer_changes_no_other_instance(tmp_path):

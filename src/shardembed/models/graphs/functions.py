@@ -45,7 +45,11 @@ def list_functions() -> dict[str, Callable[..., Any]]:
     # A guard converts the result, so that `torch.export` needs no value.
     functions = NUMBER_FUNCTIONS | {"Tensor.__bool__": lambda tensor: tensor.bool()}
     functions |= {f"Tensor.{name}": operator.attrgetter(name) for name in TENSOR_PROPERTIES}
-    for prefix, module in (("torch", torch.functional), ("functional", torch.nn.functional)):
+    for prefix, module in (
+        ("torch", torch.functional),
+        ("functional", torch.nn.functional),
+        ("init", torch.nn.init),
+    ):
         functions |= {
             f"{prefix}.{name}": value
             for name, value in vars(module).items()

@@ -299,14 +299,22 @@ class GraphRecorder(TorchFunctionMode):
         for tensor in self._call_writes:
             self.mark_written(tensor)
             self._raise_dependence(tensor, self._dependences[index])
-        reads_selection = any(id(each) in self._selection_ids for each in list_tensors(args))
-        for tensor in list_tensors(result):
-            if self._call_selects or (reads_selection and tensor.shape[:1] == (0,)):
-                self._selection_ids.add(id(tensor))
+        self._mark_selections(list_tensors(args), list_tensors(result))
         if name in ("__int__", "__index__", "__float__"):  # Python accepts only plain numbers.
             self.record_guard(index, result)
             return result
         return self._trace_result(result, index)
+
+    def _mark_selections(self, arguments: list[Tensor], results: list[Tensor]) -> None:
+        """A result is one too if only selections among `arguments` have its length.
+
+        A missed one costs no wrong score: its guards are then tested on the fixed inputs only.
+        """
+        lengths = {x.shape[:1] for x in arguments if id(x) in self._selection_ids}
+        lengths -= {x.shape[:1] for x in arguments if id(x) not in self._selection_ids}
+        for tensor in results:
+            if self._call_selects or tensor.shape[:1] in lengths:
+                self._selection_ids.add(id(tensor))
 
     def _record_size(
         self, name: str, args: tuple[Any, ...], kwargs: dict[str, Any], result: Any

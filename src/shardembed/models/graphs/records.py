@@ -95,6 +95,8 @@ def encode_argument(value: Any, find_node: Callable[[Any], int | None]) -> Any:
         return {"torch": str(value).removeprefix("torch.")}
     if isinstance(value, torch.device):
         return str(value)
+    if isinstance(value, type(torch.FloatTensor)):  # `Tensor.type` also accepts its name.
+        return f"{value.__module__}.{value.__name__}"
     if name := next((name for name, each in PYTHON_VALUES.items() if each is value), None):
         return {"python": name}
     raise UnsupportedArgumentError(type(value).__name__)
