@@ -57,6 +57,9 @@ false alarm, also with 40% churn. It finds renamed IDs in this share of trials:
 | 1,024, for up to 128 features | 62% | 100% | 100% | 100% | 100% |
 | 128, for 600 features | 0% | 0% | 0% | 91% | 100% |
 
+MovieLens-100K, cut by time into nights of 3,000 to 40,000 ratings, had no false alarm in 44 nights, nor
+with each night's rows shuffled.
+
 ## Counting each sample once
 
 Putting the counts into each step's summary would send 10 KB between all hosts in every step. They travel
