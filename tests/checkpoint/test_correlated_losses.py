@@ -14,7 +14,7 @@ from shardembed.checkpoint.reader import open_commit
 from shardembed.checkpoint.redundancy import file_reader
 from shardembed.redundancy.policy import LossTolerance
 from tests.checkpoint.test_redundancy import fail_disk
-from tests.support.checkpoints import flip_byte, inject_faults
+from tests.support.checkpoints import CheckpointCluster, build_job, flip_byte, inject_faults
 
 
 def inspect_tolerance(cluster, numbers):
@@ -55,6 +55,25 @@ def test_any_third_leaves_a_head_and_a_manifest(cluster, monkeypatch, is_manifes
     assert cluster.head.manifest.data_stripe_count == (4 if is_manifest_striped else 1)
     for survivors in itertools.combinations(range(7), 4):
         assert inspect_tolerance(cluster, survivors) == LossTolerance(0)
+
+
+def test_one_disk_gives_only_the_recorded_tolerance(cluster):
+    cluster.domains = dict(enumerate("abcabca"))
+    cluster.begin_generation(range(7))
+    cluster.train()
+    with open_commit([str(cluster.directory / "host-0")]) as commit:
+        description = describe_commit(commit)
+    assert description["loss_tolerance"] is None
+    assert description["recorded_loss_tolerance"] == LossTolerance(3, 1)
+
+
+def test_commit_at_a_url_tolerates_all_hosts(tmp_path):
+    with CheckpointCluster(tmp_path, build_job(url=str(tmp_path / "url"))) as cluster:
+        cluster.begin_generation(range(4))
+        cluster.train()
+        assert get_status_tolerance(cluster, range(4)) == LossTolerance(4)
+        with open_commit([str(tmp_path / "url"), str(tmp_path / "host-1")]) as commit:
+            assert describe_commit(commit)["loss_tolerance"] == LossTolerance(4)
 
 
 def test_head_on_too_few_disks_is_not_confirmed(cluster):

@@ -4,7 +4,8 @@ import contextlib
 import datetime
 import functools
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Mapping
+from itertools import chain
 from typing import Any
 
 import numpy as np
@@ -17,7 +18,13 @@ from shardembed.checkpoint.errors import (
 from shardembed.checkpoint.files import STORE_ERRORS, verify_file
 from shardembed.checkpoint.format.chunks import ChunkEntry
 from shardembed.checkpoint.format.names import HEAD_LABEL, get_job_tag
-from shardembed.checkpoint.format.records import SHARED_ADDRESS, Piece, Segment
+from shardembed.checkpoint.format.records import (
+    SHARED_ADDRESS,
+    Manifest,
+    Piece,
+    Segment,
+    StoredFile,
+)
 from shardembed.checkpoint.reader import (
     StoredCommit,
     check_readable,
@@ -26,7 +33,11 @@ from shardembed.checkpoint.reader import (
 )
 from shardembed.checkpoint.redundancy.retention import get_head_name, select_job_files
 from shardembed.checkpoint.redundancy.stripes import get_piece_size
-from shardembed.checkpoint.redundancy.tolerance import count_tolerated_losses, is_readable
+from shardembed.checkpoint.redundancy.tolerance import (
+    count_tolerated_losses,
+    get_layout,
+    is_readable,
+)
 from shardembed.checkpoint.restore import RowLoader, read_index
 from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.errors import RecoverableError, ShardembedError
@@ -108,28 +119,30 @@ def list_required_heads(commit: StoredCommit) -> list[tuple[Piece, int]]:
     return heads
 
 
-def measure_commit_tolerance(commit: StoredCommit) -> LossTolerance | None:
-    """Count the pieces that were found. A location is the host that most of its pieces were on."""
+def identify_locations(commit: StoredCommit) -> dict[str, str]:
+    """Return, for each location, the address at which the manifest records most of its pieces."""
     origins: defaultdict[str, Counter[str]] = defaultdict(Counter)
     for file, stored_file in zip(commit.files, commit.stored_files, strict=True):
         for piece, stored in zip(file.pieces, stored_file.pieces, strict=True):
             for location in piece.addresses:
                 origins[location].update(stored.addresses or [stored.address])
-    addresses = {location: counts.most_common(1)[0][0] for location, counts in origins.items()}
-    domains = {
-        location: commit.manifest.failure_domains.get(address)
-        for location, address in addresses.items()
-        if address != SHARED_ADDRESS
-    }
-    files = [
-        (file.data_stripe_count, [set(piece.addresses) for piece in file.pieces])
-        for file in commit.files
-        if all(location in domains for piece in file.pieces for location in piece.addresses)
-    ]
-    if not files:  # All are at `commit.url`.
-        domain_count = len(set(commit.manifest.failure_domains.values()))
-        return LossTolerance(commit.manifest.plan.host_count, domain_count or None)
-    return measure_tolerance(files, domains)
+    return {location: counts.most_common(1)[0][0] for location, counts in origins.items()}
+
+
+def measure_file_tolerance(
+    manifest: Manifest, files: Iterable[StoredFile], original_addresses: Mapping[str, str]
+) -> LossTolerance | None:
+    """`original_addresses` is from `identify_locations` if `files` have been located."""
+    layouts, domains = [], {}
+    for stripe_count, piece_addresses in set(map(get_layout, files)):
+        addresses = {each: original_addresses.get(each, each) for each in chain(*piece_addresses)}
+        if SHARED_ADDRESS not in addresses.values():
+            layouts.append((stripe_count, [set(piece) for piece in piece_addresses]))
+            domains.update({key: manifest.failure_domains.get(addresses[key]) for key in addresses})
+    if not layouts:  # All files are at `commit.url`.
+        domain_count = len(set(manifest.failure_domains.values()))
+        return LossTolerance(manifest.plan.host_count, domain_count or None)
+    return measure_tolerance(layouts, domains)
 
 
 def describe_commit(commit: StoredCommit) -> dict[str, Any]:
@@ -154,7 +167,10 @@ def describe_commit(commit: StoredCommit) -> dict[str, Any]:
         "file_count": len(pieces),
         "byte_count": sum(size for _, size in pieces),
         "is_complete": all(map(is_readable, commit.files)),
-        "loss_tolerance": measure_commit_tolerance(commit),
+        "loss_tolerance": measure_file_tolerance(
+            manifest, commit.files, identify_locations(commit)
+        ),
+        "recorded_loss_tolerance": measure_file_tolerance(manifest, commit.stored_files, {}),
         "missing_files": [piece.name for piece, _ in pieces if piece.is_missing],
         "tables": [
             {
