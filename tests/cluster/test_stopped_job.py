@@ -51,7 +51,9 @@ def raise_generation(metadata, addresses):
 
 
 def register_expired_agent(metadata, name, address, has_commit_files=True):
-    metadata.store_agent_record(AgentRecord(name, address, name, name, has_commit_files))
+    metadata.store_agent_record(
+        AgentRecord(name, address, name, name, has_commit_files=has_commit_files)
+    )
 
 
 @pytest.mark.parametrize("role", ["first member", "second member", "spare"])

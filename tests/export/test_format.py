@@ -86,7 +86,7 @@ def test_dense_file_is_the_state_dict_of_the_module(tmp_path):
 
 
 def test_description_has_no_credentials(tmp_path):
-    job = create_job(tmp_path, data={"eval": "s3://key:secret@bucket/eval"})
+    job = create_job(tmp_path, data={"eval": "hdfs://key:secret@namenode/eval"})
     values = write_sharded_export(tmp_path / "model", job)
     assert "secret" not in (tmp_path / "model" / "model.json").read_text()
     description = describe_export(tmp_path / "model")
