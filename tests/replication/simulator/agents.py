@@ -1,0 +1,254 @@
+"""Disks and agents. Mirrors `HostCheckpointer`, `PieceCopier` and `FileMaintainer`."""
+
+import functools
+import math
+
+from shardembed.checkpoint.format import ancestry, names
+from shardembed.checkpoint.format.records import Inventory, get_next_sequence
+from shardembed.checkpoint.redundancy.piece_copier import STALL_SECONDS, CopyResult
+from shardembed.checkpoint.redundancy.retention import get_head_name
+from shardembed.errors import PeerError
+from tests.replication.simulator.network import (
+    BYTES_PER_SECOND,
+    POLL_SECONDS,
+    SLOW_BYTES_PER_SECOND,
+)
+from tests.replication.simulator.oracle import is_file_readable
+
+HEAD_BYTES = 500
+DISK_BYTES_PER_SECOND = 10 * BYTES_PER_SECOND
+
+parse_file_name = functools.lru_cache(2**14)(names.parse_file_name)
+
+
+class Disk:
+    def __init__(self, address, rack):
+        self.address, self.rack = address, rack
+        self.files, self.heads, self.corruption_times = {}, {}, {}  # By file name.
+        self.logged_step = -1
+        self.loss_time = math.inf  # A lost disk keeps its `files`, for the oracle.
+        self.is_released = False
+
+    def get_head(self):
+        return ancestry.select_latest_head(self.heads.values())
+
+    def write_file(self, name, size, head=None):
+        self.files[name] = size
+        self.corruption_times.pop(name, None)
+        if head:
+            self.heads[name] = head
+
+    def write_head(self, head):
+        self.write_file(get_head_name(head), HEAD_BYTES, head)
+
+
+class Agent:
+    """One process. A restart creates another agent with the same `disk`."""
+
+    def __init__(self, cluster, agent_id, disk):
+        self._cluster, self._loop = cluster, cluster.loop
+        self.agent_id, self.disk, self.address = agent_id, disk, disk.address
+        self.is_running = self.needs_release = True
+        self.signal_time, self.keeps_disk = None, True
+        self.silence_time = self.block_time = 0.0
+        self.fault_end_times = {}
+        self.send_count = self.receive_count = 0
+        self.run = self.confirmed_head = None
+        self.corrupt_names, self._referenced_names, self._deletions = set(), set(), []
+        self._generation = self._view_sequence = self._retained_sequence = -1
+        self.deletion_end_time, self._request_count = 0.0, 0
+
+    @property
+    def is_leaving(self):
+        return self.signal_time is not None
+
+    @property
+    def is_reachable(self):
+        return self.is_running and not self.has_fault("pause")
+
+    def has_fault(self, name):
+        return name in self.fault_end_times and self._loop.now < self.fault_end_times[name]
+
+    def wait_for_recovery(self, name, timeout=math.inf):
+        """Return whether the fault has ended within `timeout`."""
+        deadline = self._loop.now + timeout
+        while self.is_running and self.has_fault(name) and self._loop.now < deadline:
+            yield POLL_SECONDS
+        return not self.has_fault(name)
+
+    def get_inbound_rate(self):
+        return SLOW_BYTES_PER_SECOND if self.has_fault("slow_link") else BYTES_PER_SECOND
+
+    def get_outbound_rate(self):
+        is_slow = self.has_fault("slow_outbound_link")
+        return SLOW_BYTES_PER_SECOND if is_slow else self.get_inbound_rate()
+
+    def get_blocked_seconds(self):
+        return self._loop.now - self.block_time if self.has_fault("blocked_disk") else 0.0
+
+    def get_inventory(self):
+        disk, head = self.disk, self.disk.get_head()
+        generations = [parse_file_name(name).generation for name in disk.files]
+        return Inventory(
+            address=self.address,
+            instance_id=self.agent_id,
+            generation=max([self._generation, *generations]),
+            head=head,
+            files=self.list_kept_files(),
+            corrupt_files=frozenset(self.corrupt_names),
+            failure_domain=disk.rack,
+            reported_step=disk.logged_step,
+            logged_step=disk.logged_step,
+            reported_run_id=head.run_id if head else "",
+            run=self.run,
+        )
+
+    def list_kept_files(self):
+        deleted_names = set().union(*self._deletions)
+        return {name: size for name, size in self.disk.files.items() if name not in deleted_names}
+
+    def collect_corruption(self):
+        self.corrupt_names |= self._referenced_names - self.disk.files.keys()
+        return self.corrupt_names
+
+    def handle_start(self, instance_id, generation, head):
+        own_head = self.disk.get_head()
+        if ancestry.is_conflicting(own_head, head):
+            return PeerError(f"{self.address} has the commits of another run")
+        if instance_id != self.agent_id or generation < self._generation:
+            return PeerError(f"{self.address} has restarted, or is in a later generation")
+        self._generation, self._view_sequence = generation, -1
+        self._delete_files(
+            name
+            for name in self.disk.files.keys() - self.disk.heads.keys()
+            if (parsed := parse_file_name(name)).sequence == get_next_sequence(head)
+            if parsed.generation < generation
+        )
+        return head == own_head or (yield from self._store_head(head))
+
+    def handle_head(self, head):
+        if head.generation != self._generation:
+            return PeerError(f"{self.address} is in another generation")
+        return self._store_head(head)
+
+    def handle_view(self, generation, head, referenced_names, allows_deletion, obsolete_names):
+        if generation != self._generation:
+            return PeerError(f"{self.address} is in another generation")
+        if head.sequence <= self._view_sequence:
+            return True
+        self._view_sequence, self._referenced_names = head.sequence, referenced_names
+        self.confirmed_head = head
+        self.disk.logged_step = max(self.disk.logged_step, head.step)
+        self.corrupt_names.intersection_update(referenced_names)
+        unused = self.disk.files.keys() - referenced_names - {get_head_name(head)}
+        if not allows_deletion or head.sequence <= self._retained_sequence:
+            unused &= obsolete_names
+        if unused := [name for name in unused if parse_file_name(name).sequence <= head.sequence]:
+            self._loop.start_task(self._delete_obsolete_files(unused))
+        return True
+
+    def handle_copy(self, request):
+        if head := request.head:
+            run, disk = self.run or ancestry.build_run_record(head), self.disk
+            if not ancestry.is_location_usable(disk.get_head(), disk.logged_step, run, head):
+                return CopyResult(error_message=f"{self.address} has the commits of another run")
+        self._request_count += 1
+        if self.is_leaving and not request.includes_leaving:
+            return CopyResult(error_message=f"{self.address} is leaving", is_leaving=True)
+        request_count, was_leaving = self._request_count, self.is_leaving
+
+        def is_canceled():
+            return (request_count, was_leaving) != (self._request_count, self.is_leaving)
+
+        try:
+            return (yield from self._copy_pieces(request, is_canceled))
+        except OSError as error:
+            if request_count != self._request_count:
+                return CopyResult(is_canceled=True)
+            return CopyResult(error_message=f"{self.address}: {error}", is_leaving=self.is_leaving)
+
+    def wait_for_disk(self, timeout=STALL_SECONDS, is_canceled=bool):
+        """Raise OSError unless a file can be written."""
+        is_writable = yield from self.wait_for_recovery("blocked_disk", timeout)
+        if not (is_writable and self.is_running) or self.has_fault("full_disk") or is_canceled():
+            raise OSError("the write has failed, or was canceled")
+
+    def _copy_pieces(self, request, is_canceled):
+        cluster, disk, result = self._cluster, self.disk, CopyResult()
+        self._retained_sequence = max(self._retained_sequence, request.sequence)
+        while self._loop.now <= self.deletion_end_time:
+            yield POLL_SECONDS
+        if request.copies or request.rebuilds:
+            cluster.receiver_address = self.address
+            cluster.reach_fault_point("copy")
+        for rebuild in request.rebuilds:
+            yield from self._rebuild_piece(rebuild, is_canceled)
+        for copy in request.copies:
+            if copy.source_address in result.source_errors:
+                continue
+            source = cluster.agents.get(copy.source_address)
+            has_arrived = source and (
+                yield from cluster.network.transfer_bytes(source, self, copy.size, is_canceled)
+            )
+            yield from self.wait_for_disk(is_canceled=is_canceled)
+            if not has_arrived:
+                result.source_errors[copy.source_address] = f"no route to {copy.source_address}"
+            elif copy.name not in source.disk.files or copy.name in source.disk.corruption_times:
+                result.unreadable_copies.append(copy)
+            else:
+                disk.write_file(copy.name, copy.size, source.disk.heads.get(copy.name))
+                self.corrupt_names.discard(copy.name)
+        if request.checks:
+            yield sum(piece.size for piece in request.checks) / DISK_BYTES_PER_SECOND
+            if is_canceled():
+                raise OSError("the checks were canceled")
+        for piece in request.checks:
+            self.corrupt_names.discard(piece.name)
+            if piece.name not in disk.files or piece.name in disk.corruption_times:
+                self.corrupt_names.add(piece.name)
+                result.unreadable_copies.append(piece)
+        if request.head:
+            yield from self.wait_for_disk()
+            disk.write_head(request.head)
+        if request.copies:
+            cluster.reach_fault_point("copied")
+        return result
+
+    def _rebuild_piece(self, rebuild, is_canceled):
+        file, piece = rebuild.file, rebuild.build_copy(self.address)
+        is_local = file.name in self.disk.files
+        yield file.byte_count / (DISK_BYTES_PER_SECOND if is_local else self.get_inbound_rate())
+        yield from self.wait_for_disk(is_canceled=is_canceled)
+        if not self.read_file(file):
+            raise OSError(f"cannot read {file.name}")
+        self.disk.write_file(piece.name, piece.size)
+        self.corrupt_names.discard(piece.name)
+
+    def read_file(self, file):
+        """Return whether the addresses in `file` give its contents."""
+        addresses = {address for piece in file.pieces for address in piece.addresses}
+        agents = filter(None, map(self._cluster.agents.get, addresses))
+        disks = [agent.disk for agent in agents if agent.is_reachable]
+        if any(file.name in disk.corruption_times for disk in disks):
+            self.corrupt_names.add(file.name)
+        return is_file_readable(file, disks)
+
+    def _store_head(self, head):
+        try:
+            yield from self.wait_for_disk(math.inf)
+        except OSError:
+            return False
+        self.disk.write_head(head)
+        return True
+
+    def _delete_obsolete_files(self, file_names):
+        self._deletions.append(file_names)
+        self.deletion_end_time = self._loop.now + self._cluster.schedule.deletion_seconds
+        yield self._cluster.schedule.deletion_seconds
+        self._delete_files(self._deletions.pop(0))
+
+    def _delete_files(self, file_names):
+        for name in list(file_names) if self.is_running else ():
+            for records in (self.disk.files, self.disk.heads, self.disk.corruption_times):
+                records.pop(name, None)
+            self._cluster.oracle.has_deletion = True

@@ -1,0 +1,146 @@
+"""The simulated machines: starts and exits of agents, and elections."""
+
+import random
+
+from shardembed.config.run_record import RunRecord
+from tests.replication.simulator.agents import Agent, Disk
+from tests.replication.simulator.coordinator import HOST_SECONDS, Coordinator, PeerDecommission
+from tests.replication.simulator.event_loop import EventLoop
+from tests.replication.simulator.network import LATENCY_SECONDS, POLL_SECONDS, Network
+from tests.replication.simulator.oracle import Commit, Oracle, PromiseExceeded
+from tests.replication.simulator.store import Store
+
+RESTART_SECONDS = 5
+
+
+def get_address(host_index):
+    return f"host{host_index}:1"
+
+
+class Cluster:
+    def __init__(self, schedule, trace=None):
+        self.schedule, self._trace = schedule, trace
+        self.loop, self.generator = EventLoop(), random.Random(schedule.seed + 2**32)
+        self.agents, self.manifests = {}, {}  # The running agents by address; by head.
+        self.leaving_agents, self.peer_addresses = set(), set()
+        self.oracle = Oracle(self.loop)
+        self.store = Store(self.loop, self.oracle)
+        self.network = Network(self.loop, self.generator, self.agents)
+        self.coordinator, self.receiver_address = None, get_address(0)
+        self.awaited_points = {}  # A `Future` by fault point.
+        self.url_head, self.url_end_time = None, 0.0
+        self.is_stop_requested = self.is_commit_due = False
+        self.host_count = self._agent_count = 0
+        self.run = RunRecord(run_id="run")
+        self.store.put_records(run=self.run)
+        for _ in range(schedule.member_count + schedule.spare_count):
+            self.add_host()
+        self.loop.start_task(self._elect_coordinator(0))
+
+    def log(self, *entries):
+        if self._trace is not None:
+            self._trace += [(self.loop.now, entry) for entry in entries]
+
+    def reach_fault_point(self, name):
+        if future := self.awaited_points.pop(name, None):
+            self.loop.call_later(0, future.set_result)
+
+    def get_url_head(self):
+        return self.url_head if self.loop.now < self.url_end_time else None
+
+    def list_peers(self):
+        """Without etcd, agents know only the addresses that a coordinator has named."""
+        agents = self.agents.values()
+        return [a for a in agents if a.is_reachable and a.address in self.peer_addresses]
+
+    def record_commit(self, head, parent, manifest, members):
+        self.manifests[head] = manifest
+        files = [head.manifest, *(segment.file for segment in manifest.segments)]
+        self.oracle.commits[head] = Commit(parent, files, [agent.disk for agent in members])
+
+    def request_pass(self, _=None):
+        if self.coordinator:
+            self.coordinator.request_pass()
+
+    def add_host(self):
+        index, rack_count = self.host_count, self.schedule.rack_count
+        self.host_count += 1
+        rack = f"rack{index % rack_count}" if rack_count else None
+        return self.start_agent(Disk(get_address(index), rack))
+
+    def start_agent(self, disk):
+        if disk not in self.oracle.disks:
+            self.oracle.disks.append(disk)
+        self._agent_count += 1
+        agent = Agent(self, f"{disk.address}/{self._agent_count}", disk)
+        self.agents[disk.address] = agent
+        self.log(f"{agent.agent_id} starts")
+        self.change_time = self.loop.now
+        self.request_pass()
+        return agent
+
+    def stop_agent(self, agent, keeps_disk=True):
+        self.log(f"{agent.agent_id} exits, {keeps_disk=}")
+        if agent.is_reachable:
+            agent.silence_time = self.loop.now
+        agent.is_running, self.change_time = False, self.loop.now
+        del self.agents[agent.address]
+        self.leaving_agents.discard(agent)
+        if not keeps_disk:
+            agent.disk.loss_time, self.oracle.has_loss = self.loop.now, True
+        if self.coordinator and self.coordinator.agent is agent:
+            self.end_term(HOST_SECONDS)
+        self.request_pass()
+
+    def restart_agent(self, agent, seconds=RESTART_SECONDS):
+        self.stop_agent(agent)
+        self.loop.call_later(seconds, self.start_agent, agent.disk)
+
+    def end_agent(self, agent):
+        if agent.keeps_disk:
+            self.restart_agent(agent)
+        else:
+            self.stop_agent(agent, keeps_disk=False)
+
+    def refuse_agent(self, agent_id):
+        for agent in [agent for agent in self.agents.values() if agent.agent_id == agent_id]:
+            self.stop_agent(agent)
+
+    def release_agents(self, agents):
+        agents = [agent for agent in agents if agent.is_reachable]
+        self.oracle.check_release([agent.disk for agent in agents])
+        for agent in agents:
+            agent.disk.is_released = not agent.keeps_disk
+            self.end_agent(agent)
+
+    def end_job(self, agents):
+        """The job is then started again. If all hosts are leaving, their disks must be kept."""
+        self.end_term()
+        self.is_stop_requested = False
+        if not all(agent.is_leaving for agent in agents):
+            self.release_agents([agent for agent in agents if agent.is_leaving])
+        for agent in agents:
+            if agent.is_reachable:
+                self.restart_agent(agent)
+
+    def end_term(self, lease_seconds=LATENCY_SECONDS):
+        """The requests and the writes that the coordinator has sent are still delivered."""
+        if self.coordinator:
+            self.coordinator.end_generation("the term has ended")
+            self.coordinator = None
+            self.loop.start_task(self._elect_coordinator(lease_seconds))
+
+    def _elect_coordinator(self, lease_seconds):
+        self.peer_time, peers = self.loop.now + 2 * HOST_SECONDS, PeerDecommission(self)
+        yield lease_seconds
+        while self.store.is_stalled or not any(a.is_reachable for a in self.agents.values()):
+            if self.loop.now > self.peer_time:
+                peers.poll_agents()
+            yield POLL_SECONDS
+        candidates = [agent for agent in self.agents.values() if agent.is_reachable]
+        agent = self.generator.choice([a for a in candidates if not a.is_leaving] or candidates)
+        self.log(f"{agent.agent_id} is elected")
+        has_other_run = self.oracle.other_run_files or self.get_url_head()
+        if has_other_run and not (self.store.state.run or any(each.run for each in candidates)):
+            raise PromiseExceeded("only disks know either of two runs")
+        self.coordinator, self.change_time = Coordinator(self, agent), self.loop.now

@@ -1,0 +1,301 @@
+"""The restore and commits of one generation. Mirrors `GenerationDriver` and `CommitCoordinator`.
+
+The selection of the head, the placement of pieces and the choice of repairs are the product's.
+"""
+
+from types import SimpleNamespace
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from shardembed.checkpoint.assignment import build_piece_index, group_pieces
+from shardembed.checkpoint.degraded_files import DegradedFiles
+from shardembed.checkpoint.errors import CommitUnavailableError
+from shardembed.checkpoint.format.ancestry import build_run_record, extend_ancestry
+from shardembed.checkpoint.format.names import FileName, get_job_tag
+from shardembed.checkpoint.format.records import (
+    CommitHead,
+    Piece,
+    Segment,
+    StoredFile,
+    get_next_sequence,
+)
+from shardembed.checkpoint.redundancy.locations import Locations
+from shardembed.checkpoint.redundancy.remote import WRITE_TIMEOUT_SECONDS
+from shardembed.checkpoint.redundancy.retention import get_proven_sequence
+from shardembed.checkpoint.redundancy.stripes import get_piece_size
+from shardembed.cluster.coordinator.run_selection import select_run
+from shardembed.errors import InvalidJobError, PeerError, RecoverableError
+from shardembed.redundancy.groups import assign_groups
+from shardembed.redundancy.regrouping import update_groups
+from shardembed.replication.events import RepairRequested
+from tests.replication.simulator.agents import parse_file_name
+from tests.replication.simulator.event_loop import Future
+from tests.replication.simulator.network import BYTES_PER_SECOND, LATENCY_SECONDS
+
+JOB_ID = "job"
+COMMIT_INTERVAL_SECONDS = 30
+SPARE_TIMEOUT_SECONDS = 3
+MANIFEST_BYTES = 2000
+MAX_KEPT_SEGMENT_COUNT = 2
+LOCATIONS = Locations("", None, None, None)
+CHECKPOINTER = SimpleNamespace(locations=LOCATIONS, is_striped=True)
+
+
+class Manifest(Struct):
+    segments: tuple
+    plan: SimpleNamespace
+
+
+class RepairNeeded(Exception):
+    """Interrupts `repair_segments` where it would block. It is called again with the result."""
+
+
+def build_head(manifest_file, sequence, generation, step, **fields):
+    return CommitHead(
+        job_id=JOB_ID,
+        sequence=sequence,
+        generation=generation,
+        step=step,
+        sample_count=0,
+        model_digest="",
+        time=0.0,
+        manifest=manifest_file,
+        **fields,
+    )
+
+
+def build_file(sequence, generation, label, group, byte_count, is_striped):
+    name = str(FileName(get_job_tag(JOB_ID), sequence, generation, label))
+    addresses, stripe_count = LOCATIONS.choose_placement(group, is_striped)
+    pieces = tuple([Piece(f"{name}.{index}", address) for index, address in enumerate(addresses)])
+    return StoredFile(byte_count, 0, stripe_count, pieces, "cauchy")
+
+
+class Generation:
+    def __init__(self, cluster, coordinator, key, members, spares, is_repair_urgent):
+        self._cluster, self._coordinator, self._loop = cluster, coordinator, cluster.loop
+        self.key, self.members = key, {agent.address: agent for agent in members}
+        self.agent_ids = tuple(agent.agent_id for agent in members)
+        self.phase, self.is_redundant, self.error = "planning", False, None
+        self.head = self.pending_head = self.confirmed_head = None
+        self.stop_time = self.store_call_time = None
+        self.publication, self.commit_request = Future(), Future()
+        self._inventories = dict.fromkeys(agent.address for agent in [*members, *spares])
+        self._manifest, self._repaired_files = Manifest((), None), None
+        self._writes = []
+        self.task = self._loop.start_task(self._run_generation(is_repair_urgent))
+
+    def request_stop(self):
+        if self.stop_time is None:
+            self.stop_time = self._loop.now
+            self._loop.call_later(LATENCY_SECONDS, self.commit_request.set_result)
+
+    def abort_tasks(self):
+        for task in [self.task, *self._writes]:
+            task.set_result()
+
+    def _run_generation(self, is_repair_urgent):
+        try:
+            yield from self._select_head()
+            yield from self._restore_head()
+            self.phase = "training"
+            self._coordinator.request_pass()
+            self._cluster.reach_fault_point("generation")
+            is_due, is_last = is_repair_urgent or self.head is None, False
+            while not is_last:
+                self.commit_request = Future()
+                if not (is_due or self.stop_time is not None or self._cluster.is_commit_due):
+                    self._loop.call_later(COMMIT_INTERVAL_SECONDS, self.commit_request.set_result)
+                    yield self.commit_request
+                is_due, is_last = False, self.stop_time is not None
+                yield from self._make_commit()
+        except (RecoverableError, CommitUnavailableError, InvalidJobError, OSError) as error:
+            self.error = error.with_traceback(None)
+        self._coordinator.request_pass()
+
+    def _select_head(self):
+        cluster, store = self._cluster, self._cluster.store
+        yield from store.wait_for_reply()
+        self._record = store.raise_generation()
+        self.head, self._coordinator.proposed_head = store.state.head, None
+        replies = yield from self._call_agents(lambda agent: agent.get_inventory())
+        yield from self._put_records()
+        if store.state.generation != self._record:
+            raise PeerError("the generation is fenced")
+        inventories = list(replies.values())
+        selection = select_run(store.state, inventories, cluster.get_url_head(), "url", False)
+        known_heads = [store.state.head, *(each.head for each in inventories)]
+        cluster.oracle.check_selection(selection.head, known_heads, len(self.members))
+        for address in selection.refusals:
+            self._loop.call_later(0, cluster.refuse_agent, replies[address].instance_id)
+        if selection.refusals.keys() & self.members:
+            raise PeerError("a member has the commits of another run")
+        self._record = store.raise_generation(0, 1 + max(each.generation for each in inventories))
+        self._run, self._inventories = selection.run, {i.address: i for i in selection.inventories}
+        yield from self._put_records(run=self._run)
+        if selection.head != self.head:
+            yield from self._publish_head(selection.head)
+
+    def _restore_head(self):
+        head, inventories, (number, _) = self.head, dict(self._inventories), self._record
+        addresses = list(self.members)
+        domains = {a: i.failure_domain for a, i in inventories.items() if i.failure_domain}
+        self._corrupt_names = set().union(*(each.corrupt_files for each in inventories.values()))
+        self._groups = assign_groups(update_groups(addresses, domains, ()))
+        self._degraded_files = DegradedFiles(
+            CHECKPOINTER, addresses, domains, self._corrupt_names, self._get_repaired_files
+        )
+        names = {name for each in inventories.values() for name in each.files}
+        if get_proven_sequence(map(parse_file_name, names)) >= get_next_sequence(head):
+            raise CommitUnavailableError("the files show a later commit")
+        if head:
+            index = build_piece_index(inventories.values(), {})
+            self._manifest = index.locate_segments(self._cluster.manifests[head])
+            self._manifest_file = index.locate_file(head.manifest)
+            if not all(map(self._coordinator.agent.read_file, self._list_files())):
+                raise CommitUnavailableError(f"step {head.step} cannot be restored")
+            self._manifest = self._degraded_files.drop_surplus_copies(self._manifest)
+        replies = yield from self._call_agents(
+            lambda agent: agent.handle_start(inventories[agent.address].instance_id, number, head)
+        )
+        if head:
+            yield from self._confirm_head(replies, is_first=True)
+            yield self._cluster.generator.random()
+
+    def _make_commit(self):
+        cluster, generator, parent = self._cluster, self._cluster.generator, self.head
+        sequence, (number, nonce) = get_next_sequence(parent), self._record
+        cluster.reach_fault_point("commit")
+        segments = yield from self._write_segments(sequence)
+        address = self._coordinator.agent.address
+        group = self._groups.get(address) or self._groups[next(iter(self.members))]
+        file = build_file(sequence, number, f"manifest-{nonce}", group, MANIFEST_BYTES, False)
+        yield LATENCY_SECONDS
+        for index in range(len(file.pieces)):
+            yield from self._write_piece(file, index)
+        step = (parent.step if parent else 0) + generator.randint(1, 10)
+        head = build_head(file, sequence, number, step)
+        if parent or not cluster.schedule.has_legacy_heads:
+            ancestry = extend_ancestry(parent, f"nonce-{nonce}")
+            head = replace(head, run_id=self._run.run_id, ancestry=ancestry)
+        else:  # The upgrade converts the head in etcd.
+            self._run = cluster.run = build_run_record(head)
+            cluster.store.put_records(run=self._run)
+        manifest = Manifest(tuple(segments), SimpleNamespace(host_count=len(self.members)))
+        cluster.record_commit(head, parent, manifest, self.members.values())
+        self.pending_head, self.publication = head, Future()
+        self._coordinator.request_pass()
+        yield self.publication
+        yield from self._publish_head(head)
+        self._manifest, self._manifest_file = manifest, file
+        replies = yield from self._call_agents(lambda agent: agent.handle_head(head))
+        yield from self._confirm_head(replies, is_first=False)
+
+    def _write_segments(self, sequence):
+        """Return those of the next commit. Its new rows replace a random part of the old ones."""
+        generator, (number, nonce) = self._cluster.generator, self._record
+        kept = [each for each in self._manifest.segments if generator.random() < 0.7]
+        if kept and not self.is_redundant:
+            rewritten = self._degraded_files.select_rewritten_segments(self._manifest)
+            kept = [segment for segment in kept if segment.name not in rewritten]
+        kept, new = kept[:MAX_KEPT_SEGMENT_COUNT], []
+        for address in generator.sample(list(self.members), generator.randint(1, 2)):
+            size = int(BYTES_PER_SECOND * generator.uniform(0.1, 2))
+            label, group = f"rows-{nonce}-{len(new)}", self._groups[address]
+            file = build_file(sequence, number, label, group, size, True)
+            new.append(Segment(file, sequence, number, 0, 0, 0, size, generator.randint(1, size)))
+        self._writes = [self._loop.start_task(self._write_file(each.file)) for each in new]
+        for write in self._writes:
+            if error := (yield write):
+                raise error
+        self._corrupt_names.update(*(a.collect_corruption() for a in self.members.values()))
+        if self.head and (self._corrupt_names or not self.is_redundant):
+            try:
+                self._repaired_files = None
+                kept = self._degraded_files.repair_segments(kept, self.head)
+            except RepairNeeded as needed:
+                self._repaired_files = yield self._coordinator.executor.request_repair(*needed.args)
+                kept = self._degraded_files.repair_segments(kept, self.head)
+        return kept + new
+
+    def _get_repaired_files(self, head, files, corrupt_names):
+        if self._repaired_files is None:
+            addresses = tuple(self.members)
+            raise RepairNeeded(RepairRequested(self.key, head, files, addresses, corrupt_names))
+        return self._repaired_files
+
+    def _write_file(self, file):
+        """Return the error, if any. A suspended commit writes its full copy, but no stripe."""
+        writer, executor = self.members[file.pieces[0].address], self._coordinator.executor
+        try:
+            for index, piece in enumerate(file.pieces):
+                transfer = self._cluster.network.transfer_bytes(
+                    writer,
+                    self.members[piece.address],
+                    get_piece_size(file, index) if index else 0,
+                    is_suspended=lambda: executor.state.is_commit_suspended,
+                )
+                if not (yield from transfer):
+                    return PeerError(f"cannot send {piece.name}")
+                yield from self._write_piece(file, index)
+        except OSError as error:
+            return error
+
+    def _write_piece(self, file, index):
+        agent = self.members[file.pieces[index].address]
+        yield from agent.wait_for_disk(WRITE_TIMEOUT_SECONDS)
+        agent.disk.write_file(file.pieces[index].name, get_piece_size(file, index))
+
+    def _publish_head(self, head):
+        self._coordinator.proposed_head = head
+        self._cluster.reach_fault_point("publication")
+        yield from self._put_records(head=head)
+        self.head, self.pending_head = head, None
+
+    def _put_records(self, **records):
+        self.store_call_time = self._loop.now
+        if not (yield self._cluster.store.start_transaction(self._record, **records)):
+            raise PeerError("the generation is fenced")
+        self.store_call_time = None
+
+    def _list_files(self):
+        return [self._manifest_file, *(segment.file for segment in self._manifest.segments)]
+
+    def _confirm_head(self, replies, is_first):
+        head, files, inventories = self.head, self._list_files(), dict(self._inventories)
+        stored_count = sum(replies[address] for address in self.members)
+        if stored_count <= self._degraded_files.policy.loss_count:
+            raise OSError("cannot write the head")
+        yield from self._put_records(reported_head=head)
+        self._cluster.reach_fault_point("report")
+        referenced = group_pieces(files)
+        names = {piece.name for file in files for piece in file.pieces}
+        self._corrupt_names &= names
+        degraded = list(filter(self._degraded_files.is_degraded, files))
+        allows_deletion = not any(piece.is_missing for file in degraded for piece in file.pieces)
+
+        def send_view(agent):
+            obsolete = inventories[agent.address].files.keys() - names if is_first else set()
+            own_names = referenced[agent.address].keys()
+            return agent.handle_view(self._record[0], head, own_names, allows_deletion, obsolete)
+
+        yield from self._call_agents(send_view)
+        self.confirmed_head, self.is_redundant = head, not degraded
+        self._coordinator.request_pass()
+
+    def _call_agents(self, handler):
+        """Return the replies by address. A spare that fails is omitted from then on."""
+        calls, replies = {}, {}
+        for address in self._inventories:
+            timeout = WRITE_TIMEOUT_SECONDS if address in self.members else SPARE_TIMEOUT_SECONDS
+            calls[address] = self._cluster.network.start_call(address, handler, timeout)
+        for address, call in calls.items():
+            if not isinstance(reply := (yield call), PeerError):
+                replies[address] = reply
+            elif address in self.members:
+                raise reply
+            else:
+                del self._inventories[address]
+        yield from self._coordinator.agent.wait_for_recovery("pause")
+        return replies

@@ -1,0 +1,172 @@
+"""Checks the promises against the true contents of the disks. It imports nothing of the product."""
+
+import functools
+import itertools
+import math
+from typing import NamedTuple
+
+# A coordinator may count a lost disk for the host timeout.
+DETECTION_SECONDS = 4
+# For an election or a hedge, and the requests before the first copy.
+REACTION_SECONDS = 7
+
+
+class Violation(AssertionError):
+    def __init__(self, promise, message):
+        super().__init__(f"{promise}: {message}")
+        self.promise = promise
+
+
+class PromiseExceeded(Exception):
+    """The faults exceed what the product promises to survive, which ends the schedule."""
+
+
+class Commit(NamedTuple):
+    parent: object  # A head, or None.
+    files: list
+    member_disks: list
+
+
+def is_file_readable(file, disks, corruption_time=math.inf):
+    """A piece that became corrupt at `corruption_time` or later counts as intact."""
+    stripe_count = 0
+    for index, piece in enumerate(file.pieces):
+        name = piece.name
+        for disk in disks:
+            if name in disk.files and disk.corruption_times.get(name, math.inf) >= corruption_time:
+                stripe_count += 1
+                if index == 0 or stripe_count >= file.data_stripe_count:
+                    return True
+                break
+    return False
+
+
+def count_promised_losses(member_count):
+    return min(member_count - 1, max(2, math.ceil(member_count / 3)))
+
+
+@functools.lru_cache(2**16)
+def find_fatal_mask(stripe_count, piece_masks, loss_count, rack_masks):
+    """Try every loss. Each bit of a mask is one disk."""
+    holders = functools.reduce(int.__or__, piece_masks)
+    bits = [1 << index for index in range(holders.bit_length()) if holders >> index & 1]
+    for loss in (*rack_masks, *map(sum, itertools.combinations(bits, min(loss_count, len(bits))))):
+        remaining_count = sum(1 for mask in piece_masks if mask & ~loss)
+        if not piece_masks[0] & ~loss and remaining_count < max(1, stripe_count):
+            return loss
+    return None
+
+
+class Oracle:
+    def __init__(self, loop):
+        self._loop = loop
+        self.disks, self.commits = [], {}
+        self.other_run_files = {}  # By disk.
+        self.stored_head = self.reported_head = None
+        self.has_deletion = self.has_loss = False
+        self.first_signal_time, self.report_time = math.inf, 0.0
+        self._loss_count = self._generation_loss_count = 0
+        self._omitted_disks = []
+
+    def is_readable(self, head, disks, corruption_time=math.inf):
+        return all(is_file_readable(f, disks, corruption_time) for f in self.commits[head].files)
+
+    def is_restorable(self, disks, corruption_time=math.inf):
+        return self.is_readable(self.stored_head, disks, corruption_time)
+
+    def list_existing_disks(self):
+        return [disk for disk in self.disks if disk.loss_time == math.inf]
+
+    def continues_report(self, head):
+        while head != self.reported_head and head in self.commits:
+            head = self.commits[head].parent
+        return head == self.reported_head
+
+    def check_event(self):
+        """Only a deletion or a loss can make a commit less readable."""
+        for disk, files in self.other_run_files.items():
+            if disk.files != files:
+                raise Violation("other_run", f"the disk of {disk.address} has changed")
+        if self.has_deletion and self.reported_head:
+            loss_count = min(self._loss_count, self._generation_loss_count)
+            self._check_tolerance("deletion", self.stored_head, loss_count, ())
+        if self.has_loss and not self.is_restorable(self.list_existing_disks()):
+            raise PromiseExceeded("too many losses")
+        self.has_deletion = self.has_loss = False
+
+    def record_stored_head(self, head):
+        if not self.continues_report(head):
+            raise Violation("order", f"stored step {head.step} does not continue the reported one")
+        self.stored_head, self.has_loss = head, True
+
+    def check_selection(self, head, known_heads, member_count):
+        """A generation restores `head`. `known_heads` are those of etcd and the connected disks."""
+        if head and head not in self.commits and any(each in self.commits for each in known_heads):
+            raise Violation("other_run", f"the job continues step {head.step} of another run")
+        if not self.continues_report(head):
+            if not any(map(self.continues_report, known_heads)):
+                raise PromiseExceeded("no record of the commit")
+            raise Violation("order", f"the job restores step {head.step if head else 0}")
+        self.stored_head, self.has_loss = head, head is not None
+        self._loss_count = min(self._loss_count, self._generation_loss_count)
+        self._generation_loss_count = count_promised_losses(member_count)
+
+    def check_report(self, head):
+        if head == self.reported_head:
+            return
+        if not self.continues_report(head):
+            raise Violation("order", f"step {head.step} follows {self.reported_head.step}")
+        self.reported_head, self.report_time = head, self._loop.now
+        members = self.commits[head].member_disks
+        self._loss_count = count_promised_losses(len(members))
+        self._omitted_disks = [d for d in self.disks if d.loss_time < math.inf and d not in members]
+        racks = sorted({disk.rack for disk in members if disk.rack})
+        groups = ([disk for disk in members if disk.rack == rack] for rack in racks)
+        # A rack is protected if that takes at most 3 bytes on the link per byte of a file.
+        groups = [each for each in groups if len(members) - 1 <= 3 * (len(members) - len(each))]
+        masks = tuple(sum(1 << self.disks.index(disk) for disk in each) for each in groups)
+        self._check_tolerance("tolerance", head, self._loss_count, masks)
+
+    def _check_tolerance(self, promise, head, loss_count, rack_masks):
+        """A later loss, or a corrupt piece, is one of those promised, so it counts as present."""
+        masks = {}
+        for index, disk in enumerate(self.disks):
+            for name in () if disk in self._omitted_disks else disk.files:
+                masks[name] = masks.get(name, 0) | 1 << index
+        for file in self.commits[head].files:
+            pieces = tuple([masks.get(piece.name, 0) for piece in file.pieces])
+            loss = find_fatal_mask(file.data_stripe_count, pieces, loss_count, rack_masks)
+            if loss is not None:
+                lost = [disk.address for index, disk in enumerate(self.disks) if loss >> index & 1]
+                raise Violation(promise, f"step {head.step} loses {file.name} with {lost}")
+
+    def check_publication(self, head, connected_disks, leaving_disks):
+        remaining = [disk for disk in self.disks if disk not in leaving_disks]
+        connected = [disk for disk in connected_disks if disk not in leaving_disks]
+        is_protected = leaving_disks and self.is_restorable(connected)
+        if is_protected and not self.is_readable(head, remaining, -math.inf):
+            raise Violation("publication", f"step {head.step} needs the leaving hosts")
+
+    def check_release(self, disks):
+        """Recent losses, and corruption that may follow the checksums, cannot be known yet."""
+        if any(disk in self.other_run_files for disk in disks):
+            raise Violation("release", "a released host has the only pieces of another run")
+        min_time = self._loop.now - DETECTION_SECONDS
+        present = [d for d in self.disks if d.loss_time > min_time and not d.is_released]
+        remaining = [disk for disk in present if disk not in disks]
+        if self.is_restorable(present) and not self.is_restorable(
+            remaining, self.first_signal_time
+        ):
+            addresses = [disk.address for disk in disks]
+            raise Violation("release", f"step {self.stored_head.step} needs {addresses}")
+
+    def check_notice(self, disks, usable_seconds, bytes_per_second):
+        """The notice of `disks` may end now. Copies have been possible for `usable_seconds`."""
+        remaining = [disk for disk in self.list_existing_disks() if disk not in disks]
+        byte_count = sum(file.byte_count for file in self.commits[self.stored_head].files)
+        is_sufficient = usable_seconds > REACTION_SECONDS + 2 * byte_count / bytes_per_second
+        if is_sufficient and not self.is_restorable(remaining, -math.inf):
+            message = (
+                f"step {self.stored_head.step} is unsafe after {usable_seconds:.0f} s of notice"
+            )
+            raise Violation("notice", message)
