@@ -4,6 +4,7 @@ import errno
 import itertools
 import math
 import random
+import threading
 
 import pytest
 
@@ -246,3 +247,24 @@ def test_first_commit_after_a_loss_is_redundant_with_leaving_members(degraded):
     degraded.signal_hosts(*SURVIVORS[1:])
     degraded.commit()
     check_repaired(degraded, SURVIVORS)
+
+
+def test_generation_counts_no_piece_that_a_pending_deletion_removes(tmp_path):
+    may_delete = threading.Event()
+
+    def block_deletion(name, path=None, **context):
+        if name == "commit.delete" and "host-2" in path.parts:
+            may_delete.wait()
+
+    with CheckpointCluster(tmp_path, build_job(((3000, 64),))) as cluster:
+        cluster.begin_generation(range(6))
+        cluster.train(fraction=1.0)
+        cluster.begin_generation(SURVIVORS, spares=[2])
+        with inject_faults(block_deletion):
+            try:
+                cluster.commit()  # Its copies replace the pieces of host 2.
+                cluster.begin_generation(range(6))
+            finally:
+                may_delete.set()
+        cluster.list_files()
+        check_two_host_tolerance(cluster, range(6))

@@ -214,7 +214,7 @@ class HostCheckpointer:
     def get_inventory(self) -> Inventory:
         sizes, head, read_error = {}, None, None
         try:
-            sizes = self._directory.list_files()
+            sizes = self.maintainer.list_kept_files()
             head = select_latest_head(read_heads(self._directory, sizes, self.job_tag))
         except OSError as error:
             read_error = f"{self.locations.address}: {error}"

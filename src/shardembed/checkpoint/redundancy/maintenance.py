@@ -10,7 +10,7 @@ from typing import Any
 
 from shardembed.checkpoint.files import STORE_ERRORS, ManagedFileStore, verify_file
 from shardembed.checkpoint.format.records import CommitHead
-from shardembed.checkpoint.redundancy.retention import delete_obsolete_files
+from shardembed.checkpoint.redundancy.retention import delete_obsolete_files, select_obsolete_files
 from shardembed.errors import AbortedError
 
 VERIFICATION_INTERVAL_SECONDS = 600
@@ -36,6 +36,7 @@ class FileMaintainer:
         self._shared_deleter = ThreadPoolExecutor(1, "commit-delete-shared")
         self._deletion_errors: dict[str, str] = {}  # The last one by location, to log it once.
         self._deletions: dict[str, Future[None]] = {}
+        self._local_deletions: dict[Future[None], tuple[Any, ...]] = {}  # With their arguments.
         self._retained_sequence = -1
         self._thread = threading.Thread(
             target=self._run_verification, name="commit-verify", daemon=True
@@ -117,9 +118,21 @@ class FileMaintainer:
                 if previous := self._deletions.get(store.location):
                     previous.cancel()
                 deleter = self._local_deleter if store is self._directory else self._shared_deleter
-                self._deletions[store.location] = deleter.submit(
-                    self._delete_files, store, head, referenced_files, candidates
-                )
+                arguments = head, referenced_files, candidates
+                task = deleter.submit(self._delete_files, store, *arguments)
+                self._deletions[store.location] = task
+                if store is self._directory:
+                    self._local_deletions[task] = arguments
+                    task.add_done_callback(self._local_deletions.pop)
+
+    def list_kept_files(self) -> dict[str, int]:
+        """Omit the files of unfinished deletions. Other copies of them would count as surplus."""
+        deletions = self._local_deletions.copy()  # One may end during the listing.
+        sizes = self._directory.list_files()
+        for arguments in (deletions | self._local_deletions).values():
+            for name in select_obsolete_files(sizes, *arguments):
+                del sizes[name]
+        return sizes
 
     def is_retaining(self, head: CommitHead) -> bool:
         return head.sequence <= self._retained_sequence

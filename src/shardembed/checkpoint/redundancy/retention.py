@@ -118,6 +118,21 @@ def list_interrupted_copies(
     return sorted(old_names and old_names & select_unfinished_copies(store.list_files()))
 
 
+def select_obsolete_files(
+    names: Iterable[str],
+    head: CommitHead,
+    referenced_files: Collection[str],
+    candidates: Collection[str] | None,
+) -> dict[str, FileName]:
+    head_name = get_head_name(head)
+    return {
+        name: parsed
+        for name, parsed in select_job_files(names, get_job_tag(head.job_id)).items()
+        if parsed.sequence <= head.sequence and name != head_name and name not in referenced_files
+        if candidates is None or name in candidates
+    }
+
+
 def delete_obsolete_files(
     store: ManagedFileStore,
     head: CommitHead,
@@ -141,11 +156,8 @@ def delete_obsolete_files(
     job_tag = get_job_tag(head.job_id)
     if (marker_name := get_move_marker_name(job_tag)) in names:
         obsolete_names.append(marker_name)
-    for name, parsed in select_job_files(names, job_tag).items():
-        is_referenced = name in referenced_files or name == get_head_name(head)
-        is_obsolete = not is_referenced and (candidates is None or name in candidates)
-        if pinned_sequence < parsed.sequence <= head.sequence and is_obsolete:
-            obsolete_names.append(name)
+    obsolete_files = select_obsolete_files(names, head, referenced_files, candidates)
+    obsolete_names += (n for n, each in obsolete_files.items() if each.sequence > pinned_sequence)
     if pinned_sequence < 0 and candidates is None:
         obsolete_names += list_interrupted_copies(store, names, head)
     delete_files(store, obsolete_names)
