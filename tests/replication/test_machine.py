@@ -3,6 +3,8 @@
 import copy
 import dataclasses
 
+import pytest
+
 from shardembed.checkpoint.assignment import group_pieces
 from shardembed.checkpoint.format.records import CommitHead, Inventory, Piece, StoredFile
 from shardembed.checkpoint.redundancy.piece_copier import CopyResult
@@ -39,7 +41,7 @@ class Machine:
     def __init__(self):
         self.state, self.now, self.cluster = ReplicationState(), 0.0, events.ClusterObserved()
         self.disks, self.heads = group_pieces([HEAD.manifest]), dict.fromkeys("abcd", HEAD)
-        self.running, self.commands = {}, []
+        self.running, self.commands, self.unreachable = {}, [], ""
 
     def apply(self, event):
         previous, expected = self.state, copy.deepcopy(self.state)
@@ -48,6 +50,8 @@ class Machine:
         self.commands += results
         for command in results:
             match command:
+                case commands.FetchInventory(request_id, address) if address in self.unreachable:
+                    self.apply(events.InventoryReceived(request_id, address, None, "no reply"))
                 case commands.FetchInventory(request_id, address):
                     self.apply(
                         events.InventoryReceived(request_id, address, self.list_disk(address))
@@ -193,3 +197,35 @@ def test_agent_without_a_coordinator_copies_the_next_commit_too_and_removes_no_h
     assert not (attempt.is_running or attempt.error_message)
     assert not is_host_removable(machine.state, "a")
     assert not machine.list_commands(commands.FenceGeneration)
+
+
+def test_receiver_without_copies_repeats_the_overdue_ones_of_another():
+    machine = Machine()
+    machine.observe_cluster("abcd", "ef", transfer_seconds=1)
+    assert machine.running["e"].request.copies and not machine.running["f"].request.copies
+    machine.finish_request("f")
+    for machine.now in (2, 4):
+        assert "f" not in machine.running
+        machine.observe_cluster("abcd", "ef")
+    machine.finish_request("f")
+    assert machine.state.is_restorable
+
+
+@pytest.mark.parametrize("failed_call", ["inventory", "copy"])
+def test_repair_of_a_commit_continues_after_a_failed_call(failed_call):
+    machine = Machine()
+    file = StoredFile(1000, 0, 1, tuple(Piece(f"{HEAD.manifest.name}.{a}", a) for a in "abc"))
+    for address, sizes in group_pieces([file]).items():
+        machine.disks[address] |= sizes
+    generation = events.GenerationStatus(1, frozenset("abd"), is_redundant=False)
+    machine.observe_cluster("", "abd", generation=generation)
+    machine.unreachable = "d" if failed_call == "inventory" else ""
+    machine.apply(events.RepairRequested(1, HEAD, (file,), tuple("abd")))
+    if failed_call == "copy":
+        request_id = machine.running.pop("d").request_id
+        machine.apply(events.CopyFinished(request_id, "d", CopyResult(error_message="no reply")))
+    machine.unreachable, machine.now = "", 1
+    machine.observe_cluster("", "abd")
+    machine.finish_requests()
+    (repair,) = machine.list_commands(commands.CompleteRepair)
+    assert group_pieces(repair.files).keys() == set("abd")

@@ -50,6 +50,8 @@ from collections.abc import Iterable
 
 from shardembed.replication.commands import Command, CompleteRepair
 from shardembed.replication.commit_point import (
+    MAX_FAILURE_COUNT,
+    RETRY_SECONDS,
     needs_protection,
     protect_commits,
     publish_pending_head,
@@ -210,7 +212,13 @@ def advance_commit_repair(state: ReplicationState, repair: RepairRequested, now:
     ):
         return False
     goal = Goal("repaired", repair.head, addresses, repair=repair)
-    if advance_goal(state, goal, now) is None:
+    records = [state.records[address] for address in addresses]
+    has_inventories = all(record.inventory for record in records)
+    if has_inventories and advance_goal(state, goal, now) is None:
+        return False
+    has_error = any(record.receiver_error or record.source_error for record in records)
+    if not has_inventories or (has_error and state.failure_count + 1 < MAX_FAILURE_COUNT):
+        state.retry_time = min(state.retry_time, now + RETRY_SECONDS)
         return False
     state.repair = None
     files = PieceLocations(state, goal).locate_files(repair.files)

@@ -40,6 +40,8 @@ from shardembed.replication.state import (
 
 # Each round that repeats overdue copies takes bandwidth of the sources from the earlier ones.
 MAX_RUNNING_ROUND_COUNT = 3
+# Of the largest request of a round. The duration of a smaller one may be only latency.
+MIN_MEASURED_FRACTION = 0.1
 
 
 def collect_inventories(
@@ -121,8 +123,10 @@ def start_round(state: ReplicationState, goal: Goal, plan: CopyPlan, now: float)
     for address, record in state.records.items():
         if record.running and record.running.goal != goal:
             stop_request(state, address)
-    byte_count = sum(copy.size for request in plan.requests.values() for copy in request.copies)
-    state.copy_round = CopyRound(goal, now, frozenset(list_inventories(state)), byte_count)
+    sizes = {a: sum(copy.size for copy in request.copies) for a, request in plan.requests.items()}
+    min_size = MIN_MEASURED_FRACTION * max(sizes.values())
+    addresses = frozenset(address for address, size in sizes.items() if size >= min_size)
+    state.copy_round = CopyRound(goal, now, addresses, sum(sizes.values()))
 
 
 def stop_request(state: ReplicationState, address: str) -> None:
@@ -159,14 +163,14 @@ def expire_requests(state: ReplicationState, now: float) -> bool:
 
 
 def can_hedge(state: ReplicationState, copy_round: CopyRound) -> bool:
-    """Return whether a host that has joined since `copy_round` began can repeat its copies."""
+    """Return whether an idle host, whose rate `copy_round` does not show, can repeat it."""
     hosts = state.cluster.hosts_by_address
     records = {a: record for a, record in state.records.items() if a in hosts}
     start_times = {each.running.start_time for each in records.values() if each.running}
     return len(start_times) < MAX_RUNNING_ROUND_COUNT and any(
         record.inventory and not (record.running or record.receiver_error)
         for address, record in records.items()
-        if address not in copy_round.known_addresses
+        if address not in copy_round.measured_addresses
         if not (hosts[address].is_leaving or hosts[address].is_disk_blocked)
     )
 

@@ -51,7 +51,7 @@ class CopyRound(NamedTuple):
 
     goal: Goal
     start_time: float
-    known_addresses: frozenset[str]  # The hosts that were connected at `start_time`.
+    measured_addresses: frozenset[str]  # The receivers whose copies suffice to show their rate.
     total_bytes: int
     finished_bytes: int = 0
     finished_seconds: float = 0.0
