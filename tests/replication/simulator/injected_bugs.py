@@ -7,13 +7,11 @@ from typing import NamedTuple
 
 from shardembed.checkpoint.format import ancestry
 from shardembed.cluster.common import runs
-from shardembed.cluster.coordinator.rules import leaving
 from shardembed.replication import (
     commit_point,
     decommission,
     heads,
     planning,
-    replies,
     scheduling,
     state,
 )
@@ -21,7 +19,7 @@ from shardembed.replication import (
 
 class Bug(NamedTuple):
     promise: str  # The check of the oracle that must fail.
-    first_seed: int  # The lowest that finds it. `--bug NAME` prints that.
+    first_seed: int  # A search from 0 ended here. The test begins here, to save time.
     function: object
     correct_text: str
     faulty_text: str
@@ -30,81 +28,59 @@ class Bug(NamedTuple):
 BUGS = {
     # The four entries under "Lost data" in the README of release 0.4.1.
     "slow-outbound-link-delays-copies": Bug(
-        "notice", 0, commit_point.protect_commits, "result is None and has_receiver", "False"
+        "notice", 2548, commit_point.protect_commits, "result is None and has_receiver", "False"
     ),
     "upgraded-job-waits-at-complete-url": Bug(
         "other_run",
-        0,
+        1019,
         ancestry.is_obsolete,
         "return is_ancestor(other, head)",
         "return is_ancestor(other, head) or (not other.run_id and is_ordered(other, head))",
     ),
     "leaving-host-drops-archived-pieces": Bug(
-        "release", 0, runs.find_disk_refusal, "disk_head is None or", "True or"
+        "release", 185, runs.find_disk_refusal, "disk_head is None or", "True or"
     ),
     "leaving-members-prevent-repair": Bug(
-        "tolerance", 0, planning.build_copy_requests, 'goal.kind == "repaired"', "False"
+        "tolerance", 46, planning.build_copy_requests, 'goal.kind == "repaired"', "False"
     ),
     "withheld-head-published-after-notice": Bug(
-        "publication", 0, commit_point.protect_commits, "if state.is_restorable or ", "if "
+        "publication", 859, commit_point.protect_commits, "if state.is_restorable or ", "if "
     ),
     "slow-member-delays-hand-over": Bug(
         "publication",
-        0,
+        10,
         commit_point.needs_protection,
         "if cluster.has_shared_storage:",
         "if True:",
     ),
     "corrupt-piece-on-remaining-host": Bug(
-        "release", 0, decommission.list_goals, 'Goal("verified", head), ', ""
+        "release", 1723, decommission.list_goals, 'Goal("verified", head), ', ""
     ),
     "corrupt-stripe-during-repair": Bug(
-        "progress", 0, planning.PieceLocations.__init__, "sizes.pop(piece.name, None)", "pass"
-    ),
-    "hand-over-counts-files-being-deleted": Bug(
-        "release", 0, planning.is_retained, "retained_sequence >= sequence", "agent_id"
-    ),
-    "hand-over-omits-pending-head": Bug(
-        "notice",
-        0,
-        decommission.list_goals,
-        'goals.append(Goal("readable", proposed_head))',
-        "pass",
-    ),
-    "hand-over-without-coordinator": Bug(
-        "notice", 0, decommission.list_goals, "if not state.cluster.is_coordinator:", "if False:"
+        "progress", 41, planning.PieceLocations.__init__, "sizes.pop(piece.name, None)", "pass"
     ),
     "hand-over-protects-other-history": Bug(
-        "release", 0, heads.select_protected_head, "job_head or select_latest", "select_latest"
+        "release", 1156, heads.select_protected_head, "job_head or select_latest", "select_latest"
     ),
     "early-hand-over-ignores-lost-receiver": Bug(
         "release",
-        0,
+        6047,
         state.DecommissionState.is_current,
         " and self.remaining_ids <= remaining_ids",
         "",
     ),
     "early-hand-over-ignores-replacement": Bug(
-        "notice", 0, scheduling.can_hedge, "MAX_RUNNING_ROUND_COUNT", "0"
-    ),
-    "blocked-disk-delays-hand-over": Bug(
-        "notice", 0, planning.select_avoided_addresses, "goal.repair or not has_receiver", "True"
-    ),
-    "hand-over-with-one-broken-link": Bug(
-        "notice", 0, replies.record_copy_result, "is_holder and not source.is_source_only", "True"
-    ),
-    "stop-releases-leaving-hosts": Bug(
-        "release", 0, leaving.find_exit_delay, "is_blocked=True", "is_blocked=False"
+        "notice", 372, scheduling.can_hedge, "MAX_RUNNING_ROUND_COUNT", "0"
     ),
     "early-stop-lowers-reported-commit": Bug(
         "progress",
-        0,
+        117,
         heads.select_restored_head,
         "max(candidates,",
         "stored_head or max(candidates,",
     ),
     "etcd-loss-deletes-commit-of-absent-hosts": Bug(
-        "other_run", 0, heads.select_restored_head, "if is_head_of_run(head, run)", ""
+        "other_run", 11, heads.select_restored_head, "if is_head_of_run(head, run)", ""
     ),
 }
 

@@ -5,8 +5,9 @@ from typing import NamedTuple
 
 from tests.replication.simulator.cluster import Cluster
 from tests.replication.simulator.faults import FaultInjector
+from tests.replication.simulator.injected_bugs import inject_bug
 from tests.replication.simulator.oracle import PromiseExceeded, Violation
-from tests.replication.simulator.schedules import shrink_schedule
+from tests.replication.simulator.schedules import generate_schedule, shrink_schedule
 
 # After the last fault: until the operator resumes a job that etcd has lost, and until a commit.
 RESUME_SECONDS, PROGRESS_SECONDS = 150, 300
@@ -79,3 +80,13 @@ def minimize_failure(schedule):
 def describe_failure(schedule):
     minimal = minimize_failure(schedule)
     return f"{run_schedule(minimal).error_message}\n  {minimal!r}"
+
+
+def find_bug(bug, seeds):
+    """Return the first schedule that violates `bug.promise` with `bug`, and passes without it."""
+    for schedule in map(generate_schedule, seeds):
+        with inject_bug(bug):
+            outcome = run_schedule(schedule).outcome
+        if outcome == bug.promise and run_schedule(schedule).error_message is None:
+            return schedule
+    return None

@@ -1,0 +1,46 @@
+"""The product passes fixed schedules, and fails others with each reintroduced bug."""
+
+import pytest
+
+from tests.replication.simulator.injected_bugs import BUGS, inject_bug
+from tests.replication.simulator.schedules import Fault, Schedule, generate_schedule
+from tests.replication.simulator.simulation import (
+    describe_failure,
+    find_bug,
+    minimize_failure,
+    run_schedule,
+)
+
+BATCH_SIZE = 300
+
+
+@pytest.mark.parametrize("first_seed", range(0, 5 * BATCH_SIZE, BATCH_SIZE))
+def test_schedules_violate_no_promise(first_seed):
+    recovered_count = 0
+    for schedule in map(generate_schedule, range(first_seed, first_seed + BATCH_SIZE)):
+        result = run_schedule(schedule)
+        assert result.error_message is None, describe_failure(schedule)
+        recovered_count += result.outcome == "recovered"
+    assert recovered_count > 0.9 * BATCH_SIZE
+
+
+@pytest.mark.parametrize("name", BUGS)
+def test_reintroduced_bug_is_found_and_minimized(name):
+    bug = BUGS[name]
+    schedule = find_bug(bug, range(bug.first_seed, bug.first_seed + 20_000))
+    assert schedule
+    with inject_bug(bug):
+        minimal = minimize_failure(schedule)
+        assert run_schedule(minimal).outcome == bug.promise
+        for index in range(len(minimal.faults)):
+            faults = minimal.faults[:index] + minimal.faults[index + 1 :]
+            assert run_schedule(minimal._replace(faults=faults)).outcome != bug.promise
+    assert minimal.faults and run_schedule(minimal).error_message is None
+
+
+def test_printed_schedule_replays_the_same_trace():
+    for schedule in map(generate_schedule, range(20)):
+        copy = eval(repr(schedule), {"Schedule": Schedule, "Fault": Fault})
+        trace, replayed_trace = [], []
+        assert run_schedule(schedule, trace) == run_schedule(copy, replayed_trace)
+        assert trace and repr(trace) == repr(replayed_trace)
