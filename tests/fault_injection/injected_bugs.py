@@ -3,6 +3,7 @@
 import functools
 import os
 import sys
+from types import SimpleNamespace
 
 import psutil
 
@@ -67,6 +68,10 @@ def resume_from_prefetch_position():
             *rest,
             **options,
         )
+        if collector := loader.collector:  # It would detect the shift, and fail the generation.
+            loader.collector = SimpleNamespace(
+                add_step=lambda step, counts: collector.add_step(step - loader.step_offset, counts)
+            )
 
     def shift_step(method):
         @functools.wraps(method)

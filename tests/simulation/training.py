@@ -144,6 +144,8 @@ class SimulatedTrainer:
         all_flags = steps.flags[mesh.generation_number, : mesh.host_count]
         while True:
             step, start_time = progress.step, time.monotonic()
+            if self._input_counts:
+                self._input_counts.add_step(step, [])
             mesh.aborted.wait(steps.step_seconds / 2)
             for index, local in self._shards:
                 self._hooks.prepare_update(build_row_keys(index, np.arange(len(local.weights))))
@@ -188,8 +190,8 @@ class SimulatedTrainer:
 
     prepare_engine = start_engine
 
-    def start_loader(self, listing, progress, skipped_samples):
-        pass
+    def start_loader(self, listing, progress, skipped_samples, input_counts):
+        self._input_counts = input_counts
 
     def verify_replicas(self, step):
         pass
