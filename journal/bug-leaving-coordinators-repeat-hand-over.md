@@ -1,5 +1,7 @@
 # Leaving coordinators repeated the hand-over every 4 s
 
+**Fixed** by the [replication state machine](replication.md). The text below describes 0.4.1.
+
 **Found by** independent model-run tests of the core and of the cluster.
 
 **Symptom.** The only receiver had `--workers 0`, and a member was cut off. The hand-over succeeded six times in 30 s,

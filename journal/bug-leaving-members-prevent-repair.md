@@ -1,4 +1,6 @@
-# Leaving members prevent the repair in their last commit (open)
+# Leaving members prevent the repair in their last commit
+
+**Fixed** by the [replication state machine](replication.md). The text below describes 0.4.1.
 
 **Found by** the checker of an independent model-run test under faults, in three of eight jobs at `685108a`. The code of 0.4.0 has the same refusal.
 

@@ -1,4 +1,6 @@
-# The last commit of the only receiver delays its copies (open)
+# The last commit of the only receiver delays its copies
+
+**Fixed** by the [replication state machine](replication.md). The text below describes 0.4.1.
 
 **Found by** an independent model-run test of the control plane.
 

@@ -28,6 +28,8 @@ itself. So a leaving host stays for the repair only if that is predicted to be q
 
 ## Order
 
+This order lost models under a short notice, and the [replication state machine](replication.md) has reversed it.
+
 The commit comes first, then the copies. Copying the previous commit first would protect the model a few
 seconds sooner, but the last commit replaces most of those files, and would itself be unprotected until it
 was copied too. If the metadata store does not answer, that order is reversed: the generation ends, and both

@@ -48,6 +48,12 @@ Real agents and etcd in network namespaces, on 5 cores of a shared machine, one 
 | Case | 0.4.1 | State machine |
 |---|---|---|
 | 5 of 10 hosts leave, 0.31 GB per host, 100 Mbit/s | The model is lost | Resumes from the reported step, 36 s after the signal |
+| 3 of 4 hosts leave, and the fourth sends 5 Mbit/s and receives 100; a reported commit of 53 MB | The model is lost | Resumes from the reported step, 37 s after the signal |
+
+Planning blocks the control loop. With half of the hosts leaving, 5 files of 24 pieces per host and simulated replies,
+a whole decommission took 0.09 s of CPU time for 24 hosts. For 1,008 it took 10 s, and at most 3.5 s in one pass, during
+which heartbeats get the previous response. A pass without leaving hosts took 0.08 and 6 ms. Each plan indexes all
+pieces again; keeping that index between passes was not tried.
 
 ## Wrong guesses
 
