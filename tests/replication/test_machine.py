@@ -3,11 +3,13 @@
 import copy
 import dataclasses
 
+import msgspec
 import pytest
 
 from shardembed.checkpoint.assignment import group_pieces
 from shardembed.checkpoint.format.records import CommitHead, Inventory, Piece, StoredFile
 from shardembed.checkpoint.redundancy.piece_copier import CopyResult
+from shardembed.config.run_record import RunRecord
 from shardembed.replication import commands, events
 from shardembed.replication.decommission import is_host_removable
 from shardembed.replication.machine import apply_event
@@ -71,6 +73,7 @@ class Machine:
             head=self.heads.get(address),
             files=dict(self.disks[address]),
             corrupt_files=frozenset(),
+            run=RunRecord(run_id="run") if address in "abcd" else None,
         )
 
     def observe_cluster(self, leaving, remaining, **fields):
@@ -229,3 +232,39 @@ def test_repair_of_a_commit_continues_after_a_failed_call(failed_call):
     machine.finish_requests()
     (repair,) = machine.list_commands(commands.CompleteRepair)
     assert group_pieces(repair.files).keys() == set("abd")
+
+
+def test_pending_head_is_withheld_if_only_the_replies_of_the_receiver_are_lost():
+    machine = Machine()
+    machine.disks["d"] |= machine.disks["a"]
+    for machine.now in range(5):
+        machine.observe_cluster("abc", "d", generation=machine.write_next_commit())
+        while request := machine.running.pop("d", None):
+            result = CopyResult(error_message="no reply")
+            machine.apply(events.CopyFinished(request.request_id, "d", result))
+    assert machine.state.pending_error and not machine.list_commands(commands.PublishHead)
+
+
+def test_run_of_the_agents_is_protected_if_etcd_is_empty_and_a_longer_run_is_leaving():
+    machine = Machine()
+    machine.heads["x"] = msgspec.structs.replace(
+        build_head(50), run_id="other", ancestry=(("other", 50),)
+    )
+    hosts = tuple(events.HostStatus(a, a, a != "e") for a in "abcdex")
+    machine.apply(events.ClusterObserved(hosts))
+    machine.finish_requests()
+    assert machine.heads["e"] == HEAD and HEAD.manifest.name in machine.disks["e"]
+
+
+def test_receiver_that_has_failed_is_tried_again_when_the_disk_of_another_blocks():
+    machine = Machine()
+    machine.observe_cluster("abcd", "ef")
+    request_id = machine.running.pop("e").request_id
+    machine.apply(events.CopyFinished(request_id, "e", CopyResult(error_message="ENOSPC")))
+    machine.finish_request("f")
+    machine.finish_request("e")
+    assert machine.running["f"].request.copies
+    hosts = (*machine.cluster.hosts[:-1], events.HostStatus("f", "f", is_disk_blocked=True))
+    machine.apply(dataclasses.replace(machine.cluster, hosts=hosts))
+    machine.finish_request("e")
+    assert machine.state.is_restorable

@@ -2,7 +2,6 @@
 
 from shardembed.replication.commands import PublishHead
 from shardembed.replication.decommission import is_host_removable
-from shardembed.replication.planning import list_inventories
 from shardembed.replication.scheduling import advance_goal, collect_inventories, describe_errors
 from shardembed.replication.state import Goal, ReplicationState
 
@@ -70,8 +69,8 @@ def protect_commits(state: ReplicationState, now: float) -> bool:
     if cluster.remaining_ids and state.failure_count + 1 < MAX_FAILURE_COUNT:
         state.retry_time = min(state.retry_time, now + RETRY_SECONDS)
         return False
-    addresses = {host.address for host in cluster.hosts if not host.is_leaving}
-    if state.is_restorable or addresses - list_inventories(state).keys():
+    records = [state.records[host.address] for host in cluster.hosts if not host.is_leaving]
+    if state.is_restorable or any(each.is_source_only or not each.inventory for each in records):
         state.pending_error = describe_errors(state, goal) if pending_head else None
     elif generation and generation.member_ids <= cluster.leaving_ids | cluster.remaining_ids:
         publish_pending_head(state)

@@ -149,7 +149,8 @@ def record_cluster(state: ReplicationState, cluster: ClusterObserved) -> None:
         elif record and address not in previous.hosts_by_address:
             reset_record(record)
             discard_manifest_errors(state)
-    if state.failure_count:
+    # A receiver that has failed may have recovered, and can then replace one whose disk blocks.
+    if state.failure_count or any(h.is_disk_blocked for h in {*cluster.hosts} - {*previous.hosts}):
         reset_findings(state)
 
 

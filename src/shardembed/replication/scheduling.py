@@ -6,7 +6,7 @@ pieces, so a goal of lower priority continues later from where it was interrupte
 
 from collections.abc import Collection
 
-from shardembed.checkpoint.format.ancestry import is_conflicting, select_latest_head
+from shardembed.checkpoint.format.ancestry import is_conflicting, is_head_of_run, select_latest_head
 from shardembed.checkpoint.format.records import (
     SHARED_ADDRESS,
     StoredFile,
@@ -62,7 +62,12 @@ def collect_inventories(
         inventories = list_inventories(state)
         stored_heads = [state.cluster.head, state.fence.stored_head if state.fence else None]
         leaving = (inventories.get(h.address) for h in state.cluster.hosts if h.is_leaving)
-        job_head = select_latest_head(stored_heads)
+        run_heads = (
+            each.head
+            for each in inventories.values()
+            if each.head and each.run and is_head_of_run(each.head, each.run)
+        )
+        job_head = select_latest_head(stored_heads) or select_latest_head(run_heads)
         job_head = job_head or select_latest_head(each.head for each in leaving if each)
         steps = collect_reported_steps(inventories.values(), None)
         state.head = select_protected_head(job_head, steps)
