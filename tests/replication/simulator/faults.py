@@ -108,7 +108,9 @@ class FaultInjector:
     def _check_notices(self):
         yield REACTION_SECONDS
         while disks := [agent.disk for agent in self._cluster.leaving_agents]:
-            self._cluster.oracle.check_notice(disks, *self._measure_notice())
+            oracle, store = self._cluster.oracle, self._cluster.store
+            heads = [oracle.stored_head, store.proposed_heads.get(store.state.generation)]
+            oracle.check_notice(list(filter(None, heads)), disks, *self._measure_notice())
             yield POLL_SECONDS
 
     def _measure_notice(self):
@@ -238,12 +240,16 @@ class FaultInjector:
         self.crash_hosts(self._select_agents([COORDINATOR]), POLL_SECONDS)
 
     def empty_store(self, agents, seconds):
-        self._cluster.store.state = self._cluster.store.backups[0]
-        self._cluster.end_term()
+        self._restore_backup(self._cluster.store.backups[0])
 
     def restore_store(self, agents, seconds):
-        store = self._cluster.store
-        store.state = self._cluster.generator.choice([each for each in store.backups if each.head])
+        backups = [each for each in self._cluster.store.backups if each.head]
+        self._restore_backup(self._cluster.generator.choice(backups))
+
+    def _restore_backup(self, backup):
+        self._cluster.store.state, oracle = backup, self._cluster.oracle
+        if oracle.stored_head != backup.head:  # An unreported head may be lost with the store.
+            oracle.stored_head = oracle.reported_head
         self._cluster.end_term()
 
     def stop_job(self, agents, seconds):

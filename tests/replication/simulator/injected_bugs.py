@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from shardembed.checkpoint.format import ancestry
 from shardembed.cluster.common import runs
+from shardembed.cluster.coordinator.rules import leaving
 from shardembed.replication import (
     commit_point,
     decommission,
@@ -19,7 +20,7 @@ from shardembed.replication import (
 
 class Bug(NamedTuple):
     promise: str  # The check of the oracle that must fail.
-    first_seed: int  # A search from 0 ended here. The test begins here, to save time.
+    first_seed: int  # A search has found it with this one, so the test begins here.
     function: object
     correct_text: str
     faulty_text: str
@@ -81,6 +82,19 @@ BUGS = {
     ),
     "etcd-loss-deletes-commit-of-absent-hosts": Bug(
         "other_run", 11, heads.select_restored_head, "if is_head_of_run(head, run)", ""
+    ),
+    "hand-over-without-coordinator": Bug(
+        "notice", 314, decommission.list_goals, "if not state.cluster.is_coordinator:", "if False:"
+    ),
+    "hand-over-omits-pending-head": Bug(
+        "notice",
+        7538,
+        decommission.list_goals,
+        'goals.append(Goal("readable", proposed_head))',
+        "pass",
+    ),
+    "stop-releases-leaving-hosts": Bug(
+        "release", 37670, leaving.find_exit_delay, "is_blocked=True", "is_blocked=False"
     ),
 }
 

@@ -160,13 +160,13 @@ class Oracle:
             addresses = [disk.address for disk in disks]
             raise Violation("release", f"step {self.stored_head.step} needs {addresses}")
 
-    def check_notice(self, disks, usable_seconds, bytes_per_second):
-        """The notice of `disks` may end now. Copies have been possible for `usable_seconds`."""
-        remaining = [disk for disk in self.list_existing_disks() if disk not in disks]
-        byte_count = sum(file.byte_count for file in self.commits[self.stored_head].files)
-        is_sufficient = usable_seconds > REACTION_SECONDS + 2 * byte_count / bytes_per_second
-        if is_sufficient and not self.is_restorable(remaining, -math.inf):
-            message = (
-                f"step {self.stored_head.step} is unsafe after {usable_seconds:.0f} s of notice"
-            )
-            raise Violation("notice", message)
+    def check_notice(self, heads, disks, usable_seconds, bytes_per_second):
+        """The notice of `disks` may end now. `heads` are those that etcd has, or will apply."""
+        existing, seconds = self.list_existing_disks(), REACTION_SECONDS
+        remaining = [disk for disk in existing if disk not in disks]
+        for head in heads:
+            seconds += 2 * sum(f.byte_count for f in self.commits[head].files) / bytes_per_second
+            is_due = usable_seconds > seconds and self.is_readable(head, existing)
+            if is_due and not self.is_readable(head, remaining, -math.inf):
+                message = f"step {head.step} is unsafe after {usable_seconds:.0f} s of notice"
+                raise Violation("notice", message)

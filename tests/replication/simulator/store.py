@@ -12,6 +12,7 @@ class Store:
         self.state = JobState(None, None, None, None, {})
         self.backups = [self.state]
         self.stall_end_time = 0.0
+        self.proposed_heads = {}  # By generation, of the transactions that are not applied yet.
 
     @property
     def is_stalled(self):
@@ -40,7 +41,9 @@ class Store:
         """A stalled store applies it later, even if its sender has ended by then."""
 
         def apply_transaction():
+            self.proposed_heads[generation] = records.get("head")
             yield from self.wait_for_reply()
+            del self.proposed_heads[generation]
             if is_current := self.state.generation == generation:
                 self.put_records(**records)
             yield from self.wait_for_reply()
