@@ -36,8 +36,9 @@ def is_paused_in_stall(exclusions, blocked_seconds, now=0, policy=POLICY):
         ((0, 16, 14.5, 14), POLICY, False),
         ((0, 16, 3, 0), POLICY, False),
         ((0, 16, 14, 0, 0), POLICY, True),
-        ((0, 16, 16, 16, 0, 0, 0, 0), POLICY, False),  # The commit survives the loss of two hosts.
-        ((0, 16, 16, 16, 0, 0, 0, 0), URL_POLICY, True),
+        ((0, 16, 16, 16, 0, 0, 0, 0), POLICY, True),  # The commit survives 3 losses among 8 hosts.
+        ((0, 16, 16, 16, 16, 0, 0, 0), POLICY, False),
+        ((0, 16, 16, 16, 16, 0, 0, 0), URL_POLICY, True),
         ((0, 16, 16, 16), URL_POLICY, False),  # Most disks stall.
         ((0, 16), URL_POLICY, True),
     ],
