@@ -146,8 +146,8 @@ A warm start records it at its beginning. A cold start records it at its last st
 nightly jobs. That read has a timeout of 3 s, since an outage of the output must not delay the last commit, and the value from the
 beginning stays if it fails. A finished job that is given another output replaces nothing there: no record shows which is newer.
 
-Accepting any export before the recorded one, as after a rollback, was tried and removed: `shardembed export` moves an old
-result to the front of the log, so its order is not that of the jobs.
+With only that export accepted, the rollback of an unrelated model withheld a valid cold start. The order of the publication log
+cannot show which exports are older, since `shardembed export` moves an old result to its front. So the run also records their IDs.
 
 A pipeline may train a base model and a second stage in one output. The rerun of its base stage then trains nothing, and a changed
 second stage is refused for its files. Such a pipeline needs `rollback --to` the base model, or an output for each stage.

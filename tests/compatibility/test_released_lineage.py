@@ -127,9 +127,7 @@ def test_warm_start_of_a_commit_without_provenance_is_found_in_the_history(tmp_p
     index = ExportDirectory(tmp_path / "model").read_index()
     run_reference(job, tmp_path / "model")
     listing = list_dataset(job, "train")
-    inputs = RunInputs(
-        job, describe_arithmetic(job), index.dense_layout, listing, listing, 1, None, b""
-    )
+    inputs = RunInputs(job, describe_arithmetic(job), index.dense_layout, listing, listing, 1, None)
     for export_id, expected in ((index.export_id, [index.model_digest]), ("0" * 16, [])):
         provenance = resume_run(inputs, ResumedCommit(None, export_id, 0, None, is_copy=False))
         assert [ancestor.model_digest for ancestor in provenance.ancestors] == expected

@@ -61,6 +61,15 @@ def test_rollback_just_before_the_swap_withholds_the_descendant(nights, fault_ha
     assert len(list(nights.output_directory.glob("*.weights.safetensors"))) == 2
 
 
+@pytest.mark.parametrize("warm_start", [None, {"path": "base"}])
+def test_rollback_of_an_unrelated_model_does_not_withhold_a_run(nights, warm_start):
+    run_reference(load_job(nights.write_job(warm_start=None)), nights.directory / "base")
+    nights.run_night()
+    index = train_unpublished(nights, nights.write_job(warm_start=warm_start), "candidate")
+    restore_previous_export(nights.output_directory)
+    assert offer_result(nights, index).is_publishable
+
+
 @pytest.mark.parametrize("is_deleted", [False, True])
 def test_warm_start_must_be_readable_at_the_end(nights, is_deleted):
     nights.run_night()  # A rollback needs an earlier export.

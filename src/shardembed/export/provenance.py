@@ -40,6 +40,7 @@ class OutputRecord(Struct, frozen=True):
     url_hash: str
     location_id: str
     published_key: str | None  # The `result_key` of the export to replace. None if it had none.
+    earlier_export_ids: tuple[str, ...] = ()  # Those that a rollback can publish instead.
 
 
 class Provenance(Struct, frozen=True, omit_defaults=True):

@@ -144,7 +144,10 @@ def is_replaceable(provenance: Provenance, step: int, state: OutputState) -> boo
     if published.provenance and published.provenance.start_time == provenance.start_time:
         return published.progress.step <= step
     output = provenance.output
-    return output is not None and output.published_key == get_result_key(published)
+    return output is not None and (
+        output.published_key == get_result_key(published)
+        or published.export_id in output.earlier_export_ids
+    )
 
 
 def find_conflict(candidate: Candidate, url: str, state: OutputState) -> PublicationDecision | None:

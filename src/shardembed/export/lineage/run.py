@@ -1,6 +1,7 @@
 """The start, the resume and the last step of a run, for both `reference` and a cluster."""
 
 import contextlib
+import itertools
 from collections.abc import Callable, Iterable
 from typing import NamedTuple, TypeVar
 
@@ -91,9 +92,12 @@ def hash_url(url: str) -> str:
 def record_output(url: str, published: ExportIndex | None) -> OutputRecord:
     with translate_write_errors(url):
         location_id = create_location_id(ExportDirectory(url))
-    return OutputRecord(
-        hash_url(url), location_id, get_result_key(published) if published else None
-    )
+    if published is None:
+        return OutputRecord(hash_url(url), location_id, None)
+    exports = published.publication.exports if published.publication else ()
+    export_ids = (export.export_id for export in reversed(exports))
+    earlier_ids = tuple(itertools.takewhile(lambda each: each != published.export_id, export_ids))
+    return OutputRecord(hash_url(url), location_id, get_result_key(published), earlier_ids)
 
 
 def record_warm_start(job: Job, provenance: Provenance, index: ExportIndex) -> Provenance:
