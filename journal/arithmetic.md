@@ -11,26 +11,107 @@ and the rounding that makes it exact must cost no more accuracy than float32 its
 | Quantity | Rounding | Why its sum is exact |
 |---|---|---|
 | Embedding weights | To a fixed grid per table: half the float32 spacing at the initializer scale, 2^-31 by default | Shards pool at most 2^14 IDs ([longer bags](long-bags.md)) and a weight is below 2^39 grid units |
-| Gradient of one bag | To 24 signed bits (28 with elementwise Adagrad) relative to its largest element, then to one adaptive grid for all tables | The bound below |
-| Dense gradient or buffer change of one micro-batch | To an adaptive grid per tensor | The bound below |
+| Gradient of one bag | To 24 signed bits (28 with elementwise Adagrad) relative to its largest element | Expansions, below |
+| Dense gradient or buffer change of one micro-batch | None | The same |
 | Loss of one micro-batch | To 2^-20 | Exact below 2^33 per step. It is only reported |
 | Evaluation sums | To 2^-32, in two int64 parts | Integers |
 
-The bound is the largest contribution of one micro-batch times the number of micro-batches. A
-maximum is independent of order, and it is measured before rounding, so it does not depend on the
-exponent either. Every host makes the same decision, and one redo always suffices. The grid aims at
-a bound of 2^44 units. A step is redone above 2^51, and below 2^33, where precision would be lost.
-The exponent rises at once and falls by one per step, so that one quiet step does not make the next
-one overflow.
+Each gradient sum is `math.fsum` of its addends, so it needs no shared state and no step is redone.
+
+- `s = a + b` in float64 is exact if `s - a == b` and `s - b == a`. Otherwise the sum starts again as an
+  expansion: the two-sum error of term k is added to term k + 1. Only the owner rounds.
+- An expansion crosses a link as raw terms. A frame that overflows is encoded again at twice the capacity.
+- The dense accumulator has one array per term, 6 to 8 in practice, of which only the first is resident, and
+  a term count per element. The prototype had linked rows in a pool, which needs a lock, because two tasks can
+  share a dense row. The counts cost one byte per parameter, and the later terms need no clearing.
+- The weight gradient kernel checks once per 128 values. In the prototype that slowed it by 4 to 7%, and a check
+  per 16 values by 18 to 21%.
+
+Weights keep their quantization. Rows cross in 26.1 bits instead of 31.6, and sums of four in 27.7 instead of
+36.1. Pooling needs no check, and exceeding the limit is an error, not a wrong result.
 
 Everything inside a micro-batch is ordinary float32, since it runs on one thread in one order. That
 includes mean division and per-ID weights: weighted features cross the link as rows, which needs no
 second grid for `weight * row`. Clipping was per micro-batch too, to save a collective. That
 [biased the model](gradient-clipping.md).
 
+## Options for gradient sums
+
+| Option | Outcome |
+|---|---|
+| One adaptive quantization step per tensor, until 0.4.1 | Wrong results, [below](#what-failed-shared-quantization-steps) |
+| Binned summation as in ReproBLAS, two folds of 32 bits | 1.6 to 2.3 times the kernel time of 0.4.1, 17 bytes per parameter, and usually more bits on a link. Only its cost was measured |
+| A fixed float32 reduction tree | By calculation 32 bits per value on 4 hosts, but 117 on 3 and 109 on 5. Load balancing also misaligns its ranges |
+| Dense addends rounded to 20 bits | `mlp` sends 17.5 instead of 19.2 bits, but one dense error rises to 2.8 times float32's |
+| The checked sum of 128 columns in registers | Slower than in the scratch buffer: 85 against 74 ns per addend of an update. Its three operands need 48 registers |
+| **Checked float64 with expansions** | Chosen |
+
+## Cost
+
+`python -m benchmarks.throughput.compare marketplace --systems shardembed --steps 320 --no-export --no-reference`
+on an otherwise idle virtual machine of 32 AMD EPYC cores. Revisions `8bcfe07` (0.4.1) and `f9936b0` alternate.
+Each run, in thousand samples per second:
+
+| Seed | Rate | 0.4.1 | Exact | Ratio of medians |
+|---|---|---|---|---|
+| 7 | Committed | 30.9 28.1 26.9 28.6 27.6 | 27.1 28.5 27.8 26.4 27.2 | 0.970 |
+| 7 | Without the last commit | 37.7 32.5 32.5 34.8 30.3 | 32.5 34.8 33.7 32.0 33.1 | 1.018 |
+| 8 | Committed | 22.8 19.7 24.4 22.6 22.4 22.7 21.5 23.1 22.8 21.2 | 21.6 22.4 22.2 23.3 22.9 21.6 20.4 21.8 22.8 23.9 | 0.985 |
+| 8 | Without the last commit | 25.8 24.0 27.8 27.3 26.6 27.7 26.2 28.0 28.1 26.0 | 25.7 26.4 26.7 27.8 28.1 26.4 25.1 26.4 26.7 26.9 | 0.986 |
+
+The target was a loss of at most 3%. The first series was too noisy to decide that, so the second was added. Over
+all 15 pairs the committed rate loses 1.2%, with a standard error of 1.9 points, and the other 0.5%. The hypervisor
+withheld 10% of the cores from the second run of 0.4.1 with seed 8. Without that pair the losses are 2.2% and 1.3%.
+The hosts exchange 1.3% more bytes; the prototype, on a million rows, had suggested 0.25%.
+
+In traces of 4 hosts of one worker (2 million rows, 6 alternating pairs), updates rose from 15.5% to 17.4% of the
+task time, and sending gradients from 4.6% to 5.0%. Micro-batches, which no longer compute a bound, fell from 31.7% to
+30.2%. A first microbenchmark showed 20% even for sums of one addend, which have no check. Two copies of the old
+module differed as much, in favor of the one loaded first.
+
+The slow path, on `mlp` with 5.3 million parameters, 2 hosts of 2 workers and 32 micro-batches, each with its own
+log-uniform sample weight. One run each on a busy machine, where steps of 0.4.1 took 250 to 530 ms:
+
+| Range of the weights | MB per step (0.4.1) | Shared memory per parameter on the owner, bytes (0.4.1) | Step, ms | `reference` step, ms (0.4.1) |
+|---|---|---|---|---|
+| 1 | 48 (46) | 76 (77) | 290 | 397 (477) |
+| 10^12 | 103 (45) | 109 (78) | 416 | 986 (377) |
+| 10^30 | 135 (41) | 175 (80) | 501 | 1,444 (387) |
+
+The first row is 4.3 more bits per dense gradient, and the prototype measured 4 on three workloads, so the
+planner's constants rose by 4.
+
+### Memory
+
+The prototype's share of sent sums that were expansions, on 4 hosts:
+
+| Workload | Rows | Dense |
+|---|---|---|
+| `marketplace`, `mlp`, `dcn_v2` | 0 | At most 0.0002% |
+| `marketplace` with a sparse learning rate of 0.02 | 1.6% | 3.8% |
+| A dense feature of up to 2e8 | 0.7% | 0 |
+| `dcn_v2` with outliers of 100,000 | 0 | 52% |
+
+The planner reserves two terms for every dense sum, 45 bytes per parameter with copies and messages, and for one in
+32 row sums. That covers the range of 10^12 above, and not that of 10^30. Reserving the proven maximum of 7 terms
+would take about 200 bytes per parameter from every job. An error at the planned amount would end a job under some
+plans only, although its host may have the memory. So a step allocates more, up to `compute_max_term_count`.
+
 ## Accuracy
 
-Error norm over update norm against a float64 trainer in plain PyTorch, after 10 steps of `deepfm`
+With sample weights of 2^20 for 5% of the samples and 2^-20 for the others, after 10 steps, as error norm over update
+norm for embeddings; dense parameters (`tests/reference/test_input_scales.py`, median of 3 seeds):
+
+| Model | 0.4.1 | Exact | Plain float32 |
+|---|---|---|---|
+| `mlp` | 0.93; 0.22 | 3.1e-7; 1.4e-6 | 2.6e-7; 1.3e-6 |
+| `deepfm` | 0.95; 0.26 | 3.0e-7; 1.6e-6 | 2.4e-7; 1.6e-6 |
+| `dlrm` | 0.91; 0.41 | 5.2e-7; 4.4e-6 | 5.5e-7; 4.4e-6 |
+| `dcn_v2` | 0.95; 0.24 | 3.1e-7; 2.2e-6 | 2.6e-7; 2.2e-6 |
+
+### The rounding of bag gradients
+
+These figures predate exact sums. Error norm over update norm against a float64 trainer in plain PyTorch, after 10 steps of `deepfm`
 (4 features of width 32, batch 128, micro-batch 24). Median of 25 seeds, embeddings only. The third
 column is our trainer with the rounding of bag gradients turned off.
 
@@ -76,16 +157,6 @@ We then gave elementwise Adagrad 28 bits and added that strict assertion to the 
 seeds. It passes for all 12 pairs. The figures for `adagrad` above are for 24 bits.
 The reviewing model repeated its 36 runs on that code: the largest error is 5.7e-6.
 
-## How often a step is redone
-
-| Job | Steps | Redone |
-|---|---|---|
-| `marketplace` | 200 | none |
-| `multihot` | 200 | step 0 |
-| `deepfm` with dense features of scale 1e4 | 500 | step 0 |
-| `deepfm` with batches of one sample | 1,000 | none |
-| `examples/two_labels` | 157 | step 0 |
-
 ## Buffers
 
 A buffer could be updated by micro-batch 0 alone, or by all micro-batches in sequence. The first
@@ -95,29 +166,28 @@ counter advances by one per step. Constants that finite float32 values cannot ho
 of `-inf` or a 64-bit seed, are stored as 16-bit words, so the dense table is always finite and
 needs no special case in the codec, the digest or the commit.
 
-## Elements of different scales
+## What failed: shared quantization steps
 
-One quantization step per tensor fails if its elements differ by more than about 2^20. The aim was to
-change no bit of a job that had been precise.
+Until 0.4.0, addends were rounded to one power of two per dense tensor and one for all tables. It followed a bound
+on the sum, aiming at 2^44 units, and a step was redone above 2^51 or below 2^33. That fails if elements differ by
+more than about 2^20. 0.4.1 tried to repair each case without changing the digests of precise jobs, and independent
+model-run tests found the next case after each repair. Errors are relative to the update; plain float32 has about 1e-6.
 
-| Option | Outcome |
-|---|---|
-| Sums in two limbs | Rejected: the exchange and the update would need a second row on the same owner |
-| An adaptive exponent per buffer element | Rejected: every summary and commit would grow with the buffers |
-| Classes by the stored value's exponent | Rejected: all variances begin at 1, so step 0 would be lost |
-| The stored value, and sparse reports where it is no guide (chosen for buffers) | Stateless. Most steps send nothing more, and need no redo |
-| Maxima per row and column of a weight | Rejected: a product of two inputs, as in `dcn_v2`, has the square of their range |
-| A byte per element, measured in an extra attempt (chosen for parameters) | It needs no change of the compiled kernels, and costs only steps with raw inputs |
+| Case | Error | Repair | What remained |
+|---|---|---|---|
+| Batch normalization of a rate beside an age in seconds | AUC 0.646 instead of 0.835 | A quantization step per buffer element, from its stored value or sparse reports | Redone steps |
+| One input of 10^9 | 0.26 | A scale byte per parameter, measured in an extra attempt if an input reached 8,192 | Three passes per step |
+| Cross layers on counts of 8,191 | 0.35 | Measure from 64 on | 0.04 for 24 layers on counts of 63 |
+| A regression that normalizes its inputs | 0.217 s per step instead of 0.060 | Compare with the bias's gradient, and postpone after a needless measurement | The next row |
+| A rare feature beside a large one | 0.05 | Never postpone from 8,192 on | 1.8e-4 beside 8,191, and three passes again |
+| Outliers of 100,000 in `dcn_v2` | 0.87 for embeddings | A count-min sketch of row scales | 2.0e-4 if bags share a row, and 0.07 from collisions with 300 IDs per bag |
+| A mean bag of a million IDs | 1.7e-4 | A bound of 2^50 units | 3.7e-6, growing with the batch. It is now 9.2e-7 |
+| Precise regressions got another digest | | None: among 159 jobs, no threshold of the estimated error separated them | |
 
-The statistics of a dead unit decay to zero, so finer steps would have changed the digests of many right
-jobs. Those of batch normalization therefore need only the precision of a value of `eps`. Raw inputs are
-recognized by the input and the gradient together. The gradient alone would triple the time of every
-regression on large labels, whose elements are all alike. A range that arises inside a model from
-inputs below 64 is [not recognized](bug-small-raw-input-loses-dense-gradients.md). The measured scales are used only
-if an estimate of the error is large enough, and a needless measurement [postpones the next](bug-normalized-regression-runs-three-passes.md).
-The first limit, 2^-18, changed the digests of jobs whose error was 1e-6.
-[Embedding rows](bug-outlier-erases-embedding-gradients.md) get scales in the same attempt. With one
-input of 10^9, `mlp` now has an error of 9.5e-7 after 10 steps, as plain float32 has; it was 0.26.
+The wrong decisions were to preserve digests, and to reject sums in two limbs because the exchange would need a
+second row. Only the few inexact sums need one, and each vector already had a header that can say so. An exponent
+per buffer element, classes by stored value, and maxima per row and column of a weight were rejected then too: the
+first enlarges every summary, the second loses step 0, and the third fails for products of two inputs.
 
 A step's loss is exact below 2^33. Above that it is rounded to float32, so that the order of its
 addends shows in about one step of 2^25 instead of most. That was not tested on a cluster.
