@@ -26,7 +26,9 @@ def inspect_tolerance(cluster, numbers):
 def get_status_tolerance(cluster, numbers):
     domains = {cluster.hosts[each].server.address: cluster.domains.get(each) for each in numbers}
     tracker = cluster.members[0].checkpointer.tolerance_tracker
-    return tracker.measure_tolerance(cluster.head, domains)
+    inventories = [cluster.hosts[each].checkpointer.get_inventory() for each in numbers]
+    instance_ids = {each.address: each.instance_id for each in inventories}
+    return tracker.measure_tolerance(cluster.head, domains, instance_ids)
 
 
 @pytest.mark.parametrize(("host_count", "loss_count"), [(7, 3), (12, 4), (24, 8), (27, 9)])

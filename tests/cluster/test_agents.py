@@ -11,8 +11,9 @@ import pytest
 
 from shardembed.cluster.common.job_metadata import JobMetadata
 from shardembed.metadata.etcd import EtcdStore
-from tests.support.clusters import JOB_ID
+from tests.support.clusters import JOB_ID, wait_until
 from tests.support.etcd import reserve_addresses, start_etcd
+from tests.support.job_control import fetch_job_status
 
 NAMES = ("a", "b", "c", "d")
 
@@ -108,6 +109,23 @@ def test_too_few_hosts_wait_and_say_why(harness, etcd, name, is_signaled):
     agents["d"] = harness.start_agent("d", etcd, 3, "--host-timeout", 4)
     wait_for_next_generation(harness, start, 3)
     finish_job(harness, agents)
+
+
+def test_status_counts_no_pieces_on_an_empty_disk_at_a_lost_address(harness, etcd):
+    agents = start_slow_job(harness, etcd, 3, "--host-timeout", 4)
+    status = fetch_job_status(etcd)
+    assert status.loss_tolerance.host_count == 2
+    lost = next(host for host in status.hosts if host.name != status.coordinator)
+    agents[lost.name].kill()
+    harness.wait_for_event("waiting", lambda event: "redundancy" in event["reason"])
+    harness.start_agent("d", etcd, 3, "--address", lost.address, "--workers", 0)
+
+    def fetch_status_with_replacement():
+        status = fetch_job_status(etcd)
+        return status if "d" in [host.name for host in status.hosts] else None
+
+    status = wait_until(fetch_status_with_replacement, "a status with the agent d")
+    assert status.loss_tolerance.host_count == 1
 
 
 @pytest.mark.parametrize("remedy", ["repair", "spare"])

@@ -127,9 +127,7 @@ class CommitCoordinator:
             reader = checkpointer.create_reader()
             future = start_thread("commit-manifest", lambda: read_manifest(reader, head, file))
             self.manifest = index.locate_segments(self._cancellation.get_result(future))
-            checkpointer.tolerance_tracker.record_files(
-                head, self.list_files(), self._corrupt_files
-            )
+            self._record_locations(head)
             self._check_readable(head, self.manifest.job.commit.url)
             self._corrupt_files |= index.find_truncated_pieces(self.list_files())
             self._corrupt_files |= checkpointer.maintainer.corrupt_files
@@ -331,11 +329,15 @@ class CommitCoordinator:
         writer = checkpointer.create_writer(name, group, self._cancellation, is_striped)
         return writer.write_file(lambda stream: stream.append(content))
 
+    def _record_locations(self, head: CommitHead) -> None:
+        instance_ids = {address: each.instance_id for address, each in self._inventories.items()}
+        tracker = self._checkpointer.tolerance_tracker
+        tracker.record_files(head, self.list_files(), self._corrupt_files, instance_ids)
+
     def _complete_head(self, head: CommitHead, failures: dict[str, str]) -> None:
         """Make `head` as durable as its files, given the agents that could not store it."""
         self._is_head_stored = False
-        tracker = self._checkpointer.tolerance_tracker
-        tracker.record_files(head, self.list_files(), self._corrupt_files)
+        self._record_locations(head)
         if self._shared_store:
             if any(map(self._repair.is_degraded, self.list_files())):
                 return

@@ -130,6 +130,7 @@ class HostCheckpointer:
         on_confirmed: Callable[[CommitHead], object] = lambda head: None,
         sharing_host_count: int = 1,
         failure_domain: str | None = None,
+        instance_id: str | None = None,
     ) -> None:
         self.job_id = job_id
         self.job_tag = get_job_tag(job_id)
@@ -155,7 +156,7 @@ class HostCheckpointer:
         self.tolerance_tracker = ToleranceTracker()
         self._failure_domain = failure_domain
         self._on_confirmed = on_confirmed
-        self._instance_id = secrets.token_hex(8)
+        self._instance_id = instance_id or secrets.token_hex(8)
         self._lock = threading.Lock()
         self._generation = -1
         self._view: HostView | None = None

@@ -132,6 +132,7 @@ class Host:
             on_confirmed=self._report_commit,
             sharing_host_count=settings.local_agent_count or 1,
             failure_domain=settings.failure_domain,
+            instance_id=self.member.agent_id,
         )
         self.deadline_time = parse_deadline(job.training.deadline, datetime.datetime.now())
         self.checkpointer.locations.router = self.control_rpc.router

@@ -69,7 +69,8 @@ def build_job_status(
     request = monitor.driver.request if monitor else None
     evaluations = [heartbeat.evaluations for heartbeat in connected if heartbeat.evaluations]
     domains = {status.address: status.failure_domain for status in hosts}
-    tolerance_tracker = host.checkpointer.tolerance_tracker
+    instance_ids = {beat.member.address: beat.member.agent_id for beat in connected}
+    tracker = host.checkpointer.tolerance_tracker
     return JobStatus(
         job_id=host.settings.job_id,
         run_id=host.checkpointer.run.run_id if host.checkpointer.run else "",
@@ -90,7 +91,7 @@ def build_job_status(
         committed_step=head.step if head else None,
         commit_time=head.time if head else None,
         model_digest=head.model_digest if head else None,
-        loss_tolerance=tolerance_tracker.measure_tolerance(head, domains) if head else None,
+        loss_tolerance=tracker.measure_tolerance(head, domains, instance_ids) if head else None,
         recovery_count=generation.recovery_count if generation else 0,
         recovery_reason=request.pause_reason if request and request.is_recovery else "",
         evaluations=max(evaluations, key=lambda events: events[-1].time, default=()),

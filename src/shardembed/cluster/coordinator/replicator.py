@@ -84,7 +84,9 @@ class Replicator:
             case commands.CompleteRepair(request, files):
                 self._repairs.pop(request.generation_key).set_result(files)
             case commands.RecordLocations(head, files):
-                self._checkpointer.tolerance_tracker.record_files(head, files, ())
+                records = self.state.records
+                instance_ids = {address: each.instance_id for address, each in records.items()}
+                self._checkpointer.tolerance_tracker.record_files(head, files, (), instance_ids)
             case _:
                 return False
         return True
