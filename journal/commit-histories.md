@@ -54,3 +54,5 @@ continues, and would silently start again on another CPU type, where the compari
 - A disk's reported step is the last one in `events.jsonl`, which is not fsynced. After a power loss, one reported commit
   of a diverged disk can count as abandoned.
 - A backup of etcd cannot know later commits on absent disks.
+- A backup from before `resume --from-commit` has the earlier run, which refuses the disks of the new one. Adopting the run
+  of a head that continues the backup's would not help if the chosen commit was older than that, so the command is repeated.

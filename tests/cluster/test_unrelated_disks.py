@@ -1,10 +1,14 @@
 """Agents with the state directory of another run with the same job ID."""
 
+import contextlib
 import shutil
 
 import pytest
 
+from shardembed.cluster.common.job_metadata import JobMetadata
+from shardembed.metadata.etcd import EtcdStore
 from tests.support.checkpoints import read_files, read_latest_head
+from tests.support.clusters import JOB_ID
 from tests.support.job_control import (
     delete_records,
     fetch_job_status,
@@ -67,3 +71,23 @@ def test_refused_commit_with_more_steps_can_be_resumed(harness, etcd, has_common
     harness.start_agent("new", etcd, 1).wait_for_exit(2)
     harness.check_result(harness.start_agent("old", etcd, 1))
     assert harness.read_events("training_started", host="old")[-1]["step"] == 20
+
+
+def test_backup_of_the_run_before_a_resume_loses_no_commit(harness, etcd):
+    def resume_latest_commit():
+        commit_id = read_latest_head(harness.state_directory / "a").commit_id
+        start_control_command(harness, etcd, "resume", "--from-commit", commit_id).wait_for_exit()
+
+    harness.write_job(24)
+    harness.start_agent("a", etcd, 1, "--set=training.max_steps=4").wait_for_exit()
+    with contextlib.closing(EtcdStore(etcd.urls)) as store:
+        backup = store.list_prefix(JobMetadata(store, JOB_ID).prefix)
+        resume_latest_commit()
+        harness.start_agent("a", etcd, 1, "--set=training.max_steps=12").wait_for_exit()
+        delete_records(etcd)
+        store.transact({}, {key: entry.value for key, entry in backup.items()}, [])
+    message = " ".join(harness.start_agent("a", etcd, 1).wait_for_exit(2).stderr.split())
+    assert "of step 4, which is not known to continue it" in message
+    resume_latest_commit()
+    harness.check_result(harness.start_agent("a", etcd, 1))
+    assert harness.read_events("training_started")[-1]["step"] == 12

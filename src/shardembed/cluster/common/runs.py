@@ -13,10 +13,14 @@ def find_disk_refusal(inventory: Inventory, run: RunRecord, head: CommitHead | N
     disk_head = inventory.head
     if disk_head is None or is_location_usable(disk_head, inventory.logged_step, run, head):
         return None
-    position = f"is at commit {head.commit_id} of step {head.step}" if head else "has no commit"
+    position = (
+        f"is at commit {head.commit_id} of step {head.step}, which is not known to continue it"
+        if head
+        else "has no commit"
+    )
     return (
         f"has commit {disk_head.commit_id} of step {disk_head.step} of another run with this job "
-        f"ID, and is unchanged. The job {position}, and neither is known to continue the other. "
+        f"ID, and is unchanged. The job {position}. "
         "To join it, use an empty state directory. To continue the directory's commit instead, "
         f"stop all agents and run {FROM_COMMIT_COMMAND}."
     )
