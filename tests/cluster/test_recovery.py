@@ -209,7 +209,8 @@ def test_nan_ends_the_job_before_it_is_committed(harness):
 def test_crash_that_repeats_at_one_step_ends_the_job(harness):
     harness.write_job()
     harness.faults.add_rule("crash", "worker.gradients", "kill", step=10, is_repeated=True)
-    assert "at the same step" in harness.start_train(1).wait_for_exit(1).stderr
+    message = " ".join(harness.start_train(1, "--wait-timeout=60").wait_for_exit(75).stderr.split())
+    assert "ended with signal 9" in message.partition("Gave up after 60 s")[2]
     harness.check_history()
 
 

@@ -88,6 +88,7 @@ def test_run_continues_its_successor_and_a_refusal_does_not_store_it(harness, ot
     start_train(harness, 4).wait_for_exit()
     delete_run_ids(harness)
     start_train(harness, 8, url).wait_for_exit()
+    shutil.rmtree(other.state_directory)
     shutil.copytree(harness.state_directory, other.state_directory)
     start_train(other, 16, url).wait_for_exit()
     assert read_step(harness.state_directory) == 16

@@ -11,5 +11,5 @@ def test_slow_export_does_not_replace_a_night_that_started_later(harness):
     harness.wait_for_fault("export")
     expected = nights.run_night(sample_count=256)["model_digest"]
     harness.faults.release("export")
-    assert "was not published" in command.wait_for_exit().stderr
+    assert "was not published" in command.wait_for_exit(3).stderr
     assert nights.read_published_digest() == expected
