@@ -68,3 +68,17 @@ def test_incomplete_commit_is_copied_without_the_pieces_of_another_history(clust
     assert "cannot be restored" in view.error_message and not view.has_copied_all
     cluster.destroy_hosts(0, 1, 3, 4, 9)
     cluster.begin_generation([2, 5])
+
+
+@pytest.mark.parametrize("leaving_number", [0, 1])
+def test_successor_of_the_head_in_a_restored_etcd_is_copied(cluster, leaving_number):
+    cluster.begin_generation(range(2))
+    cluster.train(fraction=1.0)
+    restored_head = cluster.head
+    cluster.train(2)
+    cluster.hosts[5] = Host(cluster.job, cluster.layouts, cluster.directory / "host-5")
+    head, cluster.head = cluster.head, restored_head
+    assert decommission_hosts(cluster, [leaving_number], [1 - leaving_number]).error_message is None
+    assert decommission_hosts(cluster, [1 - leaving_number], [5]).error_message is None
+    cluster.head = head
+    check_restore_without(cluster, [0, 1])

@@ -7,6 +7,7 @@ import pytest
 from shardembed.checkpoint.inspection import verify_commit
 from shardembed.checkpoint.reader import open_commit
 from shardembed.checkpoint.redundancy import piece_copier
+from shardembed.cluster.common.settings import Timeouts
 from tests.checkpoint.test_decommission import check_restore_without
 from tests.checkpoint.test_decommission_storage import (
     TIMEOUT_SECONDS,
@@ -39,6 +40,21 @@ def test_joining_agent_makes_the_commit_readable(cluster, has_generation):
         run.run_until(lambda: is_commit_readable(cluster, [3, 4]))
         cluster.destroy_hosts(0, 1, 2)
     check_restore_without(cluster, [5])
+
+
+def test_joining_agent_copies_within_25_seconds_with_the_default_timeout(cluster, monkeypatch):
+    # Only `clock_offset` advances the clock of the state machine.
+    def advance_with_offset(event, _):
+        return advance(event, run.clock_offset)
+
+    run = start_protection(cluster, range(3), [3], timeout_seconds=Timeouts().host_seconds)
+    advance, blocked = run.replicator.advance, threading.Event()
+    monkeypatch.setattr(run.replicator, "advance", advance_with_offset)
+    with block_operations("commit.create", "host-3", blocked.set):
+        run.run_until(blocked.is_set)
+        run.remaining, run.clock_offset = [3, 4], 25
+        run.run_until(lambda: run.state.is_restorable)
+        assert is_commit_readable(cluster, [3, 4])
 
 
 def test_agent_that_joins_after_the_copies_does_not_restart_their_verification(cluster):

@@ -42,7 +42,8 @@ def other_run(request, cluster, tmp_path, monkeypatch):
 def test_hand_over_does_not_select_another_run_at_commit_url(cluster, other_run):
     view = decommission_hosts(cluster, [0, 1], [2])
     check_commit([cluster.hosts[2].directory], cluster.head)
-    assert view.error_message is None or view.has_copied_all  # Either lets the job end.
+    # Without a run ID, the later files at the URL could belong to this run.
+    assert view.error_message is None if cluster.head.run_id else view.has_copied_all
 
 
 def test_other_run_does_not_make_a_disk_expendable(cluster, other_run):

@@ -12,6 +12,7 @@ from shardembed.cluster.common.resume import hash_warm_start
 from shardembed.config.job import WarmStartConfig
 from shardembed.metadata.etcd import EtcdStore
 from shardembed.telemetry.outcome import Outcome
+from shardembed.telemetry.status import read_latest_status
 from tests.support.clusters import JOB_ID, wait_until
 
 
@@ -92,6 +93,28 @@ def test_refusal_does_not_end_an_agent_without_workers(harness, etcd):
     path = min((harness.job_path.parent / "train").glob("*.parquet"))
     for setting in (f"data.train={path}", "seed=9"):
         harness.start_agent("a", etcd, 1, f"--set={setting}").wait_for_exit(2)
+    harness.faults.release("delay")
+    for agent in (harness.start_agent("a", etcd, 1), server):
+        harness.check_result(agent)
+
+
+def test_refusal_does_not_end_an_agent_without_workers_that_has_seen_training(harness, etcd):
+    harness.write_job(400)
+    harness.add_step_delay()
+    agent = harness.start_agent("a", etcd, 1)
+    server = harness.start_agent("server", etcd, 1, "--workers=0")
+    harness.wait_for_event("agent_started", host="server")
+
+    def has_reported_commit():
+        status = read_latest_status([harness.state_directory / "server"])
+        return status and status.phase == "training" and status.committed_step
+
+    wait_until(has_reported_commit, "a commit in the status of the agent without workers")
+    agent.kill()
+    path = min((harness.job_path.parent / "train").glob("*.parquet"))
+    added_path = shutil.copy(path, path.with_name("added.parquet"))
+    assert "added.parquet" in harness.start_agent("a", etcd, 1).wait_for_exit(2).stderr
+    added_path.unlink()
     harness.faults.release("delay")
     for agent in (harness.start_agent("a", etcd, 1), server):
         harness.check_result(agent)

@@ -28,3 +28,15 @@ def test_job_is_either_stopped_or_published(harness, etcd, fault_point):
         harness.check_result(successor)
     frozen.wait_for_exit(0 if is_publishing else 75)
     assert (harness.output_directory / "model.json").exists() == is_publishing
+
+
+def test_successor_publishes_after_a_refused_stop_if_the_coordinator_never_returns(harness, etcd):
+    harness.write_job(4)
+    harness.faults.add_rule("freeze", "export.rename", "pause", file_name="*index.pending")
+    agents = [harness.start_agent(name, etcd, 2, "--host-timeout", 6) for name in "ab"]
+    frozen_pid = harness.wait_for_fault("freeze")
+    successor, frozen = sorted(agents, key=lambda agent: agent.process.pid == frozen_pid)
+    assert not (harness.output_directory / "model.json").exists()
+    start_control_command(harness, etcd, "stop").wait_for_exit(1)
+    frozen.kill()
+    harness.check_result(successor)

@@ -23,7 +23,7 @@ def test_return_to_earlier_settings_at_one_commit_url_needs_a_name(harness):
 
     first, second = (start_job(f"{seed}", seed).get_summary()["model_digest"] for seed in (1, 2))
     command = start_job("unnamed", 1)
-    assert command.process.wait(timeout=300) in (2, 3) and 'run_name = "' in command.stderr
+    assert 'run_name = "' in command.wait_for_exit(3).stderr
     assert nights.read_published_digest() == second
     start_job("named", 1, "--set=training.run_name=again").wait_for_exit()
     assert nights.read_published_digest() == first

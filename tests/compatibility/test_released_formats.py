@@ -95,6 +95,10 @@ def test_training_resumes_from_the_commit(release, version, lost_hosts):
     summary = release.start_train(3).get_summary()
     assert (summary["committed_step"], summary["model_digest"]) == (6, FINAL_DIGESTS[version])
     assert release.read_events("training_started")[-1]["step"] == 3
+    if (released_model := release.directory / "final-model").exists():
+        samples = pq.read_table(release.directory / "train")
+        scores = shardembed.load_model(release.output_directory).predict(samples)
+        assert scores == pytest.approx(shardembed.load_model(released_model).predict(samples))
 
 
 @pytest.mark.parametrize("version", ["0.3.0", "0.4.1"])  # The commit formats 1 and 2.

@@ -136,10 +136,13 @@ def test_warm_start_of_a_commit_without_provenance_is_found_in_the_history(tmp_p
 def test_retry_keeps_the_export_with_the_earlier_id_notations(tmp_path):
     job_path, output = extract_release("0.4.0", tmp_path), tmp_path / "model"
     (earlier,) = describe_history(output)
+    samples = pq.read_table(tmp_path / "train")
+    expected_scores = load_model(output).predict(samples)
     for _ in range(2):
         run_reference(load_job(job_path, ["training.max_steps=3"]), output)
     published, *kept = describe_history(output)
     assert published["model_digest"] == "6aafa090867e65d1"
+    assert load_model(output).predict(samples) == pytest.approx(expected_scores)
     assert [each["export_id"] for each in kept] == [earlier["export_id"]]
     assert restore_previous_export(output)["export_id"] == earlier["export_id"]
 

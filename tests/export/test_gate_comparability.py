@@ -10,7 +10,7 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from shardembed.errors import ShardembedError, WorkerError
+from shardembed.errors import InvalidJobError, QualityGateError, ShardembedError, WorkerError
 from shardembed.export import baseline_scoring
 from shardembed.export.baseline import Baseline
 from shardembed.export.model import load_model
@@ -201,11 +201,14 @@ def test_unchanged_night_needs_no_scoring_process(tmp_path, forbid_scorer):
 def test_corrupt_labels_are_withheld_without_recorded_metrics(tmp_path, loss, corrupt, message):
     is_raw = loss == "compute_probability_loss"
     model = {"loss": f"nightly_losses:{loss}", "raw_outputs": ["label"] * is_raw}
-    export = declare_metrics("rmse of label" if is_raw else "log_loss of label")
+    export = declare_metrics("rmse of label" if is_raw else "auc of label")
     nights = create_nights(tmp_path, model=model, export=export)
     nights.run_night(data={"eval": None})
-    check_withheld(nights, message, {"label": corrupt})
-    check_published(nights, export=AUC_GATE)
+    check_withheld(nights, message, {"label": corrupt}, export=export if is_raw else LOG_LOSS_GATE)
+    # An undefined AUC refuses the job before training.
+    with pytest.raises((InvalidJobError, QualityGateError), match=f"{message}|is undefined"):
+        nights.run_night({"label": corrupt})
+    check_published(nights)
 
 
 @pytest.mark.parametrize("create_labels", [np.zeros_like, np.ones_like])

@@ -94,6 +94,15 @@ def test_corrected_dense_tensors_setting_is_other_work(nights):
     assert nights.run_job(job_path)["model_digest"] == nights.read_published_digest()
 
 
+def test_rollback_holds_for_other_initial_values_that_the_warm_start_replaces(tmp_path):
+    nights = create_nights(tmp_path, model=FACTORY, training=DEADLINE)
+    job_path = nights.write_job(sample_count=256)
+    publish_other_weights(nights, train_unpublished(nights, job_path, "first"), "deadline")
+    restore_previous_export(nights.output_directory)
+    (tmp_path / "nightly_model.py.txt").write_text("0.5 1")
+    check_refused(nights, job_path)
+
+
 def test_withdrawn_model_is_not_published_under_another_key(nights):
     expected, job_path = nights.read_published_digest(), nights.write_job(sample_count=256)
     nights.run_job(job_path)

@@ -36,7 +36,7 @@ def create_named_job(directory, model, features, dense_features, **sections):
     return create_job(directory, eval_sample_count=0, **sections)
 
 
-def run_warm_start(directory, models, features, dense_features, mode="auto"):
+def run_warm_start(directory, models, features, dense_features, mode="auto", is_trained=False):
     """Return the export and the model of step 0."""
     old_job = create_named_job(directory / "old", models[0], OLD_FEATURES, OLD_DENSE)
     settings = {"path": str(directory / "model"), "dense_tensors": mode}
@@ -45,7 +45,10 @@ def run_warm_start(directory, models, features, dense_features, mode="auto"):
     )
     for name in ("old", "new"):
         (directory / name / "tied_model.py").write_text(TIED_SOURCE)
-    write_sharded_export(directory / "model", old_job)
+    if is_trained:  # Only such an export records the code of a factory.
+        run_reference(old_job, directory / "model")
+    else:
+        write_sharded_export(directory / "model", old_job)
     run_reference(job, directory / "warm")
     return load_model(directory / "model"), load_model(directory / "warm")
 
@@ -96,16 +99,14 @@ def test_inserted_table_does_not_reset_the_first_layer(tmp_path):
 @pytest.mark.parametrize(
     ("names", "is_tied"), [(["click", "purchase"], False), (["purchase", "click"], True)]
 )
-def test_tied_parameter_is_loaded_under_each_name(tmp_path, monkeypatch, names, is_tied):
-    # The export of `run_warm_start` records no code, like one of release 0.2.0.
-    monkeypatch.setattr("shardembed.export.warm_start.check_unrecorded_ties", lambda *_: None)
+def test_tied_parameter_is_loaded_under_each_name(tmp_path, names, is_tied):
     models = [
         {"factory": "tied_model:Model", "kwargs": {"names": each, "is_tied": flag}}
         for each, flag in ((["click", "purchase"], True), (names, is_tied))
     ]
     old, new = (
         model.dense_module.state_dict()
-        for model in run_warm_start(tmp_path, models, OLD_FEATURES, OLD_DENSE)
+        for model in run_warm_start(tmp_path, models, OLD_FEATURES, OLD_DENSE, is_trained=True)
     )
     assert old.keys() == new.keys()
     for name in old:

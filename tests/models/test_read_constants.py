@@ -1,10 +1,14 @@
 """A constant that the model reads is part of its graph, wherever the code keeps it."""
 
 import re
+import sys
+import types
 
 import numpy as np
+import pyarrow.parquet as pq
 import pytest
 
+import shardembed
 from shardembed.cluster.common.resume import check_same_constants
 from shardembed.errors import InvalidJobError
 from shardembed.reference.trainer import run_reference
@@ -13,6 +17,7 @@ from tests.support.model_changes import (
     DICTIONARY,
     LOSS,
     TRAINED_CAP,
+    change_setting,
     check_change_is_detected,
     check_hosts_differ,
     check_scores_are_equal,
@@ -242,6 +247,61 @@ def test_indirectly_read_key_is_compared(tmp_path, name):
     check_hosts_differ(tmp_path, job)
 
 
+@pytest.mark.parametrize(
+    ("definitions", "statement"),
+    [
+        ("def len(x): return x['value']", "cap = len(self.block.limits)"),
+        (
+            "def get_cap(x): return x['value']\nLIMITS = {'value': read_setting()}",
+            "cap = (get_cap if dense.ndim else len)(LIMITS)",
+        ),
+        ("", "match self.block:\n    case nn.Module(limits=found): cap = found['value']"),
+        (
+            "import operator\nget_limits = operator.attrgetter('limits')",
+            "cap = get_limits(self.block)['value']",
+        ),
+        ("get_member = getattr", "cap = get_member(self.block, 'limits')['value']"),
+        ("import installed_library as x\nget_cap = x.get_cap", "cap = get_cap(self.block)"),
+        (
+            "@dataclasses.dataclass\nclass Limits:\n    value: int\n"
+            "    def __post_init__(self): self.text = str(self.value)\n"
+            "LIMITS = Limits(read_setting())",
+            "cap = float(LIMITS.text)",
+        ),
+        ("", "import installed_library\ncap = installed_library.get_cap(self.block)"),
+        ("import installed_library", "cap = installed_library.get_cap(self.block)"),
+    ],
+)
+def test_indirectly_read_attribute_is_compared(tmp_path, monkeypatch, definitions, statement):
+    library = types.ModuleType("installed_library")
+    library.get_cap = lambda layer: layer.limits["value"]
+    monkeypatch.setitem(sys.modules, library.__name__, library)
+    definitions += "\nclass Block(nn.Module): pass"
+    constructor = "self.block = Block()\nself.block.limits = {'value': read_setting()}"
+    forward = f"{statement}\ndense = dense.clamp(max=cap)"
+    job = create_model_job(tmp_path, constructor, forward, definitions, setting=TRAINED_CAP)
+    check_hosts_differ(tmp_path, job)
+
+
+LIMIT_LAYER = """
+def load_config(): return {{'value': read_setting()}}
+class Limit(nn.Module):
+    def __init__(self, {parameters}):
+        super().__init__()
+        self.cap = str({expression})
+    def forward(self, inputs): return inputs.clamp(max=float(self.cap))
+"""
+
+
+@pytest.mark.parametrize("expression", ["cfg['value']", "load_config()['value']"])
+def test_key_that_a_constructor_reads_from_another_copy_is_compared(tmp_path, expression):
+    definitions = LIMIT_LAYER.format(parameters="cfg", expression=expression)
+    constructor = "self.config = load_config()\nself.limit = Limit(load_config())"
+    forward = "dense = self.limit(dense)"
+    job = create_model_job(tmp_path, constructor, forward, definitions, setting=TRAINED_CAP)
+    check_hosts_differ(tmp_path, job)
+
+
 def test_key_that_another_module_reads_under_an_alias_is_compared(tmp_path):
     (tmp_path / "cap_helpers.py").write_text(
         "import numpy as np\nfrom stateful_ranking import CONFIG as SETTINGS\n"
@@ -323,3 +383,13 @@ def test_varying_number_is_refused_before_training(tmp_path, definitions, constr
     job = create_model_job(tmp_path, constructor, forward, f"import time\n{definitions}")
     with pytest.raises(InvalidJobError, match=f"differs each time.*{re.escape(forward)}"):
         describe_host(job)
+
+
+@pytest.mark.parametrize("condition", ["len(dense) > 300", "len(dense) == 777"])
+def test_constant_of_a_branch_for_a_large_request_changes_no_score(tmp_path, condition):
+    job = create_model_job(tmp_path, "", f"if {condition}: extra = CONFIG['value']", DICTIONARY)
+    run_reference(job, tmp_path / "model")
+    rows = pq.read_table(tmp_path / "eval").take([0] * 777)
+    expected = shardembed.load_model(tmp_path / "model").predict(rows)
+    change_setting(tmp_path, 5)
+    np.testing.assert_array_equal(shardembed.load_model(tmp_path / "model").predict(rows), expected)
