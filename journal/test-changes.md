@@ -306,3 +306,37 @@ No other review has read these repairs.
 
 A further review read the changes up to `685108a`. Three tests of undone or narrowed fixes became expected failures. One of them
 also showed that withdrawn code stays withdrawn after a warm start; that case is a passing test again in `test_corrected_code.py`.
+
+## Changed tests of release 0.5.0
+
+A model-run review by another author read each of the 544 test functions that were changed or deleted from `8bcfe07` to `8494fc58`,
+72 of them with expected failures, and the changes in `support/`, `fault_injection/` and the stored schema. It ran no campaign, and did not
+review tests of new features. No campaign's limit, timing, workload or seed changed. Of those functions, 497 are as strict, follow a
+declared contract, or were deleted with their code. The 34 former expected failures that kept their names pass. These 21 were repaired:
+
+| Tests | Defect | Repair |
+|---|---|---|
+| Six in `export/test_locations.py` | A new file of that name replaced them, with the only tests of redacted signatures in errors and output | `export/test_url_queries.py` |
+| Two of indirectly read constants; an agent without workers that has seen training; a decommission after a restore of etcd; two of retries after a rollback | Deleted, although the behavior applies | Restored. Inferred output types now come from a real output of 0.4.1 |
+| A joining agent in `checkpoint/test_hedged_copies.py` | It lost its limit of 25 s and the default timeout | A test with both, on a simulated clock |
+| A branch for an untraced sample count | The count became a traced one | A request of 777 samples must keep its scores |
+| Two new digests in `compatibility/` | Nothing related them to a release's results | The scores must also match that release's |
+| `cluster/test_replaced_publisher.py` | The frozen coordinator could complete the publication itself | A case kills it |
+| A return to earlier settings; another run at the URL | Either of two results passed | One result per case |
+| Corrupt labels without recorded metrics | The corrupt and the valid job had different gates | One gate also judges both |
+| A tied parameter | A mock disabled a check | A real export |
+
+These 26 remain weaker, by design:
+
+| Tests | What no longer holds |
+|---|---|
+| 15 of archives | A disk with another run takes no copies. Agents neither restore from nor hand over the archives of 0.4.1 |
+| 3 of `stop` after a restore of etcd | It reports a lower bound, not the later step |
+| 2 of a full or slow receiver | The last commit is withheld, and the protected one stays |
+| 2 of eager models | A changed constant is detected only if it changes the outputs on fixed samples |
+| 2 of costs | The model check still copies module-level constants, and untraced shapes still hash parameters |
+| 2 of physical limits | An unrelated listener still delays `stop`, and an outage of the warm start still delays the publication |
+
+With exports written by 0.4.1, each of 18 changed constants was restored or refused, and a retry replaced no model. But a retry that
+gains a `training.run_name` during the upgrade is a new run: it is published despite a rollback, and with `data.allow_repeated_files` it trains
+its files again. No other review has read these repairs.
