@@ -268,3 +268,17 @@ def test_receiver_that_has_failed_is_tried_again_when_the_disk_of_another_blocks
     machine.apply(dataclasses.replace(machine.cluster, hosts=hosts))
     machine.finish_request("e")
     assert machine.state.is_restorable
+
+
+def test_pending_head_is_withheld_if_a_full_disk_lacks_only_the_stored_head():
+    machine = Machine()
+    machine.disks["d"] |= machine.disks["a"]
+    del machine.heads["d"]
+    for machine.now in range(5):
+        machine.observe_cluster("abc", "d", generation=machine.write_next_commit())
+        if (command := machine.running.get("d")) and command.request.head:
+            del machine.running["d"]
+            result = CopyResult(error_message="ENOSPC")
+            machine.apply(events.CopyFinished(command.request_id, "d", result))
+        machine.finish_requests()
+    assert machine.state.pending_error and not machine.list_commands(commands.PublishHead)

@@ -2,7 +2,13 @@
 
 from shardembed.replication.commands import PublishHead
 from shardembed.replication.decommission import is_host_removable
-from shardembed.replication.scheduling import advance_goal, collect_inventories, describe_errors
+from shardembed.replication.planning import PieceLocations
+from shardembed.replication.scheduling import (
+    advance_goal,
+    collect_inventories,
+    describe_errors,
+    load_files,
+)
 from shardembed.replication.state import Goal, ReplicationState
 
 # One timeout of a healthy host must neither discard steps nor publish an unprotected head.
@@ -45,6 +51,16 @@ def publish_pending_head(state: ReplicationState) -> None:
         state.commands.append(PublishHead(head))
 
 
+def may_be_protected(state: ReplicationState) -> bool:
+    """Return False only if the inventories show that the remaining hosts lack the stored commit."""
+    records = (state.records[host.address] for host in state.cluster.hosts if not host.is_leaving)
+    if any(record.is_source_only or not record.inventory for record in records):
+        return True
+    goal = Goal("readable", state.head)
+    files, locations = load_files(state, goal), PieceLocations(state, goal)
+    return isinstance(files, tuple) and locations.are_readable(files, locations.holders)
+
+
 def protect_commits(state: ReplicationState, now: float) -> bool:
     """Return whether the links are free for work of a lower priority.
 
@@ -69,8 +85,7 @@ def protect_commits(state: ReplicationState, now: float) -> bool:
     if cluster.remaining_ids and state.failure_count + 1 < MAX_FAILURE_COUNT:
         state.retry_time = min(state.retry_time, now + RETRY_SECONDS)
         return False
-    records = [state.records[host.address] for host in cluster.hosts if not host.is_leaving]
-    if state.is_restorable or any(each.is_source_only or not each.inventory for each in records):
+    if state.is_restorable or (cluster.remaining_ids and may_be_protected(state)):
         state.pending_error = describe_errors(state, goal) if pending_head else None
     elif generation and generation.member_ids <= cluster.leaving_ids | cluster.remaining_ids:
         publish_pending_head(state)

@@ -249,7 +249,7 @@ class FaultInjector:
     def _restore_backup(self, backup):
         self._cluster.store.state, oracle = backup, self._cluster.oracle
         if oracle.stored_head != backup.head:  # An unreported head may be lost with the store.
-            oracle.stored_head = oracle.reported_head
+            oracle.unreported_head, oracle.stored_head = oracle.stored_head, oracle.reported_head
         self._cluster.end_term()
 
     def stop_job(self, agents, seconds):

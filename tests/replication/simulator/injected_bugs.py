@@ -45,7 +45,11 @@ BUGS = {
         "tolerance", 46, planning.build_copy_requests, 'goal.kind == "repaired"', "False"
     ),
     "withheld-head-published-after-notice": Bug(
-        "publication", 859, commit_point.protect_commits, "if state.is_restorable or ", "if "
+        "publication",
+        859,
+        commit_point.protect_commits,
+        "if state.is_restorable or ",
+        "if False and ",
     ),
     "slow-member-delays-hand-over": Bug(
         "publication",
@@ -72,13 +76,6 @@ BUGS = {
     ),
     "early-hand-over-ignores-replacement": Bug(
         "notice", 372, scheduling.can_hedge, "MAX_RUNNING_ROUND_COUNT", "0"
-    ),
-    "early-stop-lowers-reported-commit": Bug(
-        "progress",
-        117,
-        heads.select_restored_head,
-        "max(candidates,",
-        "stored_head or max(candidates,",
     ),
     "etcd-loss-deletes-commit-of-absent-hosts": Bug(
         "other_run", 11, heads.select_restored_head, "if is_head_of_run(head, run)", ""

@@ -63,6 +63,7 @@ class Oracle:
         self.disks, self.commits = [], {}
         self.other_run_files = {}  # By disk.
         self.stored_head = self.reported_head = None
+        self.unreported_head = None  # The store has lost it. Disks that have it may restore it.
         self.has_deletion = self.has_loss = False
         self.first_signal_time, self.report_time = math.inf, 0.0
         self._loss_count = self._generation_loss_count = 0
@@ -109,6 +110,7 @@ class Oracle:
             raise Violation("order", f"the job restores step {head.step if head else 0}")
         self.stored_head, self.has_loss = head, head is not None
         self._loss_count = min(self._loss_count, self._generation_loss_count)
+        self.unreported_head = None
         self._generation_loss_count = count_promised_losses(member_count)
 
     def check_report(self, head):
@@ -154,6 +156,8 @@ class Oracle:
         min_time = self._loop.now - DETECTION_SECONDS
         present = [d for d in self.disks if d.loss_time > min_time and not d.is_released]
         remaining = [disk for disk in present if disk not in disks]
+        if any(self.unreported_head in disk.heads.values() for disk in remaining):
+            self.stored_head = self.unreported_head
         if self.is_restorable(present) and not self.is_restorable(
             remaining, self.first_signal_time
         ):

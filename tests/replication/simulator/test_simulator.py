@@ -27,8 +27,8 @@ def test_schedules_violate_no_promise(first_seed):
 @pytest.mark.parametrize("name", BUGS)
 def test_reintroduced_bug_is_found_and_minimized(name):
     bug = BUGS[name]
-    schedule = find_bug(bug, range(bug.first_seed, bug.first_seed + 20_000))
-    assert schedule
+    schedule = find_bug(bug, range(bug.first_seed, bug.first_seed + BATCH_SIZE))
+    assert schedule, f"`find_bug` needs another first_seed for {name}, or a check no longer fails"
     with inject_bug(bug):
         minimal = minimize_failure(schedule)
         assert run_schedule(minimal).outcome == bug.promise
