@@ -38,6 +38,11 @@ the graph, and no traced number stays in the user's objects.
 | A comparison of a size | Another graph. Sizes next to the compared integers are tried before training |
 | A converted sample count | Padding, if half of a micro-batch keeps its scores when padded |
 
+The first search varied only sequences without `max_length`, each from one fixed input. It found 5 of the 8
+paths of three sequences with one threshold, and missed the middle one of a trimmed sequence with two. Such
+models trained and then raised in scoring. Each input that adds a graph is now varied again, one sequence at a
+time. A branch that only a simultaneous change of some, but not all, sequences reaches can still be missed.
+
 `len`, `min` and `max` are replaced in the globals of the user's modules, as `torch.fx.wrap` does.
 Otherwise `len(dense)` would pad each request to a full micro-batch.
 

@@ -53,8 +53,14 @@ def create_input(spec: ModelSpec, shape: InputShape) -> SyntheticInput:
     return draw_synthetic_input(spec, lengths, shape.sample_count + lengths.sum(), VECTOR_SCALE)
 
 
-def list_shapes(runner: DenseRunner, integers: set[int], min_count: int) -> list[InputShape]:
-    """Vary each sequence without `max_length` by itself, and all of them together."""
+def list_shapes(
+    runner: DenseRunner, integers: set[int], min_count: int, traced_shapes: list[InputShape]
+) -> list[InputShape]:
+    """Vary the sequences together and separately, also in each shape that took a new branch.
+
+    One with `max_length` has another size only if the code trims it, which few models do. It is
+    therefore varied separately only after a first branch.
+    """
     features, full_count = runner.spec.features, runner.job.training.micro_batch_size
     sizes = {value + offset for value in integers for offset in (-1, 0, 1)}
     lengths = tuple(min(feature.max_length or BAG_LENGTH, BAG_LENGTH) for feature in features)
@@ -64,12 +70,20 @@ def list_shapes(runner: DenseRunner, integers: set[int], min_count: int) -> list
     shapes += [InputShape(count, limits, is_full=True) for count in (full_count, *counts[:2])]
     shapes.append(InputShape(min_count, (0,) * len(features)))
     unbounded = runner.spec.list_unbounded_sequences()
-    for selected in [[index] for index in unbounded] + [unbounded] * (len(unbounded) > 1):
+    sequences = [index for index, each in enumerate(features) if each.pooling == "none"]
+    variations = [(lengths, [index]) for index in unbounded]
+    variations += [(lengths, selected) for selected in (unbounded, sequences) if selected]
+    for shape in traced_shapes[1:] if sequences else ():
+        selections = [*([index] for index in sequences), sequences]
+        variations += [(shape.max_lengths, selected) for selected in selections]
+    for base_lengths, selected in variations:
         for length in sorted({*SEQUENCE_LENGTHS, *sizes}):
             if 0 <= length <= MAX_SEQUENCE_LENGTH:
-                varied = (length if i in selected else each for i, each in enumerate(lengths))
+                varied = list(base_lengths)
+                for index in selected:
+                    varied[index] = min(length, features[index].max_length or length)
                 shapes.append(InputShape(min_count, tuple(varied), is_full=True))
-    return shapes
+    return list(dict.fromkeys(shapes))
 
 
 def predict_with_code(runner: DenseRunner, shapes: list[InputShape]) -> dict[InputShape, NDArray]:
@@ -104,13 +118,14 @@ class ScoringTracer:
         self._state = runner.module.state_dict(keep_vars=True)
         self._functions: list[GraphFunction] = []
         self._allows_padding = False
+        self._traced_shapes: list[InputShape] = []
         self.traces: list[Trace] = []
 
     def trace_paths(self) -> ScoringGraphs:
         """This binds the runner to a temporary dense table."""
         runner, min_count = self._runner, min(2, self._full_count)
         bind_perturbed_values(runner)
-        shapes = list_shapes(runner, set(), min_count)
+        shapes = list_shapes(runner, set(), min_count, [])
         if not (expected := call_in_fork(predict_with_code, runner, shapes)):
             runner.bind_values(runner.get_initial_values())
             expected = call_in_fork(predict_with_code, runner, shapes)
@@ -130,7 +145,8 @@ class ScoringTracer:
                     )
             visited.update(shapes)
             integers = list_compared_integers([trace.graph for trace in self.traces])
-            shapes = [x for x in list_shapes(runner, integers, min_count) if x not in visited]
+            shapes = list_shapes(runner, integers, min_count, self._traced_shapes)
+            shapes = [shape for shape in shapes if shape not in visited]
             expected = call_in_fork(predict_with_code, runner, shapes) if shapes else {}
         names = [(name, isinstance(each, nn.Parameter)) for name, each in self._state.items()]
         graphs = [trace.graph for trace in self.traces]
@@ -139,6 +155,7 @@ class ScoringTracer:
     def _add_graph(self, shape: InputShape) -> None:
         trace = call_in_fork(trace_scoring, self._runner, create_input(self._runner.spec, shape))
         self.traces.append(trace)
+        self._traced_shapes.append(shape)
         self._functions.append(GraphFunction(trace.graph, trace.constants))
 
     def _has_independent_samples(self, shape: InputShape) -> bool:
