@@ -100,7 +100,7 @@ def test_corrupt_column_is_named(tmp_path, clean_night_count, column, corrupt, e
         assert history.judge_night(draw_night(day)) is None
     reason = history.judge_night(night | {column: corrupt(night[column])})
     assert expected in reason
-    assert f'export.unchecked_columns = ["{column}"]' in reason
+    assert f'`unchecked_columns = ["{column}"]` to [export]' in reason
 
 
 def test_missing_rows_are_withheld_after_a_warm_started_night(tmp_path):

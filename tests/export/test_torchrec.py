@@ -225,7 +225,7 @@ def test_float64_statistics_are_a_valid_warm_start(tmp_path):
 
 def test_float64_statistics_that_the_factory_lacks_need_a_setting(tmp_path):
     job = import_statistics(tmp_path, 1234.5678, 100)
-    with pytest.raises(InvalidJobError, match=r'model\.exact_buffers = \["mean"\]'):
+    with pytest.raises(InvalidJobError, match=r'`exact_buffers = \["mean"\]` to \[model\]'):
         start_from_import(tmp_path, job)
     with pytest.raises(InvalidJobError, match=r"exact_buffers.*'means'"):
         DenseRunner(replace(job, model=replace(job.model, exact_buffers=("means",))))

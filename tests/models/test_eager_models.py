@@ -40,7 +40,8 @@ UNTRACEABLE_STATEMENTS = {
 @pytest.mark.parametrize(("statement", "reason"), UNTRACEABLE_STATEMENTS.items())
 def test_refusal_names_the_line_and_the_setting(tmp_path, statement, reason):
     location = rf"stateful_ranking\.py, line \d+: {re.escape(statement)}"
-    with pytest.raises(InvalidJobError, match=f'{reason}.*{location}.*model.execution = "eager"$'):
+    remedy = re.escape('add `execution = "eager"` to [model].')
+    with pytest.raises(InvalidJobError, match=f"{reason}.*{location}.*{remedy}$"):
         describe_host(create_model_job(tmp_path, "", statement))
     check_change_is_ignored(tmp_path, create_model_job(tmp_path, "", statement, model=EAGER))
 

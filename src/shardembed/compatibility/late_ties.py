@@ -19,5 +19,5 @@ def check_unrecorded_ties(
             "warm_start: the export is from before release 0.4.1, and its model code may differ "
             "from the job's. If its forward pass tied parameters, untrained ones would be loaded: "
             "first run a warm start with the export's code and training.max_steps = 0. Otherwise "
-            'add this line to the job file: warm_start.dense_tensors = "load"'
+            'set warm_start.dense_tensors = "load": add `dense_tensors = "load"` to [warm_start].'
         )

@@ -167,10 +167,10 @@ def find_input_change(config: ExportConfig, statistics: InputStatistics | None) 
     reason = "; ".join(texts[:MAX_REPORTED_FINDING_COUNT])
     if len(texts) > MAX_REPORTED_FINDING_COUNT:
         reason += f"; and {len(texts) - MAX_REPORTED_FINDING_COUNT} more columns have changed"
-    remedy = 'set export.min_sample_ratio = "off"'
+    remedy = 'add `min_sample_ratio = "off"` to [export]'
     if name := findings[texts[0]]:
         names = msgspec.json.encode([*config.unchecked_columns, name]).decode()
-        remedy = f'set that limit to "off", or add export.unchecked_columns = {names}'
+        remedy = f'set that limit to "off", or add `unchecked_columns = {names}` to [export]'
     return (
         f"the training input may be corrupt. Compared with that of the warm start, {reason}. If "
         f"this is intended, {remedy}"

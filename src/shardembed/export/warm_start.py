@@ -336,8 +336,8 @@ class WarmStart:
         if names:
             raise InvalidJobError(
                 f"warm_start: {names[0]!r} has values in the export that float32 cannot hold. If "
-                "no pass changes them, add this line to the job file: model.exact_buffers = "
-                f"{format_value([*job.model.exact_buffers, *names])}"
+                "no pass changes them, add `exact_buffers = "
+                f"{format_value([*job.model.exact_buffers, *names])}` to [model]."
             )
 
     def _has_same_values(self, first: DenseTensor, second: DenseTensor) -> bool:

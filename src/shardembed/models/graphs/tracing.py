@@ -37,8 +37,8 @@ from shardembed.models.user_code import LIBRARY_DIRECTORIES, imported_sources, r
 from shardembed.models.vectors import PooledVectors, ReusableBuffer
 
 EAGER_REMEDY = (
-    "To run the Python code instead, which each load of the export then needs, add this line to "
-    'the job file: model.execution = "eager"'
+    "To run the Python code instead, which each load of the export then needs, set "
+    'model.execution: add `execution = "eager"` to [model].'
 )
 
 
