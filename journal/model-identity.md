@@ -42,6 +42,8 @@ The first search varied only sequences without `max_length`, each from one fixed
 paths of three sequences with one threshold, and missed the middle one of a trimmed sequence with two. Such
 models trained and then raised in scoring. Each input that adds a graph is now varied again, one sequence at a
 time. A branch that only a simultaneous change of some, but not all, sequences reaches can still be missed.
+A threshold inside a call, as in `split(50, 1)`, is in no guard. A fixed length of 257 finds those below it.
+Longer fixed inputs were rejected, because attention needs memory for the square of the length.
 
 `len`, `min` and `max` are replaced in the globals of the user's modules, as `torch.fx.wrap` does.
 Otherwise `len(dense)` would pad each request to a full micro-batch.

@@ -32,7 +32,8 @@ from shardembed.system.forks import call_in_fork
 
 MAX_GRAPH_COUNT = 16
 SAMPLE_COUNTS = (1, 2, 3)
-SEQUENCE_LENGTHS = (0, 1, 2, 5, 8, 17)
+# The last one exceeds the usual thresholds that no guard names, as in `vectors.split(100, 1)`.
+SEQUENCE_LENGTHS = (0, 1, 2, 5, 8, 17, 257)
 # Attention needs memory for the square of the length. Beyond it, a guard raises in scoring.
 MAX_SEQUENCE_LENGTH = 2**11 + 1
 BAG_LENGTH = 3
