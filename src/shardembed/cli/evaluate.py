@@ -1,5 +1,6 @@
 """`shardembed evaluate`."""
 
+import sys
 from typing import Annotated
 
 import typer
@@ -59,4 +60,8 @@ def run_evaluate(
     if as_json:
         print_json(result)
         return
-    output_console.print(render_metrics("Samples", {result.sample_count: result.labels}))
+    table = render_metrics("Samples", {result.sample_count: result.labels})
+    # Rich would otherwise truncate the values to the console's width, which is 80 in a pipe.
+    options = output_console.options.update_width(sys.maxsize)
+    table.width = output_console.measure(table, options=options).maximum
+    output_console.print(table, crop=False)
