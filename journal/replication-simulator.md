@@ -60,6 +60,9 @@ Three edits were **not found** in 12,000 seeds, and are not in the test: [copies
 (found until the hedge was fixed), [a broken link blamed on the receiver](bug-hand-over-with-one-broken-link.md), and
 [pieces counted without a retention](bug-hand-over-counts-files-being-deleted.md).
 
+One edit was found, but removed from the test: a restore that prefers the head of a backup. It was named after a
+[bug in the summaries](bug-early-stop-lowers-reported-commit.md), which is outside the simulated code, so it did not reintroduce that bug.
+
 ## Findings
 
 Each has a regression test that fails without its fix. That of the first uses real files, and the others the state machine
