@@ -10,6 +10,7 @@ Now absence never means that nothing was rolled back. It is an outage, so the ex
 |---|---|---|
 | Who creates the ID | The coordinator alone: without its mount, it would exclude all other hosts. Each agent at its start: a late host could not be told from the first | Each first member, after the coordinator, when the run is created |
 | Which ID counts | That of a majority: two mounted hosts of five would never train | That of the largest group. Each bare mount point gets its own ID, so those hosts form none |
+| How long a survey of `commit.url` counts | For the coordinator's term: after three hosts without the mount, all mounted hosts were left out forever, even with the job's commits | Until another host or mount appears, unless the run has recorded the ID. With an emptied etcd, the run of the running agents counts |
 | The identity of a warm start | Its `location.json`: exports of earlier releases and imports have none, it may be read-only, and jobs of earlier releases recorded none | Its publication log has the loaded digest. That outlasts the export's eviction |
 | A host without the output | Leaving it out of training | It only stops being the coordinator, and is left out after an export has failed |
 | A `commit.url` whose ID no host reads | Waiting: the hosts have the model, and each minute without a commit risks it | It gets a new ID and is filled again, unless the head records another mount |

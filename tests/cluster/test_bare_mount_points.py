@@ -1,5 +1,6 @@
 """Hosts that each have a bare mount point do not share one directory."""
 
+import contextlib
 import shutil
 import subprocess
 from dataclasses import replace
@@ -7,12 +8,17 @@ from dataclasses import replace
 import pytest
 
 from shardembed.checkpoint.shared_location import LocationView
+from shardembed.cluster.common.job_metadata import JobMetadata
 from shardembed.cluster.common.messages import FENCE_CHECK_NAME, StorageCheck
 from shardembed.cluster.coordinator.exclusions import Exclusions, exclude_other_locations
+from shardembed.cluster.coordinator.state import CoordinatorState
+from shardembed.cluster.coordinator.store_watcher import StoreSnapshot
+from shardembed.metadata.embedded import EmbeddedStore
 from tests.cluster.test_decisions import POLICY, observe
 from tests.cluster.test_host_exclusions import SHORT_TIMEOUT, UNSHARE_COMMAND
-from tests.cluster.test_member_choice import build_heartbeat
+from tests.cluster.test_member_choice import build_heartbeat, build_registry
 from tests.support.clusters import wait_until
+from tests.support.job_control import delete_records
 from tests.support.nights import JobSequence
 
 
@@ -80,3 +86,31 @@ def test_first_coordinator_without_a_mount_does_not_create_the_run(harness, etcd
     agents = [harness.start_agent(each, etcd, min_host_count, *SHORT_TIMEOUT) for each in "bcd"]
     assert agents[0].get_summary()["model_digest"] == nights.read_published_digest()
     assert harness.read_events("coordinator_resigned", host="a")
+
+
+def test_survey_of_only_bare_mount_points_does_not_exclude_later_hosts(harness, etcd):
+    if not shutil.which("unshare") or subprocess.run([*UNSHARE_COMMAND, "true"]).returncode:
+        pytest.skip("cannot create a mount namespace")
+    (url := harness.directory / "commits").mkdir()
+    harness.write_job(12, commit={"url": str(url), "interval_steps": 4})
+    prefix = (*UNSHARE_COMMAND, "sh", "-c", 'mount -t tmpfs none "$0" && exec "$@"', url)
+    harness.start_agent("first", etcd, 1, "--set=training.max_steps=4").wait_for_exit()
+    delete_records(etcd)
+    for name in "ab":
+        harness.start_agent(name, etcd, 2, *SHORT_TIMEOUT, command_prefix=prefix)
+    harness.wait_for_event("waiting", lambda event: "same location as on" in event["reason"])
+    agents = [harness.start_agent(name, etcd, 2, *SHORT_TIMEOUT) for name in "cd"]
+    harness.check_result(agents[0])
+    assert harness.read_events("training_started", host="c")[0]["step"] == 4
+
+
+def test_running_agents_identify_commit_url_for_an_emptied_store(tmp_path):
+    registry, _ = build_registry("")
+    views = {"a": LocationView("bare", expected_id="shared"), "b": LocationView("shared")}
+    for name, view in views.items():
+        registry.record_heartbeat(build_heartbeat(name, fingerprint="job", location=view), 0.0)
+    state = CoordinatorState(registry, election_time=0.0, training_time=0.0)
+    with contextlib.closing(EmbeddedStore(tmp_path / "metadata.sqlite")) as store:
+        state.snapshot = StoreSnapshot(JobMetadata(store, "job").read_state(), frozenset(views))
+    agents = state.observe_cluster("a", 0.0).agents
+    assert [agent.name for agent in agents if agent.has_other_location] == ["a"]

@@ -5,6 +5,8 @@ from concurrent.futures import Future
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.cluster.common.location_checks import RunLocations
 from shardembed.cluster.common.messages import AgedHeartbeat, ResultHeader
@@ -96,6 +98,8 @@ class CoordinatorState:
     committed_disk_ids: tuple[str, ...] = ()
     fence_name: str = ""  # The latest `GenerationState.fence_name`.
     run_locations: RunLocations | None = None  # Likewise.
+    # Each agent ID with its ID of `commit.url`, as seen between generations.
+    seen_locations: set[tuple[str, str | None]] = field(default_factory=set)
     failed_export_generation: int = 0  # See `HeartbeatResponse`.
     transfer_seconds: float = 0.0
     # Of the last step with all members of the latest commit.
@@ -168,10 +172,12 @@ class CoordinatorState:
         indices = {disk_id: index for index, disk_id in enumerate(self.committed_disk_ids)}
         indices = indices or self.registry.get_latest_host_indices()
         agents = self.registry.build_views(snapshot.registered_ids, indices, now)
-        records = (snapshot.state.run, self.run_locations)
-        agents = exclude_other_locations(
-            agents, [each.commit_location_id for each in records if each]
-        )
+        if not self.monitor:
+            self._expire_location_survey(agents)
+        run = snapshot.state.run  # If the store was emptied, running agents still know it.
+        known_ids = [run.commit_location_id] if run else [a.location.expected_id for a in agents]
+        survey_id = self.run_locations.commit_location_id if self.run_locations else None
+        agents = exclude_other_locations(agents, list(dict.fromkeys([*known_ids, survey_id])))
         self._record_progress(agents, now)
         ended = None if self.monitor else self.last_monitor
         if ended and not ended.driver.deadline_reached.is_set() and ended.is_deadline_due():
@@ -253,6 +259,13 @@ class CoordinatorState:
                 self.input_errors = InputErrors()
                 self.registry.decrement_failure_counts(monitor.driver.agent_ids)
             self.committed_step = state.confirmed_head.step
+
+    def _expire_location_survey(self, agents: tuple[AgentView, ...]) -> None:
+        """A survey must not exclude a later host or mount, which may have the job's commits."""
+        locations = {(a.agent_id, a.location.location_id) for a in agents if a.fingerprint}
+        if self.run_locations and not locations <= self.seen_locations:
+            self.run_locations = replace(self.run_locations, commit_location_id=None)
+        self.seen_locations |= locations
 
     def _record_progress(self, agents: tuple[AgentView, ...], now: float) -> None:
         if self.ready_time is None and select_ready(agents):
