@@ -111,6 +111,21 @@ A piece costs 4 to 9 ms of CPU here, for its thread, calls, buffer and two fsync
 - **The 5.2 s** came from counting a call as 4 KiB. Each chunk was then read from 16 stripes, although one call to the
   full copy sufficed. The second run counts 64 KiB.
 
+## Cost without faults
+
+`compare marketplace --seconds 55 --no-export`, on 32 cores with 5 Gbit/s links, alternating between `f9936b0` and
+`6c72bdc`. Each run has one or two commits, and all have the same digest. Thousands of samples per second:
+
+| Hosts and workers | XOR | Reed-Solomon | Ratio of the medians | Commit traffic, kB per sample |
+|---|---|---|---|---|
+| 4 of 4 | 29.5, 28.9, 32.6 | 28.0, 29.6, 21.5 | 0.95 | 3.6 in both, of 55 |
+| 16 of 1 | 18.1, 22.3, 22.9 | 21.2, 22.0, 19.3 | 0.95 | 5.1 and 6.8, of 114 |
+
+**The target of at most 2% is not shown.** Runs of one revision differ by up to 38%. The 28.0 had 8% of its CPU time
+stolen. The 21.5 has no explanation: it made a second commit, its interface counters gave only 4.3 kB per sample, and with the 19.3
+it took 322 s instead of about 180. The bytes predict no loss on 4 hosts and at most 1.5% on 16. More and longer runs are needed.
+If a loss remains, measure the time for which the encoder holds the GIL first.
+
 ## Reads
 
 A restore waited up to 32 s for hosts that had left after their inventory. The old reader retried a silent host with the
