@@ -13,7 +13,7 @@ and the rounding that makes it exact must cost no more accuracy than float32 its
 | Embedding weights | To a fixed grid per table: half the float32 spacing at the initializer scale, 2^-31 by default | Shards pool at most 2^14 IDs ([longer bags](long-bags.md)) and a weight is below 2^39 grid units |
 | Gradient of one bag | To 24 signed bits (28 with elementwise Adagrad) relative to its largest element | Expansions, below |
 | Dense gradient or buffer change of one micro-batch | None | The same |
-| Loss of one micro-batch | To 2^-20 | Exact below 2^33 per step. It is only reported |
+| Loss of one micro-batch | To 2^-20 | A step's sum is exact, and rounded once. It is only reported |
 | Evaluation sums | To 2^-32, in two int64 parts | Integers |
 
 Each gradient sum is `math.fsum` of its addends, so it needs no shared state and no step is redone.
@@ -189,8 +189,10 @@ second row. Only the few inexact sums need one, and each vector already had a he
 per buffer element, classes by stored value, and maxima per row and column of a weight were rejected then too: the
 first enlarges every summary, the second loses step 0, and the third fails for products of two inputs.
 
-A step's loss is exact below 2^33. Above that it is rounded to float32, so that the order of its
-addends shows in about one step of 2^25 instead of most. That was not tested on a cluster.
+A step's loss is exact too. A host keeps the loss of each micro-batch, and its summary has their sum as 20 terms of
+`math.fsum`, which cover the range of float64 and add 152 bytes to that message. Before, a float64 sum above 2^33 was
+rounded to float32 to hide the order of its addends. That failed near a rounding boundary, and whenever large losses of
+both signs cancelled. An expansion per worker would need a kernel and a bound for float64 addends; an array needs neither.
 
 ## Portable arithmetic
 

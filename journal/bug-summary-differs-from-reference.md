@@ -9,7 +9,7 @@
 
 **Fix.** `reference` reports no evaluation. A larger loss is rounded to 24 bits. That hides the order of the addends unless the
 sum is within a few of its last bits of a rounding boundary, in about one step in 10^8. An exact sum would need a wider
-field in every step's messages, and the loss does not affect the model.
+field in every step's messages, and the loss does not affect the model. Release 0.5.0 has [that field](arithmetic.md).
 
 **Test.** `test_summary_without_evaluation_data_equals_the_reference` in `tests/cluster/test_evaluation.py`, and
-`test_loss_sums_above_the_exact_range_have_the_same_bits_under_every_plan` in `tests/reference/test_input_scales.py`.
+`test_large_loss_sums_have_the_same_bits_under_every_plan` in `tests/reference/test_input_scales.py`.

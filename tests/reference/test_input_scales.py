@@ -2,6 +2,7 @@
 
 import copy
 import os
+from fractions import Fraction
 from pathlib import Path
 
 import numpy as np
@@ -12,6 +13,7 @@ from msgspec.structs import replace
 
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
+from shardembed.numerics.progress import round_loss
 from shardembed.reference.trainer import ReferenceTrainer
 from tests.reference.test_float64_agreement import TABLES, measure_errors
 from tests.support.hosts import ThreadCluster, draw_plan, train_reference
@@ -261,7 +263,7 @@ def test_long_mean_bags_have_the_same_bits_under_every_plan(tmp_path):
             assert cluster.train(plan) == expected, plan
 
 
-def test_loss_sums_above_the_exact_range_have_the_same_bits_under_every_plan(tmp_path):
+def test_large_loss_sums_have_the_same_bits_under_every_plan(tmp_path):
     rng, sample_count = np.random.default_rng(0), 2048
     columns = {
         "item": rng.integers(ROW_COUNT, size=sample_count),
@@ -283,4 +285,42 @@ def test_loss_sums_above_the_exact_range_have_the_same_bits_under_every_plan(tmp
         assert expected[1].train_loss * 256 > 2**33
         for host_count in (1, 2, 3):
             plan = draw_plan(rng, cluster.layouts, host_count)
+            assert cluster.train(plan) == expected, plan
+
+
+@pytest.mark.parametrize("model", [{}, {"loss": "signed_loss:compute_loss", "raw_outputs": []}])
+def test_loss_sum_equals_the_exact_sum_of_the_micro_batches(tmp_path, monkeypatch, model):
+    """With `signed_loss`, the large losses cancel, so a rounded sum omits the small ones."""
+    (tmp_path / "signed_loss.py").write_text(
+        "def compute_loss(outputs, labels):\n"
+        "    return 0 * outputs['label'] + 2 * labels['label'] - 1\n"
+    )
+    weights = 2.0 ** np.array([100, 0, 45, 1, 100, -15, 45, 2])
+    columns = {
+        "item": np.arange(128) % ROW_COUNT,
+        "label": np.repeat([1, 1, 1, 1, 0, 1, 0, 1], 16),
+        "weight": np.repeat(weights if model else np.sqrt(weights), 16),
+    }
+    job = create_job(
+        tmp_path,
+        tables=[{"name": "item", "num_embeddings": ROW_COUNT, "embedding_dim": 4}],
+        train_data=[columns],
+        eval_sample_count=0,
+        dense_feature_count=0,
+        data={"sample_weight": "weight", "shuffle": False},
+        training={"batch_size": 128, "micro_batch_size": 16},
+        model=model,
+    )
+    losses = []
+
+    def record_loss(loss_sum):
+        losses.append(Fraction(round(loss_sum * 2**20), 2**20))
+        return round_loss(loss_sum)
+
+    monkeypatch.setattr("shardembed.reference.trainer.round_loss", record_loss)
+    expected, rng = train_reference(job), np.random.default_rng(0)
+    assert expected[1].train_loss == ((7 + 2**-15) / 8 if model else float(sum(losses) / 128))
+    with ThreadCluster(job, [2, 1, 1, 1]) as cluster:
+        for host_count, route in ((1, "host"), (3, "host"), (4, "grid")):
+            plan = replace(draw_plan(rng, cluster.layouts, host_count), control_route=route)
             assert cluster.train(plan) == expected, plan

@@ -146,7 +146,7 @@ def build_model_benchmark(context: WorkerContext, vector_rates: Sequence[float])
         DenseSums.create_zeros(runner.layout.constant_row_start, addend_count=1),
         initialize_locks(np.zeros((1, LOCK_BYTES), np.uint8)),
         np.zeros(1 + len(runner.layout.tensors), np.bool_),
-        np.zeros(context.worker_index + 1),
+        np.zeros(1),
     )
 
     def time_model() -> list[float]:

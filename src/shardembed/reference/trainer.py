@@ -66,7 +66,7 @@ from shardembed.numerics.gradients import check_finite_gradients
 from shardembed.numerics.learning_rate import compute_rate_factor
 from shardembed.numerics.optimizers import apply_row_gradients
 from shardembed.numerics.pooling import pool_rows
-from shardembed.numerics.progress import advance_progress, round_loss
+from shardembed.numerics.progress import advance_progress, round_loss, sum_losses
 from shardembed.reference.kernels import sum_gradients_by_slot
 from shardembed.reference.table import SparseTable
 from shardembed.system.linux import get_core_count
@@ -254,15 +254,15 @@ class ReferenceTrainer:
 
     def _compute_gradients(self, batch: SampleBatch, lookups: Lookups) -> float:
         """Replace the vectors by their rounded gradients, sum the others, and return the loss."""
-        runner, step, loss_sum = self.runner, self.progress.step, 0.0
+        runner, step, losses = self.runner, self.progress.step, []
         is_non_finite = np.zeros(1 + len(runner.layout.tensors), np.bool_)
         self._dense_sums.terms[0].fill(0)
         for index, (part, vectors) in enumerate(self._iterate_micro_batches(batch, lookups)):
             result = runner.train_micro_batch(part, vectors, step, index, gradient_output=vectors)
             runner.accumulate_gradients(part, result, self._dense_sums, is_non_finite)
-            loss_sum += round_loss(result.loss_sum)
+            losses.append(round_loss(result.loss_sum))
         check_finite_gradients(is_non_finite, step, runner.layout.tensor_names)
-        return loss_sum
+        return float(sum_losses(np.array(losses))[0])
 
     def _update_tables(self, lookups: Lookups, sample_count: int) -> None:
         def update_table(table: SparseTable, table_range: slice) -> None:

@@ -19,6 +19,7 @@ from shardembed.exchange.graph import Dependencies, ExchangeGraph, Transfer
 from shardembed.models.layout import DenseLayout
 from shardembed.models.skipped_samples import count_empty_micro_batches
 from shardembed.numerics.gradients import check_finite_gradients
+from shardembed.numerics.progress import sum_losses
 from shardembed.system.addresses import ArenaOffset
 from shardembed.training import priorities
 from shardembed.training.compiled_nodes import CompiledModelNodes
@@ -62,6 +63,7 @@ class GradientNodes:
     ) -> None:
         self._state, index = state, state.indexing
         self._routing, started = graph.routing, index.indexed
+        self._worker_count = graph.worker_count
         model_rounds, summed = self._add_model(graph, inputs)
         self.model_finished = model_rounds[-1]
         self.rounds: list[Transfer] = []
@@ -126,12 +128,14 @@ class GradientNodes:
         step_input: StepInput = task.get_result(state.indexing.input)
         products = state.deferred_products
         deferral = products.defer_products(task, index) if products else contextlib.nullcontext()
-        index += state.indexing.get_first_position(task) // state.micro_batch_size
+        global_index = index + state.indexing.get_first_position(task) // state.micro_batch_size
         with deferral:
-            compute_gradients(task.context, batch, vectors, step_input.step, index, state.sums)
+            state.sums.loss_sums[index] = compute_gradients(
+                task.context, batch, vectors, step_input.step, global_index, state.sums
+            )
 
     def _clear_dense_sums(self, task: Task) -> None:
-        rows, task_count = self._state.sums.dense_sums.terms[0], len(self._state.sums.loss_sums)
+        rows, task_count = self._state.sums.dense_sums.terms[0], self._worker_count
         start, stop = (len(rows) * part // task_count for part in (task.index, task.index + 1))
         rows[start:stop].view(np.uint8).fill(0)
 
@@ -156,9 +160,9 @@ class GradientNodes:
         if state.dense_layout.buffer_value_count:
             batch = task.get_result(state.indexing.batch)
             empty_count = count_empty_micro_batches(batch, state.micro_batch_size)
-        loss_sum = sums.loss_sums.sum()
+        loss_terms, flags = sum_losses(sums.loss_sums), task.get_result(state.marked)
         sums.loss_sums.fill(0)
-        return StepSummary(loss_sum, task.get_result(state.marked), sums.is_non_finite, empty_count)
+        return StepSummary(loss_terms, flags, sums.is_non_finite, empty_count)
 
     def _decide_step(self, task: Task) -> StepOutcome:
         state = self._state
@@ -171,9 +175,8 @@ class GradientNodes:
         is_local_due = flags.requests_local_snapshot and not flags.is_commit_running
         must_pause = is_snapshot_due or is_local_due or step_input.is_evaluation_scheduled
         task.set_flag(state.pause_flag * must_pause)
-        return StepOutcome(
-            summary.loss_sum, is_snapshot_due, is_local_due, flags, summary.empty_micro_batch_count
-        )
+        loss_sum, empty_count = float(summary.loss_terms[0]), summary.empty_micro_batch_count
+        return StepOutcome(loss_sum, is_snapshot_due, is_local_due, flags, empty_count)
 
     def _decide_snapshot(self, step_input: StepInput, summary: StepSummary) -> bool:
         """Return whether a snapshot follows the step."""

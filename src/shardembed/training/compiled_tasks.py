@@ -136,7 +136,7 @@ def slice_offsets(instance: int, first_sample: int, batch: MicroBatch) -> Bags:
 
 @inline_kernel
 def compute_loss(worker: Record, batch: MicroBatch, first_sample: int) -> NDArray[np.float32]:
-    """Run the forward pass, add the loss to the worker's sum, and return the logits' gradients."""
+    """Run the forward pass, store each micro-batch's loss, and return the logits' gradients."""
     settings, samples = get_settings(worker.instance), get_samples(worker.instance)
     base = get_engine(worker.instance).base
     shape = (batch.sample_count, get_layer(batch, get_network(batch).layer_count - 1).output_width)
@@ -144,11 +144,12 @@ def compute_loss(worker: Record, batch: MicroBatch, first_sample: int) -> NDArra
     weights = view_memory(base + samples.sample_weights + 4 * first_sample, shape[0], np.float32)
     logits = np.empty(shape, np.float32)
     compute_logits(batch, logits)
+    loss_sums = view_array(worker.instance, settings.loss_sums, np.float64)
     for start in range(0, batch.sample_count, settings.micro_batch_size):
         part = logits[start : start + settings.micro_batch_size]
         loss_sum = compute_cross_entropy(part, labels[start:], weights[start:], part)
-        loss_sum = round_loss_sum(loss_sum)
-        view_array(worker.instance, settings.loss_sums, np.float64)[worker.index] += loss_sum
+        index = (first_sample + start) // settings.micro_batch_size
+        loss_sums[index] = round_loss_sum(loss_sum)
     return logits
 
 

@@ -26,6 +26,7 @@ from shardembed.models.kernels.weight_gradients import add_weight_gradients
 from shardembed.models.layout import DenseLayout
 from shardembed.models.network import SeparateLayers
 from shardembed.numerics.dense_sums import Accumulator
+from shardembed.numerics.progress import round_loss
 from shardembed.system.arena import GrowingBuffer
 from shardembed.training import priorities
 from shardembed.training.compiled_nodes import count_weight_tasks
@@ -114,6 +115,7 @@ class DeferredProducts:
         results = context.runner.train_merged_micro_batches(inputs, self._names)
         for position, (result, operands) in enumerate(results):
             add_gradients(context, inputs[position][0], result, step, self._sums)
+            self._sums.loss_sums[first_index + position] = round_loss(result.loss_sum)
             self._add_operands(task, first_index + position, operands)
 
     def _add_operands(

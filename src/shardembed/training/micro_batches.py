@@ -36,7 +36,7 @@ class GradientSums(NamedTuple):
     dense_sums: DenseSums
     locks: NDArray[np.uint8]  # Of parts of `dense_sums`.
     is_non_finite: NDArray[np.bool_]  # As in `check_finite_gradients`.
-    loss_sums: NDArray[np.float64]  # One per worker.
+    loss_sums: NDArray[np.float64]  # By the index among the host's micro-batches. Others are 0.
 
 
 def compute_gradients(
@@ -46,11 +46,15 @@ def compute_gradients(
     step: int,
     micro_batch_index: int,
     sums: GradientSums,
-) -> None:
-    """Replace `vectors` by their rounded gradients. The index is that in the global batch."""
+) -> float:
+    """Replace `vectors` by their rounded gradients, and return the rounded loss.
+
+    `micro_batch_index` is the index in the global batch.
+    """
     runner, bit_count = context.runner, context.runner.features.gradient_bit_count
     result = runner.train_micro_batch(batch, vectors, step, micro_batch_index, vectors, bit_count)
     add_gradients(context, batch, result, step, sums)
+    return round_loss(result.loss_sum)
 
 
 def add_gradients(
@@ -66,4 +70,3 @@ def add_gradients(
     context.runner.accumulate_gradients(
         batch, result, sums.dense_sums, sums.is_non_finite, add_gradient
     )
-    sums.loss_sums[context.worker_index] += round_loss(result.loss_sum)

@@ -47,7 +47,7 @@ class StepGraph:
             create_shared_sums(scope, dense_layout.constant_row_start, micro_batch_count),
             initialize_locks(scope.create_zeros(np.uint8, LOCK_COUNT, LOCK_BYTES)),
             scope.create_zeros(np.bool_, 1 + len(dense_layout.tensors)),
-            scope.create_zeros(np.float64, worker_count),
+            scope.create_zeros(np.float64, micro_batch_count),
         )
         builder = RequestBuilder(
             graph.routing,
