@@ -91,6 +91,10 @@ bytecode analysis, gave 0.4.1's scores bit for bit for 206, and its error for th
 
 ## What failed
 
+- A resume of a commit of 0.4.0 or 0.4.1 at first compared only the fixed samples, since the new record
+  has no paths to match the old one's. The coordinator's worker template now runs the reader of old
+  exports on a new instance. It cannot compare the loss's variables: 0.4.1 stored only hashes of those,
+  over the parts that its bytecode analysis had selected.
 - `requires_grad_(False)` in an `eval` method was recorded as a call. Its replay froze the parameters
   that the workers train, since no schema declares that write. Calls that only concern autograd are omitted.
 - Two traces of one job differed if an earlier job of the process had filled a module-level cache. A

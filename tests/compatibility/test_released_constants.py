@@ -1,9 +1,11 @@
-"""A constant of an export without a graph is restored, or its change is refused.
+"""A constant of an export or a commit without a graph is restored, or its change is refused.
 
 The archive has the result of release 0.4.1 for `reference job.toml --output model`. Its model reads
-caps from `settings.json`. Never regenerate it.
+caps from `settings.json`. `constants-state-0.4.1.tar.xz` has its result for
+`train job.toml --hosts 1 --workers-per-host 1 --state-dir state`. Never regenerate an archive.
 """
 
+import contextlib
 import json
 import tarfile
 from pathlib import Path
@@ -11,17 +13,21 @@ from pathlib import Path
 import pytest
 
 import shardembed
+from shardembed.checkpoint.reader import open_commit
 from shardembed.config.loader import load_job
 from shardembed.errors import InvalidJobError
+from shardembed.launcher.job_ids import select_same_model_code
 from shardembed.reference.trainer import run_reference
+from tests.support.clusters import JobHarness
 
 REQUEST, RELEASED_SCORES = {"item": [1], "price": [2e12]}, [0.69000405]
 
 
 @pytest.fixture(autouse=True)
 def extract_archive(tmp_path):
-    with tarfile.open(Path(__file__).with_name("constants-0.4.1.tar.xz")) as archive:
-        archive.extractall(tmp_path, filter="data")
+    for name in ("constants", "constants-state"):
+        with tarfile.open(Path(__file__).with_name(f"{name}-0.4.1.tar.xz")) as archive:
+            archive.extractall(tmp_path, filter="data")
 
 
 def predict_after_change(directory, name, value=1e11):
@@ -55,3 +61,39 @@ def test_warm_start_without_steps_adds_a_graph(tmp_path):
     (tmp_path / "released_ranking.py").unlink()
     scores = shardembed.load_model(tmp_path / "traced").predict(REQUEST)
     assert scores == pytest.approx(RELEASED_SCORES)
+
+
+@pytest.fixture
+def harness(tmp_path):
+    with contextlib.closing(JobHarness(tmp_path)) as harness:
+        harness.job_path = tmp_path / "job.toml"
+        yield harness
+
+
+def resume_after_change(harness, *names):
+    (harness.directory / "settings.json").write_text(json.dumps(dict.fromkeys(names, 1e11)))
+    return harness.start_train(1, "--set", "training.epochs=2")
+
+
+@pytest.mark.parametrize(
+    ("name", "path"),
+    [("number", "cap"), ("tensor", "tensor_cap"), ("variable", "released_ranking:LIMITS")],
+)
+def test_resume_refuses_a_changed_constant(harness, name, path):
+    command = resume_after_change(harness, name)
+    command.wait_for_exit(2)
+    assert f"constant {path!r} of the model differs" in command.stderr
+
+
+def test_resume_ignores_unread_values_and_the_start_time(harness):
+    command = resume_after_change(harness, "unread_key", "unread_field")
+    assert command.get_summary()["committed_step"] == 2
+    assert harness.read_events("training_started")[-1]["step"] == 1
+
+
+@pytest.mark.parametrize(("name", "expected_count"), [("unread_key", 1), ("field", 0)])
+def test_commit_with_another_constant_belongs_to_another_job(tmp_path, name, expected_count):
+    (tmp_path / "settings.json").write_text(json.dumps({name: 1e11}))
+    job = load_job(tmp_path / "job.toml")
+    with open_commit([str(tmp_path / "state")]) as commit:
+        assert len(select_same_model_code(job, [commit], ())) == expected_count

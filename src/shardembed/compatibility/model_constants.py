@@ -155,19 +155,29 @@ def collect_variables(constants: ModelConstants) -> dict[str, object]:
     return dict[str, object](variables)
 
 
-def check_constants(runner: DenseRunner, constants: ModelConstants) -> None:
-    """Raise InvalidJobError if a constant of `runner` differs after `restore_constants`.
+def find_changed_constant(module: nn.Module, constants: ModelConstants) -> str | None:
+    """Return the path of a constant of the new `module` that differs from `constants`.
 
     A new or missing value may be a lazily filled cache, so only the recorded logits can show it.
     """
     if not constants.get_paths():
-        return
+        return None
+    numbers = {
+        path: value
+        for path, layer, name, value in iterate_attributes(module)
+        if isinstance(value, int | float) and is_setting(layer, name)
+    }
     ignored_paths = set(constants.varying_numbers)
-    values = collect_values(runner.module) | collect_variables(constants)
+    values = collect_values(module) | collect_variables(constants)
     values = remove_numbers(remove_unread_values(values, ignored_paths), ignored_paths)
     arrays = collect_arrays(values)
     described = {path: describe_array(arrays[path]) for path in arrays if path in constants.arrays}
-    if path := constants.find_difference(ModelConstants({}, described, (), hash_numbers(values))):
+    return constants.find_difference(ModelConstants(numbers, described, (), hash_numbers(values)))
+
+
+def check_constants(runner: DenseRunner, constants: ModelConstants) -> None:
+    """Raise InvalidJobError if a constant of `runner` differs after `restore_constants`."""
+    if path := find_changed_constant(runner.module, constants):
         raise InvalidJobError(
             f"{describe_constant(path)} differs from its value in training. {CONSTANT_REMEDY}."
         )

@@ -30,6 +30,7 @@ from shardembed.cluster.agent.state_directory import create_local_job_id
 from shardembed.cluster.common.cluster_state import decode_cluster_state
 from shardembed.cluster.common.identity import hash_value
 from shardembed.cluster.common.resume import (
+    check_recorded_constants,
     check_same_constants,
     check_same_definition,
     check_same_warm_start,
@@ -46,7 +47,6 @@ from shardembed.export.history import list_unreplaced_ids
 from shardembed.export.index import InvalidExportError
 from shardembed.export.lineage.run import read_published_index
 from shardembed.export.quality_gate import describe_inactive_gate
-from shardembed.models.layout import ModelDescription
 from shardembed.outages import is_outage
 from shardembed.system.arena import Arena
 from shardembed.workers.pool import WorkerPool
@@ -147,14 +147,14 @@ def has_same_baseline(job: Job, manifest: Manifest) -> bool:
     return True
 
 
-def describe_host_model(job: Job, cores: Sequence[int]) -> ModelDescription:
+@contextlib.contextmanager
+def start_worker_template(job: Job, cores: Sequence[int]) -> Iterator[WorkerPool]:
     """Only a worker template builds the model as the hosts do, and outside the caller's process."""
     with contextlib.ExitStack() as stack:
         if cores:  # The template inherits the affinity of this thread.
             stack.callback(os.sched_setaffinity, 0, os.sched_getaffinity(0))
             os.sched_setaffinity(0, cores)
-        pool = stack.enter_context(contextlib.closing(WorkerPool(job, Arena(), 0, lambda _: None)))
-        return pool.describe_model()
+        yield stack.enter_context(contextlib.closing(WorkerPool(job, Arena(), 0, lambda _: None)))
 
 
 def select_same_model_code(
@@ -163,20 +163,22 @@ def select_same_model_code(
     """Keep commits that differ only in rounding, as on another CPU: their refusal has a remedy."""
     if not commits or not (job.model.factory or job.model.loss):
         return commits
-    model = describe_host_model(job, cores)
 
-    def has_same_code(manifest: Manifest) -> bool:
+    def has_same_code(manifest: Manifest, pool: WorkerPool) -> bool:
+        model = pool.describe_model()
         is_portable = manifest.job.training.portable_arithmetic
         has_same_arithmetic = is_portable == job.training.portable_arithmetic
         try:
             if decode_cluster_state(manifest).identity.model_fingerprint != model.fingerprint:
                 check_same_definition(manifest.dense_layout, model.layout)
             check_same_constants(manifest.dense_layout, model.layout, has_same_arithmetic)
+            check_recorded_constants(manifest.dense_layout, pool)
         except InvalidJobError:
             return False
         return True
 
-    return [commit for commit in commits if has_same_code(commit.manifest)]
+    with start_worker_template(job, cores) as pool:
+        return [commit for commit in commits if has_same_code(commit.manifest, pool)]
 
 
 def find_resumable_commit(

@@ -5,9 +5,11 @@ CPU tensors, and PyTorch refuses backward passes in all processes that are forke
 See journal/worker-start.md.
 """
 
+from shardembed.compatibility.model_constants import find_changed_constant
+from shardembed.config.job import Job
 from shardembed.models.description import apply_description, describe_model
 from shardembed.models.determinism import create_synthetic_input
-from shardembed.models.layout import ModelDescription
+from shardembed.models.layout import ModelConstants, ModelDescription
 from shardembed.models.loss import compute_default_loss
 from shardembed.models.runner import DenseRunner
 from shardembed.system.forks import call_in_fork
@@ -25,3 +27,8 @@ def describe_model_before_fork(runner: DenseRunner) -> ModelDescription:
     )
     compute_default_loss(runner.predict_logits(batch, vectors), batch)
     return description
+
+
+def compare_constants_in_fork(job: Job, constants: ModelConstants) -> str | None:
+    """`constants` describe a new instance, whose construction must not affect later workers."""
+    return call_in_fork(lambda: find_changed_constant(DenseRunner(job).module, constants))

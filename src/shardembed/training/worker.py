@@ -30,14 +30,14 @@ from shardembed.training.kernel_loading import (
     load_worker_kernels,
 )
 from shardembed.training.micro_batches import WorkerContext
-from shardembed.training.model_check import describe_model_before_fork
+from shardembed.training.model_check import compare_constants_in_fork, describe_model_before_fork
 from shardembed.training.parallel_compilation import (
     Loader,
     compile_in_parallel,
     load_cached_kernels,
 )
 from shardembed.workers.calls import serve_calls
-from shardembed.workers.template_requests import ForkRequest, ReapRequest
+from shardembed.workers.template_requests import CompareConstantsRequest, ForkRequest, ReapRequest
 
 # The agent's short bursts keep the links and all workers busy, so it must be able to preempt them.
 NICENESS = 10
@@ -103,6 +103,11 @@ def run_template(control: Connection, arena: Arena) -> None:
                 os.close(descriptor)
             case ReapRequest(pid):
                 control.send(os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]))
+            case CompareConstantsRequest(constants):
+                try:
+                    control.send(compare_constants_in_fork(job, constants))
+                except ShardembedError as error:
+                    control.send(error)
 
 
 def main() -> None:

@@ -24,13 +24,18 @@ from numpy.typing import NDArray
 from shardembed.config.job import Job
 from shardembed.errors import WorkerError
 from shardembed.models.environment import get_worker_environment
-from shardembed.models.layout import ModelDescription
+from shardembed.models.layout import ModelConstants, ModelDescription
 from shardembed.system.addresses import Address
 from shardembed.system.arena import Arena, Scope
 from shardembed.system.linux import open_pidfd, send_pidfd_signal
 from shardembed.workers.calls import WorkerCall, send_call
 from shardembed.workers.serialization import serialize_value
-from shardembed.workers.template_requests import ForkRequest, ReapRequest, describe_exit_status
+from shardembed.workers.template_requests import (
+    CompareConstantsRequest,
+    ForkRequest,
+    ReapRequest,
+    describe_exit_status,
+)
 
 FORK_TIMEOUT_SECONDS = 20.0
 REAP_TIMEOUT_SECONDS = 5.0
@@ -73,6 +78,19 @@ class WorkerPool:
     def get_initial_dense_values(self) -> NDArray[np.float32]:
         self.describe_model()
         return self._initial_values
+
+    def find_changed_constant(self, constants: ModelConstants) -> str | None:
+        """Return the path of a constant of the model that differs from `constants`."""
+        with self._lock:
+            try:
+                self.describe_model()
+                with contextlib.suppress(OSError):  # `_receive_reply` reports an exited template.
+                    self._connection.send(CompareConstantsRequest(constants))
+                path: str | None = self._receive_reply()
+            except WorkerError:
+                self.fence_workers()  # The caller's next attempt needs a new template.
+                raise
+            return path
 
     def get_worker_pids(self) -> list[int]:
         return list(self.worker_descriptors)

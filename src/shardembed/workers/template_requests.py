@@ -3,6 +3,8 @@
 import signal
 from typing import NamedTuple
 
+from shardembed.models.layout import ModelConstants
+
 
 class ForkRequest(NamedTuple):
     """The worker's socket follows this request. The reply is its process ID."""
@@ -14,6 +16,12 @@ class ReapRequest(NamedTuple):
     """The reply is the exit status of a worker that has exited, or minus its signal's number."""
 
     pid: int
+
+
+class CompareConstantsRequest(NamedTuple):
+    """The reply is the result of `find_changed_constant` for a new instance of the model."""
+
+    constants: ModelConstants
 
 
 def describe_exit_status(status: int | None) -> str:

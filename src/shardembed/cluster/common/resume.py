@@ -19,6 +19,7 @@ from shardembed.export.baseline import Baseline
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import InvalidExportError
 from shardembed.models.layout import GRAPH_KEY, DenseLayout
+from shardembed.workers.pool import WorkerPool
 
 
 class WarmStartMismatchError(InvalidJobError):
@@ -105,6 +106,13 @@ def check_same_constants(
         raise build_constant_error(path)
 
 
+def check_recorded_constants(stored: DenseLayout, pool: WorkerPool) -> None:
+    """Compare the constants that a commit of 0.4.0 or 0.4.1 has instead of a graph."""
+    constants = stored.code.constants if stored.code else None
+    if constants and constants.get_paths() and (path := pool.find_changed_constant(constants)):
+        raise build_constant_error(path)
+
+
 def migrate_baseline(baseline: Baseline, stored_job: Job, eval_listing: Listing) -> Baseline:
     """Replace a fingerprint of 0.4.0, which only the job that 0.4.0 stored can reproduce."""
     listings = (eval_listing, restore_names(eval_listing, stored_job))
@@ -128,6 +136,7 @@ def check_commit(
     if enables_portable:
         check_same_definition(manifest.dense_layout, prepared.dense_layout)
     check_same_constants(manifest.dense_layout, prepared.dense_layout, not enables_portable)
+    check_recorded_constants(manifest.dense_layout, prepared.workers.pool)
     check_same_warm_start(manifest.job, cluster_state.warm_start_id, job)
     check_step_count(manifest, job, prepared.step_count)
     if baseline := cluster_state.baseline:
