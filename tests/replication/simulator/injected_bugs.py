@@ -77,6 +77,14 @@ BUGS = {
     "early-hand-over-ignores-replacement": Bug(
         "notice", 372, scheduling.can_hedge, "MAX_RUNNING_ROUND_COUNT", "0"
     ),
+    # This one has no file in journal/.
+    "restore-prefers-head-of-etcd-backup": Bug(
+        "progress",
+        117,
+        heads.select_restored_head,
+        "max(candidates,",
+        "stored_head or max(candidates,",
+    ),
     "etcd-loss-deletes-commit-of-absent-hosts": Bug(
         "other_run", 11, heads.select_restored_head, "if is_head_of_run(head, run)", ""
     ),
