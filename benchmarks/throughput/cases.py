@@ -2,24 +2,24 @@
 
 from typing import NamedTuple
 
+REQUEST_LOG = "request_log"
 MLPERF_DCN = (
     "model.name=dcn_v2",
     "model.cross_layer_count=3",
     "model.cross_rank=512",
     "model.hidden_sizes=[1024,1024,512,256]",
 )
-ATTENTION = ('model={factory="benchmarks.throughput.attention_model:FeatureAttention"}',)
 
 
 class Targets(NamedTuple):
     """The lowest acceptable ratios of committed samples per second."""
 
     torchrec: float | None = None
-    checkout: float | None = None  # With release 0.2.0 as the checkout.
+    checkout: float | None = None  # With release 0.4.1 as the checkout.
 
 
 class Case(NamedTuple):
-    workload: str  # A name of `shardembed generate`, or a job file.
+    workload: str  # A name of `shardembed generate`, REQUEST_LOG, or a job file.
     # An estimate of shardembed's samples per second. It only converts --seconds to steps.
     nominal_rate: int = 33_000
     targets: Targets = Targets()
@@ -29,25 +29,51 @@ class Case(NamedTuple):
     overrides: tuple[str, ...] = ()
 
 
+def create_model_case(workload: str, nominal_rate: int, class_name: str) -> Case:
+    model = f'model={{factory="benchmarks.throughput.models:{class_name}"}}'
+    return Case(workload, nominal_rate, Targets(1.5), overrides=(model,))
+
+
+def create_full_host_case(workload: str, nominal_rate: int, targets: Targets) -> Case:
+    return Case(workload, nominal_rate, targets, "none", 4, 8, ("training.batch_size=8192",))
+
+
+MODEL_CASES = {
+    "dcn": create_model_case("multihot", 12_000, "MlperfDcn"),
+    "attention": create_model_case("multihot", 28_000, "FeatureAttention"),
+    "din_mmoe": create_model_case(REQUEST_LOG, 40_000, "DinMmoe"),
+    "hstu": create_model_case(REQUEST_LOG, 24_000, "HstuRanker"),
+}
+UNLIMITED_MODEL_CASES = {
+    f"{name}_unlimited": case._replace(targets=Targets(1.7), link_bandwidth="none")
+    for name, case in MODEL_CASES.items()
+}
 CASES = {
-    "marketplace": Case("marketplace", 33_000, Targets(3, 1.4)),
-    "marketplace_unlimited": Case("marketplace", 50_000, Targets(2.5, 1.7), "none"),
-    "multihot": Case("multihot", 100_000, Targets(2.5, 1.7)),
-    "uniform": Case("uniform", 28_000, Targets(2.5, 1.3)),
+    "marketplace": Case("marketplace", 33_000, Targets(3.8)),
+    "marketplace_unlimited": Case("marketplace", 50_000, Targets(2), "none"),
+    "marketplace_8_workers": create_full_host_case("marketplace", 100_000, Targets(2)),
+    "multihot": Case("multihot", 100_000, Targets(2)),
+    "uniform": Case("uniform", 28_000, Targets(2)),
+    "uniform_8_workers": create_full_host_case("uniform", 80_000, Targets(2, 2.1)),
     "mixed": Case("mixed", 90_000, Targets(2)),
     "long_bags": Case("long_bags", 45_000, Targets(2)),
     "low_skew": Case("low_skew", 70_000, Targets(2)),
     "narrow": Case("narrow", 140_000, Targets(2)),
     "tapered": Case("tapered", 120_000, Targets(2)),
-    "mlp": Case("marketplace", 8_000, Targets(2.5, 1.6), overrides=("model.name=mlp",)),
-    "dcn_v2": Case("multihot", 10_000, Targets(1.5, 1.3), overrides=MLPERF_DCN),
-    "attention": Case("multihot", 22_000, Targets(1.5, 1.3), overrides=ATTENTION),
+    "mlp": Case("marketplace", 8_000, Targets(2), overrides=("model.name=mlp",)),
+    "dcn_v2": Case("multihot", 12_000, Targets(1.5), overrides=MLPERF_DCN),
+    **MODEL_CASES,
+    **UNLIMITED_MODEL_CASES,
     "one_worker": Case(
-        "marketplace", 8_000, Targets(1.8, 1.4), "none", 1, 1, ("training.batch_size=256",)
+        "marketplace", 8_000, Targets(2), "none", 1, 1, ("training.batch_size=256",)
     ),
-    "one_host": Case("marketplace", 70_000, Targets(None, 1.5), "none", 1, 16),
+    "one_host": Case("marketplace", 70_000, Targets(), "none", 1, 16),
 }
-# The geometric mean of these cases has targets of its own.
-SHAPE_NAMES = ("mixed", "long_bags", "low_skew", "narrow", "tapered")
-SHAPE_TARGETS = Targets(3, 1.6)
-CASE_GROUPS = {"all": tuple(CASES), "shapes": SHAPE_NAMES}
+CASE_GROUPS = {
+    "all": tuple(CASES),
+    "shapes": ("mixed", "long_bags", "low_skew", "narrow", "tapered"),
+    "models": tuple(MODEL_CASES),
+    "models_unlimited": tuple(UNLIMITED_MODEL_CASES),
+}
+# The targets of the geometric mean over a group.
+GROUP_TARGETS = {"shapes": Targets(3), "models": Targets(), "models_unlimited": Targets(2)}

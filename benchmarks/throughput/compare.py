@@ -11,6 +11,7 @@ that of `shardembed reference`.
 import argparse
 import dataclasses
 import functools
+import itertools
 import json
 import math
 import os
@@ -18,9 +19,12 @@ import secrets
 import sys
 import tempfile
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from benchmarks.throughput.cases import CASE_GROUPS, CASES, Case, Targets
+import msgspec
+
+from benchmarks.throughput.cases import CASE_GROUPS, CASES, REQUEST_LOG, Case, Targets
 from benchmarks.throughput.report import (
     CHECKOUT_NAME,
     PRODUCT_NAME,
@@ -28,6 +32,7 @@ from benchmarks.throughput.report import (
     format_summary,
     print_runs,
 )
+from benchmarks.throughput.request_log import write_request_log
 from benchmarks.throughput.training_runs import (
     REPOSITORY_DIRECTORY,
     Conditions,
@@ -45,11 +50,19 @@ from shardembed.planner.cluster import parse_bandwidth
 
 SLOW_LINK_BYTES_PER_SECOND = 250e6
 LONG_BAG_WORKLOADS = ("multihot", "long_bags")
+MAX_CONCURRENT_REFERENCES = 6  # Each holds up to 10 GB of rows.
 CLUSTER_FIELDS = ("host_count", "worker_count", "link_bandwidth")
 
 
 def choose_baseline_options(case: Case, conditions: Conditions) -> list[str]:
     """Return the TorchRec configurations that can be the fastest under `conditions`."""
+    model = load_job(conditions.job_path, conditions.overrides).model
+    model_options = [""] if model.resolved_name == "deepfm" else ["", "--compile"]
+    combinations = itertools.product(choose_sharding_options(case, conditions), model_options)
+    return [" ".join(filter(None, options)) for options in combinations]
+
+
+def choose_sharding_options(case: Case, conditions: Conditions) -> list[str]:
     if conditions.host_count * conditions.worker_count == 1:
         return ["--steps 200", "--steps 200 --sequence-threshold 0"]
     if (conditions.link_bytes_per_second or float("inf")) <= SLOW_LINK_BYTES_PER_SECOND:
@@ -66,7 +79,9 @@ def list_systems(
     arguments: argparse.Namespace, case: Case, conditions: Conditions
 ) -> dict[str, Callable[[], Measurements]]:
     systems = {
-        name: functools.partial(run_product, conditions, not arguments.no_export, checkout)
+        name: functools.partial(
+            run_product, conditions, not arguments.no_export, checkout, arguments.profile
+        )
         for name, checkout in list_checkouts(arguments).items()
     }
     python = arguments.torchrec_python
@@ -80,34 +95,30 @@ def list_systems(
     return systems
 
 
-@functools.cache
-def warm_kernel_cache(checkout: Path, model_name: str | None, overrides: tuple[str, ...]) -> None:
-    """Train a small job with the same model, so that no measured run compiles kernels."""
-    with tempfile.TemporaryDirectory() as directory:
-        job_path = generate_workload("demo", directory, files=1, samples_per_file=4096)
-        overrides += (f"model.name={model_name}",) if model_name else ()
-        options = ["--hosts=2", "--workers-per-host=1", f"--state-dir={directory}/state"]
-        options += [f"--output={directory}/model", *(f"--set={item}" for item in overrides)]
-        run_shardembed(checkout, ["train", str(job_path), *options])
-
-
-def prepare_workload(workload: str, directory: Path, seed: int) -> Path:
+def prepare_workload(workload: str, directory: Path, arguments: argparse.Namespace) -> Path:
     """Return the job file, after generating the workload unless `directory` has it."""
     path = Path(workload) if workload.endswith(".toml") else directory / workload / "job.toml"
     if not workload.endswith(".toml") and not path.exists():
-        print(f"Generating {workload} with seed {seed}.", file=sys.stderr)
-        generate_workload(workload, path.parent, seed=seed)
+        print(f"Generating {workload} with seed {arguments.seed}.", file=sys.stderr)
+        if workload == REQUEST_LOG:
+            write_request_log(path.parent, arguments.seed)
+        else:
+            generate_workload(workload, path.parent, rows=arguments.rows, seed=arguments.seed)
     return path.absolute()
 
 
-def measure_case(arguments: argparse.Namespace, case: Case, job_path: Path) -> CaseResult:
-    job = load_job(job_path, case.overrides)
-    sample_count = arguments.seconds * case.nominal_rate
-    step_count = arguments.steps or math.ceil(sample_count / job.training.batch_size)
+def count_steps(arguments: argparse.Namespace, case: Case, job_path: Path) -> int:
+    batch_size = load_job(job_path, [*case.overrides, *arguments.set]).training.batch_size
+    return arguments.steps or math.ceil(arguments.seconds * case.nominal_rate / batch_size)
+
+
+def build_conditions(
+    arguments: argparse.Namespace, case: Case, job_path: Path, step_count: int
+) -> Conditions:
     overrides = [f"training.max_steps={step_count}", f"training.epochs={step_count}"]
     overrides += [f"commit.interval_seconds={arguments.commit_seconds}", *case.overrides]
     bandwidth = case.link_bandwidth
-    conditions = Conditions(
+    return Conditions(
         job_path=job_path,
         overrides=[*overrides, *arguments.set],
         host_count=case.host_count,
@@ -115,11 +126,25 @@ def measure_case(arguments: argparse.Namespace, case: Case, job_path: Path) -> C
         link_bytes_per_second=None if bandwidth == "none" else parse_bandwidth(bandwidth),
         work_directory=arguments.work_directory,
     )
+
+
+def warm_caches(arguments: argparse.Namespace, case: Case, job_path: Path) -> None:
+    """Train one step, so that no measured run compiles kernels or the model."""
+    conditions = build_conditions(arguments, case, job_path, 1)
     for checkout in list_checkouts(arguments).values():
-        warm_kernel_cache(checkout, job.model.name, case.overrides)
-    result = CaseResult(case.targets, step_count, reference_digest=arguments.reference_digest)
+        with conditions.create_directory() as directory:
+            options = [f"--hosts={case.host_count}", f"--workers-per-host={case.worker_count}"]
+            options += [f"--state-dir={directory}/state"]
+            run_shardembed(checkout, ["train", *conditions.get_job_arguments(), *options])
+
+
+def measure_case(
+    arguments: argparse.Namespace, case: Case, conditions: Conditions, result: CaseResult
+) -> None:
     for run_index in range(arguments.repeats):
         for name, run_system in list_systems(arguments, case, conditions).items():
+            if result.is_slow_baseline(name) and not arguments.baseline:
+                continue
             try:
                 measurements = run_system()
             except RunError as error:
@@ -128,11 +153,28 @@ def measure_case(arguments: argparse.Namespace, case: Case, job_path: Path) -> C
                 result.runs.setdefault(name, []).append(measurements)
                 message = json.dumps(measurements)
             print(f"run {run_index + 1} of {name}: {message}", file=sys.stderr)
-    if PRODUCT_NAME in result.runs and not (arguments.no_reference or result.reference_digest):
-        print("Running the single-process reference.", file=sys.stderr)
-        command = ["reference", *conditions.get_job_arguments()]
-        result.reference_digest = run_shardembed(REPOSITORY_DIRECTORY, command)["model_digest"]
-    return result
+
+
+def compute_reference_digests(conditions: dict[str, Conditions]) -> dict[str, str]:
+    """Run the reference of each distinct job concurrently, because each uses one core."""
+    commands = {name: ("reference", *each.get_job_arguments()) for name, each in conditions.items()}
+    with ThreadPoolExecutor(MAX_CONCURRENT_REFERENCES) as executor:
+        futures = {
+            command: executor.submit(run_shardembed, REPOSITORY_DIRECTORY, list(command))
+            for command in set(commands.values())
+        }
+    return {name: futures[command].result()["model_digest"] for name, command in commands.items()}
+
+
+def read_results(path: Path) -> dict[str, CaseResult]:
+    return msgspec.convert(json.loads(path.read_text())["cases"], dict[str, CaseResult])
+
+
+def write_results(arguments: argparse.Namespace, results: dict[str, CaseResult]) -> None:
+    if arguments.json:
+        cases = {key: dataclasses.asdict(result) for key, result in results.items()}
+        record = {"arguments": vars(arguments), "cases": cases}
+        arguments.json.write_text(json.dumps(record, indent=1, default=str))
 
 
 def select_cases(arguments: argparse.Namespace) -> dict[str, Case]:
@@ -157,6 +199,7 @@ def parse_arguments() -> argparse.Namespace:
     add_option = parser.add_argument
     add_option("cases", nargs="+", help=f"job files, or of: {', '.join(CASES | CASE_GROUPS)}")
     add_option("--seed", type=int, default=secrets.randbelow(2**31), help="default: a new one")
+    add_option("--rows", type=int, help="of a workload of `shardembed generate`")
     add_option("--hosts", dest="host_count", type=int)
     add_option("--workers-per-host", dest="worker_count", type=int)
     add_option("--link-bandwidth", help="a rate, or none")
@@ -165,7 +208,9 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--commit-seconds", type=float, default=60, help="default: 60")
     add_option("--set", action="append", default=[], help="a job override")
     add_option("--no-export", action="store_true", help="do not write the model directory")
-    add_option("--repeats", type=int, default=3, help="0 only generates data and compiles kernels")
+    add_option("--repeats", type=int, default=3, help="0 only prepares data, caches and digests")
+    add_option("--no-warmup", action="store_true", help="the caches of compiled code are warm")
+    add_option("--profile", action="store_true", help="add core microseconds per sample by task")
     names = [PRODUCT_NAME, CHECKOUT_NAME, "torchrec", "peer"]
     add_option("--systems", nargs="+", choices=names, default=names)
     add_option("--checkout", type=Path, help="another source tree of shardembed")
@@ -177,7 +222,10 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--data-directory", type=Path, help="keeps generated workloads for later commands")
     add_option("--work-directory", type=Path, help="for data, commits and the export")
     add_option("--json", type=Path, help="write all measurements to this file")
+    add_option("--append", action="store_true", help="keep the runs and digests of the --json file")
     arguments = parser.parse_args()
+    if arguments.append and not (arguments.json and arguments.data_directory):
+        parser.error("--append requires the --json and --data-directory of an earlier command")
     if {"torchrec", "peer"} & set(arguments.systems) and not arguments.torchrec_python:
         parser.error("--torchrec-python is required, unless --systems omits torchrec and peer")
     if arguments.checkout and not (arguments.checkout / "src/shardembed").is_dir():
@@ -187,17 +235,26 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> None:
     arguments = parse_arguments()
-    results: dict[str, CaseResult] = {}
-    for name, case in select_cases(arguments).items():
-        with tempfile.TemporaryDirectory(prefix="workload-", dir=arguments.work_directory) as path:
-            data_directory = arguments.data_directory or Path(path)
-            job_path = prepare_workload(case.workload, data_directory, arguments.seed)
-            results[name] = measure_case(arguments, case, job_path)
-        print_runs(name, results[name])
-        if arguments.json:
-            cases = {key: dataclasses.asdict(result) for key, result in results.items()}
-            record = {"arguments": vars(arguments), "cases": cases}
-            arguments.json.write_text(json.dumps(record, indent=1, default=str))
+    results = read_results(arguments.json) if arguments.append else {}
+    conditions: dict[str, Conditions] = {}
+    with tempfile.TemporaryDirectory(prefix="workload-", dir=arguments.work_directory) as path:
+        data_directory = arguments.data_directory or Path(path)
+        for name, case in select_cases(arguments).items():
+            job_path = prepare_workload(case.workload, data_directory, arguments)
+            if name not in results:
+                results[name] = CaseResult(case.targets, count_steps(arguments, case, job_path))
+                results[name].reference_digest = arguments.reference_digest
+                if not arguments.no_warmup:
+                    warm_caches(arguments, case, job_path)
+            conditions[name] = build_conditions(arguments, case, job_path, results[name].step_count)
+            measure_case(arguments, case, conditions[name], results[name])
+            print_runs(name, results[name])
+            write_results(arguments, results)
+        if PRODUCT_NAME in arguments.systems and not arguments.no_reference:
+            unchecked = {k: v for k, v in conditions.items() if not results[k].reference_digest}
+            for name, digest in compute_reference_digests(unchecked).items():
+                results[name].reference_digest = digest
+            write_results(arguments, results)
     print(format_summary(results))
     sys.exit(any(result.failures or not result.is_exact for result in results.values()))
 

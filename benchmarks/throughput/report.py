@@ -7,10 +7,11 @@ from collections.abc import Iterable
 import rich.console
 import rich.table
 
-from benchmarks.throughput.cases import SHAPE_NAMES, SHAPE_TARGETS, Targets
+from benchmarks.throughput.cases import CASE_GROUPS, GROUP_TARGETS, Targets
 from benchmarks.throughput.training_runs import Measurements
 
 PRODUCT_NAME, CHECKOUT_NAME = "shardembed", "checkout"
+SLOW_BASELINE_RATIO = 0.85
 SUMMARY_HEADER = (
     "case|k samples/s ours (range),checkout,TorchRec|x TorchRec/target|x checkout/target"
     "|idle %|link %|p99/p50|GiB ours,TorchRec|launch s|digest"
@@ -34,6 +35,13 @@ class CaseResult:
         names = self.runs.keys() - {PRODUCT_NAME, CHECKOUT_NAME}
         return max(names, key=self.get_median, default="")
 
+    def is_slow_baseline(self, system: str) -> bool:
+        """Whether further runs of this TorchRec configuration could not make it the fastest."""
+        if system in (PRODUCT_NAME, CHECKOUT_NAME) or system not in self.runs:
+            return False
+        best_rate = max(run["samples_per_second"] for run in self.runs[system])
+        return best_rate < SLOW_BASELINE_RATIO * self.get_median(self.find_best_baseline())
+
     def compute_ratios(self) -> list[float | None]:
         """Return the ratios of the medians, in the order of `Targets`."""
         rate = self.get_median(PRODUCT_NAME)
@@ -51,9 +59,10 @@ class CaseResult:
         """Name the strongest comparison that the digests of this tree pass."""
         if not self.is_exact:
             return "WRONG"
-        if (digests := self.list_digests(CHECKOUT_NAME)) - self.list_digests(PRODUCT_NAME):
-            return "!=checkout"
-        return "=reference" if self.reference_digest else "=checkout" if digests else "unchecked"
+        digests, checkout_digests = map(self.list_digests, (PRODUCT_NAME, CHECKOUT_NAME))
+        if digests and self.reference_digest:
+            return "=reference"
+        return "=checkout" if digests and digests == checkout_digests else "unchecked"
 
 
 def format_number(value: float | None, scale: float = 1) -> str:
@@ -111,8 +120,9 @@ def format_case(name: str, result: CaseResult) -> str:
 
 def format_summary(results: dict[str, CaseResult]) -> str:
     lines = [SUMMARY_HEADER, *(format_case(name, result) for name, result in results.items())]
-    if results.keys() >= set(SHAPE_NAMES):
-        columns = zip(*(results[name].compute_ratios() for name in SHAPE_NAMES), strict=True)
-        means = [statistics.geometric_mean(ratios) if all(ratios) else None for ratios in columns]
-        lines.append("|".join(["shapes", "geometric mean", *format_ratios(means, SHAPE_TARGETS)]))
+    for group, targets in GROUP_TARGETS.items():
+        if results.keys() >= set(names := CASE_GROUPS[group]):
+            columns = zip(*(results[name].compute_ratios() for name in names), strict=True)
+            means = [statistics.geometric_mean(each) if all(each) else None for each in columns]
+            lines.append("|".join([group, "geometric mean", *format_ratios(means, targets)]))
     return "\n".join(lines)

@@ -5,15 +5,19 @@ import json
 import subprocess
 import sys
 import types
+from pathlib import Path
 
 import msgspec
 import numpy as np
+import pyarrow.parquet as pq
 import pytest
 import torch
 
 from benchmarks.throughput.cases import CASES, Targets
 from benchmarks.throughput.report import CaseResult, format_case
+from benchmarks.throughput.request_log import write_request_log
 from benchmarks.throughput.resource_monitor import MemoryMeter
+from benchmarks.throughput.training_runs import Conditions
 from benchmarks.torchrec_baseline.heads import Head
 from shardembed.config.loader import load_job
 from shardembed.data.synthetic import generate_workload
@@ -62,14 +66,13 @@ def test_head_has_the_parameters_and_logits_of_the_model_that_shardembed_trains(
     job = load_job(job_path, CASES[name].overrides)
     spec = ModelSpec(job)
     module = build_module(job, spec)
-    head = Head(
-        msgspec.to_builtins(job.model), spec.columns.widths.tolist(), spec.dense_feature_count
-    )
+    settings = msgspec.to_builtins(job.model) | {"label_count": 1}
+    head = Head(settings, spec.columns.widths.tolist(), spec.dense_feature_count)
     head.load_state_dict(dict(zip(head.state_dict(), module.state_dict().values(), strict=True)))
     dense = torch.randn(SAMPLE_COUNT, spec.dense_feature_count)
     padded = torch.randn(SAMPLE_COUNT, spec.padded_width)
     expected = module(dense, types.SimpleNamespace(get_padded=lambda: padded))
-    torch.testing.assert_close(head([], (padded, None), dense), expected[:, 0])
+    torch.testing.assert_close(head([], (padded, None), dense).ravel(), expected[:, 0])
 
 
 def test_summary_compares_medians_with_the_fastest_baseline_and_reports_a_wrong_digest():
@@ -87,6 +90,28 @@ def test_summary_compares_medians_with_the_fastest_baseline_and_reports_a_wrong_
     assert format_case("x", result) == "x|30 (10-36),20,12|2.5/3|1.5/1.4|-|-|-|-,-|-|=checkout"
     result.reference_digest = "b"
     assert format_case("x", result).endswith("|WRONG")
+    result.reference_digest, runs["checkout"][0]["model_digest"] = "a", "b"
+    assert format_case("x", result).endswith("|=reference")
+    runs["torchrec --compile"] = [{"samples_per_second": 9e3}]
+    assert [system for system in runs if result.is_slow_baseline(system)] == ["torchrec --compile"]
+
+
+def test_directory_of_the_rendezvous_is_absolute_with_a_relative_work_directory(
+    tmp_path, monkeypatch
+):
+    monkeypatch.chdir(tmp_path)
+    Path("work").mkdir()
+    with Conditions(Path("job.toml"), [], 1, 1, None, Path("work")).create_directory() as directory:
+        assert Path(directory).parent == tmp_path / "work"
+
+
+def test_samples_of_a_request_share_only_the_features_of_the_user(tmp_path):
+    job = load_job(write_request_log(tmp_path, 1, request_count=16), CASES["hstu"].overrides)
+    samples = pq.read_table(tmp_path / "train.parquet").to_pydict()
+    assert samples["request_id"] == [index // 8 for index in range(128)]
+    for table in job.tables:
+        bags = set(zip(samples["request_id"], map(tuple, samples[table.name]), strict=True))
+        assert (len(bags) == 16) != table.name.startswith("item")
 
 
 def test_shared_memory_of_several_processes_counts_once():
