@@ -14,7 +14,7 @@ from shardembed.exchange.owner import expect_split_replies
 from shardembed.exchange.relocation.location_kernels import ACCESS, encode_order
 from shardembed.exchange.relocation.move_kernels import decode_order
 from shardembed.exchange.request_messages import Incoming
-from shardembed.exchange.sums import locate_vectors
+from shardembed.exchange.sums.messages import locate_vectors
 from shardembed.numerics.codec import ABSENT_HEADER, FLOAT32_HEADER
 from shardembed.storage.plan import MAX_POOL_ROW_COUNT, MAX_RELOCATED_ROW_COUNT
 from shardembed.storage.shards import ShardStore

@@ -11,9 +11,11 @@ from msgspec.structs import replace
 from shardembed.config.job import MAX_EMBEDDING_DIM
 from shardembed.config.tables import build_table_layouts
 from shardembed.engine.kernels.state import TASK_PROGRESS_BYTES
-from shardembed.exchange import replica_kernels, sums
+from shardembed.exchange import replica_kernels
 from shardembed.exchange.replicas import are_replicas_intact, list_all_copies
 from shardembed.exchange.routing import Routing
+from shardembed.exchange.sums import updates
+from shardembed.exchange.sums.lists import HEADER_BITS, SumList
 from shardembed.jit.simd import CACHE_LINE_BYTES
 from shardembed.numerics import optimizers
 from shardembed.numerics.codec import FLOAT32_HEADER, allocate_scratch
@@ -68,8 +70,8 @@ def prepare_updates(routing, scope):
     shard_indices = range(len(store.shards) - 1)
     keys = np.concatenate([build_row_keys(i, np.arange(ROW_COUNT)) for i in shard_indices])
     gradient = scope.arena.get_offset(scope.copy_array(np.ones(128, np.float32)))
-    sources = np.full(len(keys), gradient << sums.HEADER_BITS | FLOAT32_HEADER)
-    work = sums.SumList(np.arange(len(keys) + 1, dtype=np.int32), sources, np.empty(0, "i2"), keys)
+    sources = np.full(len(keys), gradient << HEADER_BITS | FLOAT32_HEADER)
+    work = SumList(np.arange(len(keys) + 1, dtype=np.int32), sources, np.empty(0, "i2"), keys)
     scratch, rest = allocate_scratch(128), (np.ones(2), np.empty(0, "f4"), store.pre_images.offset)
 
     progress = scope.create_zeros(np.int64, len(keys) // 1000, 1024)
@@ -79,7 +81,7 @@ def prepare_updates(routing, scope):
         for index, start in enumerate(range(0, max(row_count, 1), 1000)):
             task = (work, keys[:0], start, min(start + 1000, row_count), rules, *rest)
             addresses = (scope.arena.address, scratch.ctypes.data)
-            sums.update_rows(*addresses, *task, progress[index].ctypes.data)
+            updates.update_rows(*addresses, *task, progress[index].ctypes.data)
 
     update_rows(0)  # Compiles the kernel before any fork.
     return update_rows

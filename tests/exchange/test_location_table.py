@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from shardembed.checkpoint.errors import DigestMismatchError
-from shardembed.config.tables import ROW_KEY_BITS, build_table_layouts
+from shardembed.config.tables import ROW_KEY_BITS, ROW_MASK, build_table_layouts
 from shardembed.data.batch import create_empty_batch
 from shardembed.exchange.relocation import location_table
 from shardembed.exchange.relocation.location_kernels import ACCESS, READ, SEND_EARLY
@@ -13,7 +13,7 @@ from shardembed.exchange.relocation.move_kernels import decode_order
 from shardembed.exchange.relocation.moves import list_queries, read_locations
 from shardembed.exchange.request_lists import NO_KEY
 from shardembed.exchange.routing import Routing
-from shardembed.exchange.sums import HEADER_BITS, ROW_MASK
+from shardembed.exchange.sums.lists import HEADER_BITS
 from shardembed.storage.shards import ShardStore
 from shardembed.storage.slots import NO_ROW, SLOT_REUSE_STEP_COUNT, SlotLayout
 from shardembed.system.arena import Arena, Scope

@@ -16,7 +16,7 @@ from shardembed.exchange.graph import (
     set_vector_lists,
 )
 from shardembed.exchange.requester import create_incoming, create_outgoing
-from shardembed.exchange.sums import HEADER_BITS
+from shardembed.exchange.sums.lists import HEADER_BITS
 from shardembed.jit.compilation import load_kernel
 from shardembed.numerics.codec import FLOAT32_HEADER
 from shardembed.system.arena import Scope

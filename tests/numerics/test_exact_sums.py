@@ -7,8 +7,15 @@ import numpy as np
 import pytest
 
 from shardembed.config.tables import DENSE_ROW_WIDTH
-from shardembed.exchange import sums
 from shardembed.exchange.dense_expansions import TERM_BYTES, redirect_spilled_rows
+from shardembed.exchange.sums.lists import HEADER_BITS, SumList
+from shardembed.exchange.sums.messages import (
+    CAPACITY_EXCEEDED,
+    Encoding,
+    encode_sums,
+    locate_vectors,
+)
+from shardembed.exchange.sums.sources import finish_gradient_sum, open_sources
 from shardembed.jit import simd
 from shardembed.numerics.codec import FLOAT64_HEADER, MAX_TERM_COUNT, allocate_scratch
 from shardembed.numerics.dense_sums import DenseSums, add_dense_values, round_dense_sums
@@ -56,7 +63,7 @@ def compute_expected_sums(addends):
 
 def get_references(vectors):
     """Return references with the base address 0."""
-    return (vectors.ctypes.data + vectors.strides[0] * np.arange(len(vectors))) << sums.HEADER_BITS
+    return (vectors.ctypes.data + vectors.strides[0] * np.arange(len(vectors))) << HEADER_BITS
 
 
 def group_sources(keys, references, width):
@@ -64,7 +71,7 @@ def group_sources(keys, references, width):
     order = np.argsort(keys, kind="stable")
     starts = np.flatnonzero(np.diff(keys[order], prepend=-1, append=-1)).astype(np.int32)
     widths, targets = np.full(len(starts) - 1, width, np.int16), 2 * width * np.arange(len(starts))
-    return keys[order[starts[:-1]]], sums.SumList(starts, references[order], widths, targets)
+    return keys[order[starts[:-1]]], SumList(starts, references[order], widths, targets)
 
 
 def encode_message(sum_list, encoding):
@@ -74,28 +81,26 @@ def encode_message(sum_list, encoding):
     capacity = 2 * count + 4 * int(sum_list.targets[-1])
     while True:
         message = np.full(capacity + 256, GUARD_BYTE, np.uint8)
-        byte_count = sums.encode_sums(*work, message.ctypes.data, capacity, encoding)
+        byte_count = encode_sums(*work, message.ctypes.data, capacity, encoding)
         assert (message[capacity:] == GUARD_BYTE).all()
-        if byte_count != sums.CAPACITY_EXCEEDED:
+        if byte_count != CAPACITY_EXCEEDED:
             break
         capacity += capacity // 3
     references = np.empty(count, np.int64)
-    assert sums.locate_vectors(
-        0, message.ctypes.data, byte_count, sum_list.widths, references, True
-    )
+    assert locate_vectors(0, message.ctypes.data, byte_count, sum_list.widths, references, True)
     return message, references
 
 
 @numba.njit
 def finish_sums(sum_list, scratch, output):
-    sources = sums.open_sources(np.int64(0), sum_list, sum_list.sources, len(output))
+    sources = open_sources(np.int64(0), sum_list, sum_list.sources, len(output))
     for index in range(len(output)):
         start, stop = np.int64(sum_list.starts[index]), np.int64(sum_list.starts[index + 1])
         arguments = (sources, start, stop, output.shape[1], simd.get_address(scratch))
         if output.shape[1] == simd.WIDE_LANE_COUNT:
-            sums.finish_gradient_sum(simd.get_wide_lanes(), *arguments)
+            finish_gradient_sum(simd.get_wide_lanes(), *arguments)
         else:
-            sums.finish_gradient_sum(simd.get_narrow_lanes(), *arguments)
+            finish_gradient_sum(simd.get_narrow_lanes(), *arguments)
         for column in range(output.shape[1]):
             output[index, column] = scratch[column]
 
@@ -108,7 +113,7 @@ def reduce_randomly(rng, keys, references, width):
         for host in np.unique(hosts):
             indices = rng.permutation(np.flatnonzero(hosts == host))
             host_keys, sum_list = group_sources(keys[indices], references[indices], width)
-            encoding = sums.Encoding(bool(rng.integers(2)), int(rng.choice([4, 8, 24])), 0, True)
+            encoding = Encoding(bool(rng.integers(2)), int(rng.choice([4, 8, 24])), 0, True)
             message, host_references = encode_message(sum_list, encoding)
             messages.append(message)
             parts.append((host_keys, host_references))
@@ -146,10 +151,10 @@ def sum_on_hosts(rng, addends, host_count, scope):
         for values in rng.permutation(addends[hosts == host]):
             assert add_dense_values(values, host_sums.get_accumulator(), 0)
         offsets = scope.arena.get_offset(host_sums.terms) + TERM_BYTES * np.arange(row_count)
-        sources = offsets << sums.HEADER_BITS | FLOAT64_HEADER
+        sources = offsets << HEADER_BITS | FLOAT64_HEADER
         redirect_spilled_rows(host_sums, sources, scope)
         assert not host_sums.is_spilled.any() and not host_sums.spill_counts.any()
-        references.append(sources + (scope.arena.address << sums.HEADER_BITS))
+        references.append(sources + (scope.arena.address << HEADER_BITS))
     rows = np.tile(np.arange(row_count), host_count)
     return reduce_randomly(rng, rows, np.concatenate(references), DENSE_ROW_WIDTH)
 

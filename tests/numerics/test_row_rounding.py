@@ -2,7 +2,9 @@ import numpy as np
 import pytest
 
 from shardembed.config.tables import COLUMN_BLOCK_WIDTH
-from shardembed.exchange import sums
+from shardembed.exchange.sums.lists import HEADER_BITS, SumList
+from shardembed.exchange.sums.messages import Encoding, encode_sums, locate_vectors
+from shardembed.exchange.sums.outputs import write_sums
 from shardembed.numerics.codec import allocate_scratch
 from shardembed.numerics.gradients import FeatureArrays
 from shardembed.numerics.pooling import pool_rows
@@ -41,7 +43,7 @@ def draw_rows(width, bit_count):
 def build_sums(sources, bag_length, width):
     starts = np.arange(0, len(sources) + 1, bag_length, dtype=np.int32)
     widths = np.full(len(starts) - 1, width, np.int16)
-    return sums.SumList(starts, sources, widths, abs(width) * np.arange(len(starts)))
+    return SumList(starts, sources, widths, abs(width) * np.arange(len(starts)))
 
 
 def exchange_rows(rows, encoding, owner_bag_length, reply_count):
@@ -49,18 +51,18 @@ def exchange_rows(rows, encoding, owner_bag_length, reply_count):
     width, memory = rows.shape[1], np.concatenate([rows, *[np.zeros_like(rows)] * 3])
     scratch, references = allocate_scratch(width), np.empty(len(rows) // owner_bag_length, np.int64)
     addresses = memory.ctypes.data, scratch.ctypes.data
-    sources = 4 * width * np.arange(len(rows)) << sums.HEADER_BITS
+    sources = 4 * width * np.arange(len(rows)) << HEADER_BITS
     replies = build_sums(sources, owner_bag_length, -width if reply_count == 1 else width)
     message = (addresses[0] + rows.nbytes, memory.nbytes - rows.nbytes)
-    byte_count = sums.encode_sums(
+    byte_count = encode_sums(
         *addresses, replies, references, 0, len(references), *message, encoding
     )
     assert not memory.view(np.uint8).ravel()[rows.nbytes + byte_count :].any()
     widths = abs(replies.widths)
-    assert sums.locate_vectors(addresses[0], rows.nbytes, byte_count, widths, references, False)
+    assert locate_vectors(addresses[0], rows.nbytes, byte_count, widths, references, False)
     inputs = build_sums(~np.arange(len(references)), reply_count, width)
     output = np.empty((len(inputs.widths), width), np.float32)
-    sums.write_sums(
+    write_sums(
         *addresses, inputs, references, 0, len(output), output.ctypes.data, encoding.row_bit_count
     )
     return output, byte_count
@@ -87,7 +89,7 @@ def test_every_grouping_of_a_bag_equals_the_definition(width):
             expected = round_rows(totals, bit_count).astype(np.float32).tobytes()
             assert pool_in_one_process(rows, bag_length, bit_count).tobytes() == expected
             for is_packed in (True, False):
-                encoding = sums.Encoding(is_packed, bit_count, bit_count)
+                encoding = Encoding(is_packed, bit_count, bit_count)
                 output, _ = exchange_rows(rows, encoding, owner_bag_length, reply_count)
                 assert output.tobytes() == expected, (bit_count, owner_bag_length, reply_count)
 
@@ -96,7 +98,7 @@ def test_every_grouping_of_a_bag_equals_the_definition(width):
 @pytest.mark.parametrize("bag_length", [1, 6])
 def test_rows_and_finished_sums_take_exactly_the_bit_count(width, bag_length):
     for bit_count in BIT_COUNTS:
-        encoding = sums.Encoding(True, bit_count, bit_count)
+        encoding = Encoding(True, bit_count, bit_count)
         output, byte_count = exchange_rows(draw_rows(width, bit_count), encoding, bag_length, 1)
         assert byte_count == len(output) * (2 + width // 32 + width * bit_count // 8)
 
@@ -109,7 +111,7 @@ def test_gradients_and_their_sums_are_lossless_in_the_fewest_bits(width, addend_
         integers = np.random.default_rng(0).integers(-limit, limit, (2 * addend_count, width))
         integers[:, 0] = -limit
         gradients = (integers * 2.0**-30).astype(np.float32)
-        encoding = sums.Encoding(True, min_bit_count=4)
+        encoding = Encoding(True, min_bit_count=4)
         output, byte_count = exchange_rows(gradients, encoding, addend_count, 2)
         np.testing.assert_array_equal(output[0], np.float32(integers.sum(axis=0) * 2.0**-30))
         assert byte_count == 2 * (2 + width * ((addend_count * limit).bit_length() + 1) // 8)

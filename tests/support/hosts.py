@@ -11,6 +11,7 @@ from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import (
     COLUMN_BLOCK_WIDTH,
     ROW_KEY_BITS,
+    ROW_MASK,
     build_table_layouts,
     get_relocation_class,
 )
@@ -18,7 +19,6 @@ from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
 from shardembed.data.schedule import StepSchedule
 from shardembed.exchange.routing import list_routes
-from shardembed.exchange.sums import ROW_MASK
 from shardembed.numerics.digest import format_digest, hash_rows
 from shardembed.numerics.rows import choose_row_multiplier
 from shardembed.reference.trainer import ReferenceTrainer

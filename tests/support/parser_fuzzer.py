@@ -13,7 +13,7 @@ import zlib
 import numpy as np
 from msgspec.structs import replace
 
-from shardembed.config.tables import ROW_KEY_BITS, build_table_layouts
+from shardembed.config.tables import ROW_KEY_BITS, ROW_MASK, build_table_layouts
 from shardembed.data.batch import allocate_array
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
@@ -39,7 +39,8 @@ from shardembed.exchange.replica_kernels import (
 from shardembed.exchange.replicas import list_all_copies
 from shardembed.exchange.requester import NO_QUERIES, RequestBuilder
 from shardembed.exchange.routing import Routing
-from shardembed.exchange.sums import HEADER_BITS, HEADER_MASK, ROW_MASK, locate_vectors
+from shardembed.exchange.sums.lists import HEADER_BITS, HEADER_MASK
+from shardembed.exchange.sums.messages import locate_vectors
 from shardembed.models.metrics import MetricAccumulator
 from shardembed.storage.shards import ShardStore
 from shardembed.system.arena import Arena, GrowingBuffer, Scope

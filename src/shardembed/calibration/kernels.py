@@ -17,7 +17,10 @@ from shardembed.config.job import Job
 from shardembed.config.tables import TableLayout, build_embedding_layout
 from shardembed.engine.kernels.state import TASK_PROGRESS_BYTES
 from shardembed.errors import InvalidJobError
-from shardembed.exchange import sums
+from shardembed.exchange.sums.lists import HEADER_BITS, SumList
+from shardembed.exchange.sums.messages import Encoding, encode_sums, locate_vectors
+from shardembed.exchange.sums.outputs import write_sums
+from shardembed.exchange.sums.updates import update_rows
 from shardembed.jit.atomics import LOCK_BYTES
 from shardembed.numerics import optimizers
 from shardembed.numerics.codec import FLOAT32_HEADER
@@ -57,10 +60,10 @@ def time_call(function: Callable[..., object], *arguments: Any) -> float:
     return time.perf_counter() - start_time
 
 
-def build_sums(sources: NDArray[np.int64], bag_length: int, width: int) -> sums.SumList:
+def build_sums(sources: NDArray[np.int64], bag_length: int, width: int) -> SumList:
     starts = np.arange(0, len(sources) + 1, bag_length, dtype=np.int32)
     widths = np.full(len(starts) - 1, width, np.int16)
-    return sums.SumList(starts, sources, widths, width * np.arange(len(starts)))
+    return SumList(starts, sources, widths, width * np.arange(len(starts)))
 
 
 def build_row_benchmark(
@@ -79,22 +82,22 @@ def build_row_benchmark(
     progress = np.zeros(TASK_PROGRESS_BYTES // 8, np.int64)
     received = build_sums(~np.arange(VECTOR_COUNT), 1, width)
 
-    def time_kernel(kernel: Callable[..., object], work: sums.SumList, *rest: Any) -> float:
+    def time_kernel(kernel: Callable[..., object], work: SumList, *rest: Any) -> float:
         task = (0, len(work.widths))
         seconds = time_call(kernel, arena.address, context.scratch, work, references, *task, *rest)
         return seconds / len(work.sources)
 
-    def draw_rows(bag_length: int) -> sums.SumList:
+    def draw_rows(bag_length: int) -> SumList:
         offsets = weights + 4 * width * rng.integers(row_count, size=VECTOR_COUNT * bag_length)
-        return build_sums(offsets << sums.HEADER_BITS | FLOAT32_HEADER, bag_length, width)
+        return build_sums(offsets << HEADER_BITS | FLOAT32_HEADER, bag_length, width)
 
     def encode_rows(message: int, is_packed: bool) -> float:
         work = (arena.address, context.scratch, draw_rows(1), references, 0, VECTOR_COUNT)
         output = (arena.address + message, VECTOR_COUNT * (2 + 4 * width))
         start_time = time.perf_counter()
-        byte_count = sums.encode_sums(*work, *output, sums.Encoding(is_packed))
+        byte_count = encode_sums(*work, *output, Encoding(is_packed))
         seconds = (time.perf_counter() - start_time) / VECTOR_COUNT
-        sums.locate_vectors(
+        locate_vectors(
             arena.address, ArenaOffset(message), byte_count, received.widths, references, False
         )
         return seconds
@@ -104,11 +107,11 @@ def build_row_benchmark(
         pre_images = (arena.get_offset(log_header), progress.ctypes.data)  # The log is disabled.
         updates = received._replace(targets=rng.integers(row_count, size=VECTOR_COUNT + 1))
         return [
-            time_kernel(sums.write_sums, draw_rows(BAG_LENGTH), arena.address + next(buffers), 0),
+            time_kernel(write_sums, draw_rows(BAG_LENGTH), arena.address + next(buffers), 0),
             encode_rows(next(buffers), is_packed=False),
             encode_rows(next(buffers), is_packed=True),
-            time_kernel(sums.write_sums, received, arena.address + next(buffers), 0),
-            time_kernel(sums.update_rows, updates, rules, np.ones(2), no_square_sums, *pre_images),
+            time_kernel(write_sums, received, arena.address + next(buffers), 0),
+            time_kernel(update_rows, updates, rules, np.ones(2), no_square_sums, *pre_images),
         ]
 
     return time_kernels

@@ -16,6 +16,7 @@ DENSE_ROW_WIDTH = 128
 
 # A row key is `local_shard_index << ROW_KEY_BITS | local_row`.
 ROW_KEY_BITS = 32
+ROW_MASK = 2**ROW_KEY_BITS - 1
 
 FLOAT32_PRECISION = 24
 FLOAT64_PRECISION = 53

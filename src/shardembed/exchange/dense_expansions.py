@@ -5,7 +5,7 @@ from numpy.typing import NDArray
 
 from shardembed.config.tables import DENSE_ROW_WIDTH
 from shardembed.exchange.request_messages import Outgoing
-from shardembed.exchange.sums import HEADER_BITS
+from shardembed.exchange.sums.lists import HEADER_BITS
 from shardembed.numerics.codec import EXPANSION_BIT_COUNT, EXPONENT_SHIFT
 from shardembed.numerics.dense_sums import DenseSums, take_expansions
 from shardembed.system.arena import Scope

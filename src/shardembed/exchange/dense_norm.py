@@ -5,8 +5,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.config.tables import DENSE_ROW_WIDTH, ROW_KEY_BITS
-from shardembed.exchange.sums import ROW_MASK, SumList, finish_gradient_sum, open_sources
+from shardembed.config.tables import DENSE_ROW_WIDTH, ROW_KEY_BITS, ROW_MASK
+from shardembed.exchange.sums.lists import SumList
+from shardembed.exchange.sums.sources import finish_gradient_sum, open_sources
 from shardembed.jit import simd
 from shardembed.jit.compilation import kernel
 from shardembed.numerics.clipping import add_row_squares

@@ -5,8 +5,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.config.tables import ROW_KEY_BITS
-from shardembed.exchange.sums import HEADER_BITS, ROW_MASK, SumList
+from shardembed.config.tables import ROW_KEY_BITS, ROW_MASK
+from shardembed.exchange.sums.lists import HEADER_BITS, SumList
 from shardembed.jit.compilation import inline_kernel, kernel
 
 

@@ -16,7 +16,7 @@ from shardembed.exchange.owner import check_messages
 from shardembed.exchange.replicas import CopyList
 from shardembed.exchange.request_messages import Incoming, Outgoing
 from shardembed.exchange.routing import Routing
-from shardembed.exchange.sums import Encoding
+from shardembed.exchange.sums.messages import Encoding
 from shardembed.exchange.task_arguments import COPY_LIST, VECTOR_LISTS
 from shardembed.numerics.codec import ABSENT_HEADER, MIN_BIT_COUNT
 from shardembed.system.arena import Scope

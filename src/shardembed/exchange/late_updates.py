@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from shardembed.config.tables import ROW_KEY_BITS
 from shardembed.exchange.owner import OwnerIndex
 from shardembed.exchange.requester import create_sum_list
-from shardembed.exchange.sums import HEADER_BITS, SumList
+from shardembed.exchange.sums.lists import HEADER_BITS, SumList
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.numerics.codec import FLOAT32_HEADER
 from shardembed.system.arena import Scope

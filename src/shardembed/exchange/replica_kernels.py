@@ -10,9 +10,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.config.tables import ROW_KEY_BITS
+from shardembed.config.tables import ROW_KEY_BITS, ROW_MASK
 from shardembed.exchange.routing_kernels import Routes, find_replica_row
-from shardembed.exchange.sums import ROW_MASK
 from shardembed.jit import simd
 from shardembed.jit.atomics import store_in_order
 from shardembed.jit.compilation import inline_kernel, kernel

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.exchange.request_lists import NO_ROUND, RequestList
-from shardembed.exchange.sums import SumList
+from shardembed.exchange.sums.lists import SumList
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.indexing import convert_counts_to_starts

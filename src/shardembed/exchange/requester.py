@@ -17,7 +17,7 @@ from shardembed.exchange.request_lists import (
 )
 from shardembed.exchange.request_messages import MESSAGE_HEADER_BYTES, Incoming, Outgoing
 from shardembed.exchange.routing import Routing
-from shardembed.exchange.sums import SumList
+from shardembed.exchange.sums.lists import SumList
 from shardembed.jit.simd import LANE_COUNT
 from shardembed.system.arena import GrowingBuffer, Scope
 

@@ -4,11 +4,9 @@ import numpy as np
 
 from shardembed.engine.kernels.state import INSTANCE, TASK_FINISHED, WORKER, set_task_resumable
 from shardembed.engine.kernels.tasks import get_engine, locate_settings
-from shardembed.exchange.sums import (
-    get_task_range,
-    update_rows,
-    write_sums,
-)
+from shardembed.exchange.sums.lists import get_task_range
+from shardembed.exchange.sums.outputs import write_sums
+from shardembed.exchange.sums.updates import update_rows
 from shardembed.exchange.task_arguments import (
     TASK_COST,
     get_cost,

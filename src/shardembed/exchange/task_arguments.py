@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.engine.kernels.tasks import get_engine, locate_argument
-from shardembed.exchange.sums import OUTPUT_COST, SumList
+from shardembed.exchange.sums.lists import OUTPUT_COST, SumList
 from shardembed.jit.addresses import load_word, view_memory
 from shardembed.jit.compilation import inline_kernel
 from shardembed.jit.records import Record, define_record, view_record

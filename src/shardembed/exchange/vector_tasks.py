@@ -22,12 +22,11 @@ from shardembed.engine.kernels.tasks import (
     get_node_index,
     locate_settings,
 )
-from shardembed.exchange.sums import (
+from shardembed.exchange.sums.lists import SumList, get_task_range
+from shardembed.exchange.sums.messages import (
     CAPACITY_EXCEEDED,
     Encoding,
-    SumList,
     encode_sums,
-    get_task_range,
     locate_vectors,
 )
 from shardembed.exchange.task_arguments import (

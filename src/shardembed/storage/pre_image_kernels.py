@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.config.tables import ROW_KEY_BITS
+from shardembed.config.tables import ROW_KEY_BITS, ROW_MASK
 from shardembed.jit import simd
 from shardembed.jit.addresses import load_word
 from shardembed.jit.atomics import add_atomically, store_in_order
@@ -28,7 +28,6 @@ from shardembed.jit.simd import CACHE_LINE_BYTES, LANE_COUNT
 from shardembed.numerics.codec import load_words
 from shardembed.system.addresses import Address, ArenaOffset
 
-ROW_MASK = 2**ROW_KEY_BITS - 1
 SKIPPED_KEY = -1
 
 PRE_IMAGE_LOG = define_record(

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from shardembed.data.kernels.bags import Bags, slice_bags
 from shardembed.engine.kernels.state import INSTANCE, TASK_FINISHED, WORKER
 from shardembed.engine.kernels.tasks import get_engine, locate_argument, locate_settings
-from shardembed.exchange.sums import SumList
+from shardembed.exchange.sums.lists import SumList
 from shardembed.exchange.task_arguments import get_group_range, view_array, view_sums
 from shardembed.jit import simd
 from shardembed.jit.addresses import view_memory

@@ -12,7 +12,7 @@ from shardembed.engine.graph import Argument, Node
 from shardembed.engine.task import Task
 from shardembed.exchange.graph import Dependencies, ExchangeGraph, Transfer
 from shardembed.exchange.requester import RequesterIndex
-from shardembed.exchange.sums import write_sums
+from shardembed.exchange.sums.outputs import write_sums
 from shardembed.system.addresses import ArenaOffset
 from shardembed.training import priorities
 from shardembed.training.indexing import IndexNodes

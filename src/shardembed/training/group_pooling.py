@@ -9,7 +9,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.exchange.sums import SumList, get_source, open_sources, write_sums
+from shardembed.exchange.sums.lists import SumList
+from shardembed.exchange.sums.outputs import write_sums
+from shardembed.exchange.sums.sources import get_source, open_sources
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel
 from shardembed.jit.system_calls import call_mempcpy

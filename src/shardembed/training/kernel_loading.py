@@ -10,7 +10,7 @@ from shardembed.data.batch import create_empty_batch, slice_batch
 from shardembed.data.sample_loader import HostShare
 from shardembed.data.sample_messages import SampleCodec
 from shardembed.engine.worker import load_engine_kernels
-from shardembed.exchange import replica_tasks, row_tasks, sums, vector_tasks
+from shardembed.exchange import replica_tasks, row_tasks, vector_tasks
 from shardembed.exchange.dense_norm import sum_owned_squares
 from shardembed.exchange.late_updates import divide_updates, select_split_updates
 from shardembed.exchange.owner import build_owner_index, take_early_replies
@@ -21,6 +21,9 @@ from shardembed.exchange.relocation.moves import list_queries, read_locations
 from shardembed.exchange.replicas import are_replicas_intact, compute_checksums, list_all_copies
 from shardembed.exchange.requester import RequestBuilder
 from shardembed.exchange.routing import Routing
+from shardembed.exchange.sums.lists import SumList, get_task_range
+from shardembed.exchange.sums.outputs import write_sums
+from shardembed.exchange.sums.updates import update_rows, write_block_squares
 from shardembed.jit.compilation import load_kernel
 from shardembed.numerics import clipping, optimizers
 from shardembed.numerics.dense_sums import DenseSums, take_expansions
@@ -36,7 +39,7 @@ MINIMAL_JOB = msgspec.convert(
 )
 NO_INTEGERS, NO_FLOATS = np.empty(0, np.int64), np.empty(0, np.float32)
 NO_RULES = np.empty(0, optimizers.UPDATE_RULE)
-NO_SUMS = sums.SumList(np.zeros(1, np.int32), NO_INTEGERS, np.empty(0, np.int16), NO_INTEGERS)
+NO_SUMS = SumList(np.zeros(1, np.int32), NO_INTEGERS, np.empty(0, np.int16), NO_INTEGERS)
 TASK_KERNELS = (
     *(vector_tasks.send_vectors, vector_tasks.count_send_tasks),
     *(vector_tasks.receive_vectors, vector_tasks.count_single_task),
@@ -106,10 +109,10 @@ def load_worker_kernels() -> None:
     for function in TASK_KERNELS:
         load_kernel(function, 0)
     no_work = (Address(0), 0, NO_SUMS, NO_INTEGERS, 0, 0)
-    sums.get_task_range(NO_SUMS.starts, 0, 0, 0, 1)
-    sums.write_sums(*no_work, 0, 0)
-    load_kernel(sums.update_rows, *no_work, NO_RULES, np.ones(2), NO_FLOATS, 0, 0)
-    sums.write_block_squares(*no_work, 1.0, NO_FLOATS, NO_INTEGERS)
+    get_task_range(NO_SUMS.starts, 0, 0, 0, 1)
+    write_sums(*no_work, 0, 0)
+    load_kernel(update_rows, *no_work, NO_RULES, np.ones(2), NO_FLOATS, 0, 0)
+    write_block_squares(*no_work, 1.0, NO_FLOATS, NO_INTEGERS)
     sum_owned_squares(*no_work, NO_RULES, NO_INTEGERS)
     optimizers.set_step_sizes(NO_RULES, 0, 1.0)
     clipping.compute_clipped_divisor(np.zeros(clipping.LIMB_COUNT, np.int64), 1, 1.0)

@@ -7,7 +7,7 @@ import numpy as np
 
 from shardembed.engine.kernels.state import INSTANCE, TASK_FINISHED, WORKER
 from shardembed.engine.kernels.tasks import get_engine
-from shardembed.exchange.sums import write_sums
+from shardembed.exchange.sums.outputs import write_sums
 from shardembed.exchange.task_arguments import get_group_range, view_array, view_sums
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.records import view_element, view_record

@@ -19,13 +19,9 @@ from shardembed.exchange.block_sums import BlockSumLayout
 from shardembed.exchange.graph import Dependencies, ExchangeGraph, Priorities
 from shardembed.exchange.late_updates import RowUpdates, divide_updates, select_split_updates
 from shardembed.exchange.routing import Routing
-from shardembed.exchange.sums import (
-    SumList,
-    get_task_range,
-    update_rows,
-    write_block_squares,
-    write_sums,
-)
+from shardembed.exchange.sums.lists import SumList, get_task_range
+from shardembed.exchange.sums.outputs import write_sums
+from shardembed.exchange.sums.updates import update_rows, write_block_squares
 from shardembed.training import priorities
 from shardembed.training.samples import StepInput
 from shardembed.training.update_state import TaskSums, UpdateState

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from shardembed.engine.graph import Node
 from shardembed.engine.task import Task
 from shardembed.exchange.owner import OwnerIndex
-from shardembed.exchange.sums import SumList, get_task_range
+from shardembed.exchange.sums.lists import SumList, get_task_range
 from shardembed.system.addresses import Address
 
 

@@ -8,13 +8,13 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.config.tables import ROW_KEY_BITS
+from shardembed.config.tables import ROW_KEY_BITS, ROW_MASK
 from shardembed.exchange.owner_kernels import read_word
 from shardembed.exchange.relocation.location_kernels import ACCESS, KIND_BITS, READ, RECEIVE_EARLY
 from shardembed.exchange.request_lists import NO_KEY, RowQueries
 from shardembed.exchange.request_messages import Outgoing
 from shardembed.exchange.routing_kernels import Routes, locate_row
-from shardembed.exchange.sums import HEADER_BITS, ROW_MASK
+from shardembed.exchange.sums.lists import HEADER_BITS
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.indexing import (
     convert_counts_to_starts,

@@ -1,0 +1,1 @@
+"""Exact sums of encoded vectors: all the arithmetic of the exchange."""

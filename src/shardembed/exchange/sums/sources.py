@@ -1,0 +1,156 @@
+"""Reads the encoded vectors of a list of sums, and adds them exactly."""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.exchange.sums.lists import HEADER_BITS, HEADER_MASK, SumList
+from shardembed.jit import simd
+from shardembed.jit.compilation import inline_kernel, kernel
+from shardembed.jit.simd import LANE_COUNT
+from shardembed.numerics.codec import (
+    EXPONENT_SHIFT,
+    FLOAT64_HEADER,
+    is_expansion,
+    load_scratch,
+    prefetch_range,
+    read_block,
+)
+from shardembed.numerics.expansions import (
+    add_to_expansion,
+    allocate_terms,
+    is_exact_sum,
+    round_expansion,
+)
+from shardembed.numerics.row_rounding import load_rounded
+from shardembed.system.addresses import Address
+
+# A prefetch that misses the TLB blocks later instructions until its page walk ends. Walks overlap
+# only if they start together, so this many rows get their first prefetch in one short loop.
+PAGE_WALK_COUNT = 32
+SOURCE_PREFETCH_DISTANCE = 12
+
+
+class Sources(NamedTuple):
+    """Addresses for reading the sources of one task, which end before the index `end`."""
+
+    base: Address
+    sources: int
+    references: int
+    end: int
+    # If not 0, each source outside a message is a row. Rows and finished sums are rounded to it.
+    row_bit_count: int
+
+
+@inline_kernel
+def open_sources(
+    base: Address, sums: SumList, references: NDArray[np.int64], stop: int, row_bit_count: int = 0
+) -> Sources:
+    addresses = simd.get_address(sums.sources), simd.get_address(references)
+    return Sources(base, addresses[0], addresses[1], int(sums.starts[stop] + 0), row_bit_count + 0)
+
+
+@inline_kernel
+def get_source(sources: Sources, index: int) -> tuple[int, int]:
+    """Return the address and header of a source."""
+    reference = simd.load_scalar(sources.sources + 8 * index, np.int64)
+    if reference < 0:
+        reference = simd.load_scalar(sources.references + 8 * ~reference, np.int64)
+    return sources.base + (reference >> HEADER_BITS), reference & HEADER_MASK
+
+
+@inline_kernel
+def read_source(sources: Sources, index: int, width: int) -> tuple[int, int]:
+    """Call `get_source`, and prefetch a later source, which usually has the same width."""
+    if index % PAGE_WALK_COUNT == 0:
+        for ahead in range(index + PAGE_WALK_COUNT, min(index + 2 * PAGE_WALK_COUNT, sources.end)):
+            simd.prefetch(get_source(sources, ahead)[0])
+    address, _ = get_source(sources, min(index + SOURCE_PREFETCH_DISTANCE, sources.end - 1))
+    prefetch_range(address, 4 * width)
+    # The last byte of the last load, which may be unaligned, and waits for its masked lanes too.
+    simd.prefetch(address + (4 * width - 1 | simd.CACHE_LINE_BYTES - 1))
+    return get_source(sources, index)
+
+
+@inline_kernel
+def read_addend(
+    lanes: simd.Vector, address: Address, header: int, column: int, width: int, row_bit_count: int
+) -> simd.Vector:
+    if row_bit_count:
+        return simd.convert(load_rounded(lanes, address, column, width, row_bit_count), np.float64)
+    return read_block(lanes, address, header, column, width)
+
+
+@inline_kernel
+def add_sources(
+    lanes: simd.Vector,
+    sources: Sources,
+    start: int,
+    stop: int,
+    width: int,
+    scratch: int,
+    is_gradient: bool,
+) -> bool:
+    """Write the sum of the sources in `[start, stop)` to `scratch`, or return False if inexact.
+
+    Only gradients are checked: the quantization of weights makes their sums exact.
+    """
+    total = simd.convert(lanes, np.float64)
+    is_in_registers = width <= (LANE_COUNT if is_gradient else simd.count_lanes(lanes))
+    for index in range(start, stop):
+        address, header = read_source(sources, index, width)
+        if is_gradient and is_expansion(header):
+            return False
+        is_local = simd.load_scalar(sources.sources + 8 * index, np.int64) >= 0
+        row_bit_count = sources.row_bit_count * is_local
+        if is_in_registers:
+            values = read_addend(lanes, address, header, np.int64(0), width, row_bit_count)
+            previous, total = total, total + values
+            if is_gradient and not is_exact_sum(previous, values, total):
+                return False
+            continue
+        for column in range(0, width, simd.count_lanes(lanes)):
+            values = read_addend(lanes, address, header, column, width, row_bit_count)
+            if index == start:
+                simd.store(scratch + 8 * column, values)
+                continue
+            previous = load_scratch(lanes, scratch, column)
+            block_total = previous + values
+            simd.store(scratch + 8 * column, block_total)
+            if is_gradient and not is_exact_sum(previous, values, block_total):
+                return False
+    if is_in_registers:
+        simd.store(scratch, total)
+    return True
+
+
+@kernel
+def build_expansion(
+    sources: Sources, start: int, stop: int, width: int
+) -> tuple[NDArray[np.float64], int]:
+    """Return the terms and the term count of the exact sum of the sources in `[start, stop)`."""
+    terms, term_count = allocate_terms(width), int(np.int64(0))
+    for index in range(start, stop):
+        (address, header), vector_count = read_source(sources, index, width), 1
+        if is_expansion(header):
+            vector_count, header = header >> EXPONENT_SHIFT, FLOAT64_HEADER
+        for vector in range(vector_count):
+            vector_address = address + 8 * width * vector
+            term_count = add_to_expansion(terms, term_count, vector_address, header, width)
+    return terms, term_count
+
+
+@kernel
+def round_inexact_sum(sources: Sources, start: int, stop: int, width: int, scratch: int) -> None:
+    terms, term_count = build_expansion(sources, start, stop, width)
+    round_expansion(terms, term_count, scratch, terms.shape[1])
+
+
+@inline_kernel
+def finish_gradient_sum(
+    lanes: simd.Vector, sources: Sources, start: int, stop: int, width: int, scratch: int
+) -> None:
+    """Write the exact sum of all gradients of a row, rounded once to float64, to `scratch`."""
+    if not add_sources(lanes, sources, start, stop, width, scratch, np.bool_(True)):
+        round_inexact_sum(sources, start, stop, int(np.int64(width)), scratch)
