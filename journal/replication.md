@@ -34,6 +34,26 @@ requests continue. An agent without a coordinator runs the same machine, in whic
 The machine decides deletions indirectly. A host deletes only after the confirmation of a head, and not up to the
 sequence that a request has told it to retain. A piece counts only if it was listed after that request.
 
+## Slow and failed hosts during a notice
+
+The [simulator](replication-simulator.md) found notices that ended before copies which faster hosts could have made. A
+hedge replaced only receivers, one at a time, and never one that had failed. Now no choice of a host is final while
+urgent copies run: a slow copy is abandoned, and an error expires after the time after which a copy is hedged.
+
+| Question | Options | Choice |
+|---|---|---|
+| Who detects a slow copy | The coordinator, by a timeout: it sees no bytes, so it would also cancel one receiver that needs N transfer times at its full rate. A second request beside the first: halves the rate if the receiver is the limit. The receiver | The receiver. It abandons a request once its link has been idle for 1 s plus three times what the unfinished pieces would cost again |
+| Which end is slow | Neither can tell | The next plan avoids both. After three abandonments the receiver is the slow one: it finishes its requests, and its marks on sources are dropped |
+| The link's rate before any generation has measured it | Abandon nothing, or assume one | 100 Mbit/s |
+| All three attempts have failed | Wait for the end of the generation, or retry | Retry every half host timeout, unless the last commit needs the links for its repair |
+
+Abandoning for another source alone left 1 of the 3 known seeds failing, which has three slow receivers. Keeping a slow
+receiver's marks moved it from three stripes to a full copy of 1.7 times the bytes. Suspending the last commit only in
+the first attempt let one lost reply return the links to it.
+
+The price is up to three lost seconds and their bytes if the only receiver is itself slow. If it recovers after those, it
+stays with its sources, even slow ones: only a further attempt could show that, at the cost of more received bytes.
+
 ## Resignation
 
 A leaving coordinator counted cut-off hosts to guess whether one could succeed it. If none could, the leaving hosts

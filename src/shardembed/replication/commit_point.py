@@ -75,7 +75,8 @@ def protect_commits(state: ReplicationState, now: float) -> bool:
         goal = Goal("readable", state.head)
         result = advance_goal(state, goal, now)
     state.is_restorable = bool(result)
-    state.is_commit_suspended = result is None and has_receiver and not state.failure_count
+    has_attempts = state.failure_count < MAX_FAILURE_COUNT
+    state.is_commit_suspended = result is None and has_receiver and has_attempts
     if result and pending_head:
         goal = Goal("readable", pending_head)
         if result := advance_goal(state, goal, now):
@@ -89,4 +90,6 @@ def protect_commits(state: ReplicationState, now: float) -> bool:
         state.pending_error = describe_errors(state, goal) if pending_head else None
     elif generation and generation.member_ids <= cluster.leaving_ids | cluster.remaining_ids:
         publish_pending_head(state)
+    if cluster.remaining_ids and not (pending_head or state.repair):  # A receiver may recover.
+        state.retry_time = min(state.retry_time, now + cluster.timeout_seconds / 2)
     return True

@@ -50,6 +50,7 @@ class ClusterObserved:
     has_shared_storage: bool = False
     timeout_seconds: float = 4.0  # The host timeout.
     transfer_seconds: float = 0.0  # The predicted time to transfer one host's committed rows.
+    link_bytes_per_second: float = 0.0  # 0 if no generation has measured it.
 
     @cached_property
     def hosts_by_address(self) -> dict[str, HostStatus]:

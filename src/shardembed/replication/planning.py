@@ -1,15 +1,23 @@
 """Chooses the next requests for one goal, from the inventories and the errors so far."""
 
-from collections import defaultdict
+import heapq
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Sequence
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from shardembed.checkpoint.assignment import PieceIndex
 from shardembed.checkpoint.format.ancestry import is_conflicting
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, Inventory, StoredFile
 from shardembed.checkpoint.redundancy.copy_planning import CopyPlanner, get_piece_key
 from shardembed.checkpoint.redundancy.piece_copier import CopyRequest, PieceCopy
-from shardembed.replication.state import Goal, ReplicationState
+from shardembed.replication.state import Goal, HostRecord, ReplicationState
+
+# A host that is in this many abandoned requests is the slow one, whichever its peer.
+MAX_ABANDONMENT_COUNT = 3
+# Assumed until a generation has measured the links. A lower rate abandons fewer sources.
+DEFAULT_LINK_BYTES_PER_SECOND = 12.5e6
 
 
 class CopyPlan(NamedTuple):
@@ -54,6 +62,7 @@ class PieceLocations:
     def __init__(self, state: ReplicationState, goal: Goal) -> None:
         hosts, records = state.cluster.hosts_by_address, state.records
         addresses, avoided = set(goal.addresses), select_avoided_addresses(state, goal)
+        self._slow_counts = count_abandonments(filter(can_abandon, records.values()))
         self.inventories = {
             address: inventory
             for address, inventory in list_inventories(state).items()
@@ -84,7 +93,7 @@ class PieceLocations:
     ) -> CopyPlanner:
         sources = self.listings.keys() - (self.holders if holders is None else holders)
         domains = {address: each.failure_domain for address, each in self.inventories.items()}
-        return CopyPlanner(self.listings, sources, receivers, domains)
+        return CopyPlanner(self.listings, sources, receivers, domains, self._slow_counts)
 
     def are_readable(self, files: Sequence[StoredFile], holders: Collection[str]) -> bool:
         return self.create_planner((), holders).protect_files(files, tolerates_loss=False)
@@ -119,6 +128,7 @@ def plan_copies(state: ReplicationState, goal: Goal, files: Sequence[StoredFile]
     """Return the next round of requests for `goal`. Plan again after their replies.
 
     Each reply adds a piece, or removes a piece, a source or a receiver, so the rounds end.
+    Abandoned requests and expired errors are limited per host.
     """
     locations = PieceLocations(state, goal)
     planner = locations.create_planner(select_receivers(state, goal, locations))
@@ -157,8 +167,9 @@ def is_busy(state: ReplicationState, goal: Goal, address: str) -> bool:
 def select_receivers(state: ReplicationState, goal: Goal, locations: PieceLocations) -> list[str]:
     hosts = state.cluster.hosts_by_address
     idle = [address for address in locations.receivers if not is_busy(state, goal, address)]
-    fast = [a for a in idle if not (hosts[a].is_slow or state.records[a].is_slow)]
-    return fast if goal.is_urgent and fast else idle
+    counts = {a: state.records[a].slow_request_count + hosts[a].is_slow for a in idle}
+    min_count = min(counts.values(), default=0)
+    return [address for address in idle if counts[address] == min_count or not goal.is_urgent]
 
 
 def plan_repair(
@@ -225,4 +236,47 @@ def build_copy_requests(
                 sequence,
                 includes_leaving=goal.kind == "repaired",
             )
+    if goal.is_urgent:
+        requests |= allow_abandonment(state, locations, planner, {a: requests[a] for a in copies})
     return requests
+
+
+def count_abandonments(records: Iterable[HostRecord]) -> Counter[str]:
+    """Return for each source the number of requests in which `records` have found it slow."""
+    return Counter(a for record in records for each in record.abandoned_sources for a in each)
+
+
+def can_abandon(record: HostRecord) -> bool:
+    return len(record.abandoned_sources) < MAX_ABANDONMENT_COUNT
+
+
+def allow_abandonment(
+    state: ReplicationState,
+    locations: PieceLocations,
+    planner: CopyPlanner,
+    requests: dict[str, CopyRequest],
+) -> dict[str, CopyRequest]:
+    """Let receivers give up slow copies that another source or another receiver could replace.
+
+    The requests of a round are expected to end together, when its busiest link is done.
+    """
+    records, results = state.records, {}
+    link_rate = state.cluster.link_bytes_per_second or DEFAULT_LINK_BYTES_PER_SECOND
+    seconds = max(1, planner.max_link_bytes) / link_rate
+    source_counts = count_abandonments(records.values())
+    counts = {address: records[address].slow_request_count for address in locations.receivers}
+    best_receivers = heapq.nsmallest(2, counts, key=counts.__getitem__)
+    for address, request in requests.items():
+        has_substitute = any(a != address and counts[a] <= counts[address] for a in best_receivers)
+        names = frozenset(
+            copy.name
+            for copy in request.copies
+            if copy.name in planner.replaceable_names
+            or (has_substitute and source_counts[copy.source_address] < MAX_ABANDONMENT_COUNT)
+        )
+        if can_abandon(records[address]):
+            rate = sum(copy.size for copy in request.copies) / seconds
+            results[address] = replace(
+                request, replaceable_names=names, expected_bytes_per_second=rate
+            )
+    return results

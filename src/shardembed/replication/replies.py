@@ -66,12 +66,18 @@ def record_copy_result(state: ReplicationState, event: CopyFinished, now: float)
     invalidate_inventory(record)
     if result.is_canceled:  # By a delayed request. The next plan repeats what is missing.
         return
+    if result.slow_sources:
+        record_abandonment(state, event, running)
+        return
+    if result.error_message or result.source_errors:
+        record.failed_request_count, record.failure_time = record.failed_request_count + 1, now
     for piece in result.unreadable_copies:
         if source := state.records.get(piece.source_address):
             source.unreadable_pieces |= {piece}
             source.verified_pieces -= {piece}
     for address, message in result.source_errors.items():
         host, source = state.cluster.hosts_by_address.get(address), state.records[address]
+        source.failure_time = now
         is_holder = host and (running.goal.addresses or not host.is_leaving)
         if is_holder and not source.is_source_only:  # Its pieces still count.
             record.receiver_error = record.receiver_error or message
@@ -81,6 +87,18 @@ def record_copy_result(state: ReplicationState, event: CopyFinished, now: float)
         record_failure(record, running.request, result)
     else:
         record_success(state, event, running, now)
+
+
+def record_abandonment(
+    state: ReplicationState, event: CopyFinished, running: RunningRequest
+) -> None:
+    """Either end of the copies may be the slow one, so the next plan avoids both."""
+    record, state.has_new_copies = state.records[event.address], True
+    record.abandoned_sources += (event.result.slow_sources,)
+    record.slow_request_count += not running.is_overdue
+    if copy_round := state.copy_round:  # It can hedge for the other receivers.
+        addresses = copy_round.measured_addresses - {event.address}
+        state.copy_round = copy_round._replace(measured_addresses=addresses)
 
 
 def record_failure(record: HostRecord, request: CopyRequest, result: CopyResult) -> None:
@@ -109,6 +127,8 @@ def record_success(
         state.copied_bytes += byte_count
         state.has_new_copies |= bool(copies)
     if copy_round and byte_count and not running.is_overdue:
+        if address in copy_round.measured_addresses:
+            record.slow_request_count = 0
         state.copy_round = copy_round._replace(
             finished_bytes=copy_round.finished_bytes + byte_count,
             finished_seconds=now - copy_round.start_time,

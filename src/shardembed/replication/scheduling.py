@@ -29,7 +29,7 @@ from shardembed.replication.planning import (
     plan_copies,
     select_avoided_addresses,
 )
-from shardembed.replication.replies import has_disk_work
+from shardembed.replication.replies import has_disk_work, invalidate_inventory
 from shardembed.replication.state import (
     CopyRound,
     Goal,
@@ -42,6 +42,7 @@ from shardembed.replication.state import (
 MAX_RUNNING_ROUND_COUNT = 3
 # Of the largest request of a round. The duration of a smaller one may be only latency.
 MIN_MEASURED_FRACTION = 0.1
+MAX_FAILED_REQUEST_COUNT = 8
 
 
 def collect_inventories(
@@ -149,21 +150,48 @@ def expire_requests(state: ReplicationState, now: float) -> bool:
         if is_awaited and address != SHARED_ADDRESS:  # Its listing has a timeout of its own.
             record.is_inventory_overdue = now - record.inventory_request_time > timeout
             has_expired |= record.is_inventory_overdue
+    has_recovered = expire_errors(state, now)
+    if not (has_recovered or is_round_overdue(state, now)):
+        return has_expired
+    state.copy_round = None
+    for record in state.records.values():
+        if record.running and not record.running.is_overdue:
+            record.slow_request_count += bool(record.running.request.copies)
+            record.running = record.running._replace(is_overdue=True)
+    return True
+
+
+def is_round_overdue(state: ReplicationState, now: float) -> bool:
     copy_round = state.copy_round
     if not (copy_round and copy_round.goal.is_urgent and copy_round.total_bytes):
-        return has_expired
-    seconds = now - copy_round.start_time - timeout / 2
+        return False
+    seconds = now - copy_round.start_time - state.cluster.timeout_seconds / 2
     # The receivers that have finished could have made all copies by now.
     is_slow = (
         seconds * copy_round.finished_bytes > copy_round.finished_seconds * copy_round.total_bytes
     )
-    if not (is_slow or (seconds > state.cluster.transfer_seconds and can_hedge(state, copy_round))):
-        return has_expired
-    state.copy_round = None
-    for record in state.records.values():
-        if record.running:
-            record.is_slow |= bool(record.running.request.copies)
-            record.running = record.running._replace(is_overdue=True)
+    return is_slow or (seconds > state.cluster.transfer_seconds and can_hedge(state, copy_round))
+
+
+def expire_errors(state: ReplicationState, now: float) -> bool:
+    """While urgent copies are late, discard the errors of hosts, which may have recovered.
+
+    Return whether there were any. Receivers that fail slowly do not retry each other forever.
+    """
+    records, cluster = state.records.values(), state.cluster
+    failed = [each for each in records if each.receiver_error or each.source_error]
+    age_seconds = now - max((each.failure_time for each in failed), default=now)
+    if age_seconds <= cluster.timeout_seconds / 2 + cluster.transfer_seconds or not any(
+        each.running and each.running.goal.is_urgent and each.running.request.copies
+        for each in records
+        if each.failed_request_count < MAX_FAILED_REQUEST_COUNT
+    ):
+        return False
+    for record in failed:
+        record.receiver_error = record.source_error = None
+        record.failure_time = now
+        if record.inventory is None:
+            invalidate_inventory(record)
     return True
 
 

@@ -78,7 +78,10 @@ class HostRecord:
     receiver_error: str | None = None  # Why it gets no more copies.
     source_error: str | None = None  # Why no piece is read from it.
     is_source_only: bool = False  # Whether it is leaving, or has failed to confirm a retention.
-    is_slow: bool = False
+    slow_request_count: int = 0  # Overdue or abandoned ones, since it last finished one in time.
+    abandoned_sources: tuple[frozenset[str], ...] = ()  # One entry per abandoned request.
+    failed_request_count: int = 0
+    failure_time: float = 0.0  # Of its latest error, or of that error's expiry.
 
 
 @dataclass(frozen=True)

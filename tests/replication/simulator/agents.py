@@ -183,13 +183,28 @@ class Agent:
             cluster.reach_fault_point("copy")
         for rebuild in request.rebuilds:
             yield from self._rebuild_piece(rebuild, is_canceled)
+        start_time, finished_bytes, slow_sources = self._loop.now, 0, set()
+
+        def is_slow(remaining_bytes):
+            seconds, partial_bytes = self._loop.now - start_time, copy.size - remaining_bytes
+            if copy.name in request.replaceable_names and request.is_worth_abandoning(
+                seconds, finished_bytes, partial_bytes
+            ):
+                slow_sources.add(copy.source_address)
+            return bool(slow_sources)
+
         for copy in request.copies:
             if copy.source_address in result.source_errors:
                 continue
             source = cluster.agents.get(copy.source_address)
             has_arrived = source and (
-                yield from cluster.network.transfer_bytes(source, self, copy.size, is_canceled)
+                yield from cluster.network.transfer_bytes(
+                    source, self, copy.size, is_canceled, is_slow=is_slow
+                )
             )
+            if slow_sources:
+                return CopyResult(slow_sources=frozenset(slow_sources))
+            finished_bytes += copy.size
             yield from self.wait_for_disk(is_canceled=is_canceled)
             if not has_arrived:
                 result.source_errors[copy.source_address] = f"no route to {copy.source_address}"

@@ -1,12 +1,14 @@
 """Executes the commands of the real state machine. Mirrors `Replicator`."""
 
+import dataclasses
+
 from shardembed.checkpoint.redundancy.piece_copier import CopyRequest, CopyResult
 from shardembed.cluster.coordinator.replicator import COPY_TIMEOUT_SECONDS
 from shardembed.errors import PeerError
 from shardembed.replication import commands, events, machine
 from shardembed.replication.state import ReplicationState
 from tests.replication.simulator.event_loop import Future
-from tests.replication.simulator.network import LATENCY_SECONDS
+from tests.replication.simulator.network import BYTES_PER_SECOND, LATENCY_SECONDS
 
 STORE_TIMEOUT_SECONDS = 2
 
@@ -19,6 +21,8 @@ class Executor:
 
     def apply_event(self, event):
         """Apply `event` and the queued replies. Return the commands that concern the caller."""
+        if isinstance(event, events.ClusterObserved):
+            event = dataclasses.replace(event, link_bytes_per_second=BYTES_PER_SECOND)
         cluster, batch, self._replies = self._cluster, [event, *self._replies], []
         cluster.log(*batch[event == self.state.cluster :])
         self.state, results = machine.apply_events(self.state, batch, cluster.loop.now)

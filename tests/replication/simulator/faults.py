@@ -110,10 +110,11 @@ class FaultInjector:
         while disks := [agent.disk for agent in self._cluster.leaving_agents]:
             oracle, store = self._cluster.oracle, self._cluster.store
             heads = [oracle.stored_head, store.proposed_heads.get(store.state.generation)]
-            oracle.check_notice(list(filter(None, heads)), disks, *self._measure_notice())
+            heads = list(filter(None, heads))
+            oracle.check_notice(heads, disks, *self._measure_notice(heads))
             yield POLL_SECONDS
 
-    def _measure_notice(self):
+    def _measure_notice(self, heads):
         """Return for how long nothing has prevented copies, and the rate to the best receiver."""
         cluster, oracle, now = self._cluster, self._cluster.oracle, self._loop.now
         agents = [a for a in cluster.list_peers() if a.disk not in oracle.other_run_files]
@@ -130,12 +131,17 @@ class FaultInjector:
         receivers = [a for a in agents if not (a.is_leaving or any(map(a.has_fault, DISK_FAULTS)))]
         if not (receivers and oracle.is_restorable([agent.disk for agent in agents])):
             return 0, math.inf
-        rates = [agent.get_outbound_rate() for agent in agents if agent.is_leaving]
-        # One that has failed a request gets no other while the copies of a slower one advance.
-        slowest_rate = min(agent.get_inbound_rate() for agent in receivers)
-        reliable = (a for a in receivers if a.fault_end_times.keys() <= set(RATE_FAULTS))
-        rates.append(max((agent.get_inbound_rate() for agent in reliable), default=slowest_rate))
-        return now - start_time, min(rates)
+        # Slow sources are needed only if the others lack a file, or all pieces must be copied.
+        fast = [a for a in agents if not (a.is_leaving and a.fault_end_times.keys() & RATE_FAULTS)]
+        is_avoidable = cluster.coordinator and all(
+            oracle.is_readable(head, [agent.disk for agent in fast]) for head in heads
+        )
+        # While a receiver is slow itself, its attempts show nothing about the sources.
+        is_avoidable = is_avoidable and not any(
+            a.fault_end_times.keys() & RATE_FAULTS for a in receivers
+        )
+        rates = [a.get_outbound_rate() for a in (fast if is_avoidable else agents) if a.is_leaving]
+        return now - start_time, min([*rates, max(a.get_inbound_rate() for a in receivers)])
 
     def crash_hosts(self, agents, seconds):
         for agent in agents:

@@ -75,7 +75,7 @@ BUGS = {
         "",
     ),
     "early-hand-over-ignores-replacement": Bug(
-        "notice", 372, scheduling.can_hedge, "MAX_RUNNING_ROUND_COUNT", "0"
+        "notice", 114161, scheduling.can_hedge, "MAX_RUNNING_ROUND_COUNT", "0"
     ),
     # This one has no file in journal/.
     "restore-prefers-head-of-etcd-backup": Bug(

@@ -46,12 +46,19 @@ class Network:
                 yield MAX_MESSAGE_DELAY_SECONDS * self._generator.random() ** 2
             yield from agent.wait_for_recovery("pause")
 
-    def transfer_bytes(self, source, receiver, byte_count, is_canceled=bool, is_suspended=bool):
-        """Return whether all bytes have arrived. Concurrent transfers share a link equally."""
+    def transfer_bytes(
+        self, source, receiver, byte_count, is_canceled=bool, is_suspended=bool, is_slow=None
+    ):
+        """Return whether all bytes have arrived. Concurrent transfers share a link equally.
+
+        `is_slow(remaining_bytes)` also cancels it.
+        """
         loop, progress_time = self._loop, self._loop.now
         while source.is_running and receiver.is_running and not is_canceled():
             if byte_count < 1:
                 return True
+            if is_slow and is_slow(byte_count):
+                break
             if source.has_fault("pause") or receiver.has_fault(("broken_link", source.address)):
                 if loop.now - progress_time > READ_TIMEOUT_SECONDS:
                     break

@@ -1,6 +1,7 @@
 """Chooses the pieces to copy, so that a commit needs no leaving host or regains its redundancy."""
 
 import functools
+import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from itertools import chain
@@ -33,6 +34,7 @@ class CopyPlanner:
     `listings` has the size of each intact piece by address and name. The addresses that are not in
     `leaving_addresses` remain, and `receivers` are those of them that can store more. The hosts in
     `rebuilds` must first compute lost pieces. `domains` has the hosts' failure domains.
+    `slow_counts` has the number of slow copies from each source, and the lowest is preferred.
     """
 
     def __init__(
@@ -41,7 +43,9 @@ class CopyPlanner:
         leaving_addresses: Collection[str],
         receivers: Sequence[str],
         domains: Domains | None = None,
+        slow_counts: Mapping[str, int] | None = None,
     ) -> None:
+        self._slow_counts = Counter(slow_counts)
         self._remaining_addresses = {*listings, *receivers} - {*leaving_addresses, SHARED_ADDRESS}
         self._domains = domains or {}
         self._leaving_addresses = set(leaving_addresses)
@@ -55,11 +59,18 @@ class CopyPlanner:
         self._shared_plans: dict[tuple[object, ...], list[PieceAddition]] = {}
         self.copies: defaultdict[str, list[PieceCopy]] = defaultdict(list)
         self.rebuilds: defaultdict[str, list[StripeRebuild]] = defaultdict(list)
+        # Of the copies whose files are also readable from other sources.
+        self.replaceable_names: set[str] = set()
 
     @functools.cached_property
     def policy(self) -> LossPolicy:
         """That of the remaining hosts, unless the caller assigns another."""
         return build_loss_policy(self._remaining_addresses, self._domains)
+
+    @property
+    def max_link_bytes(self) -> int:
+        """The most bytes that `copies` make one host send or receive."""
+        return max(chain(self._sent_bytes.values(), self._received_bytes.values()), default=0)
 
     def protect_files(self, files: Iterable[StoredFile], tolerates_loss: bool) -> bool:
         """Return whether the remaining hosts can read all `files` after `copies`.
@@ -186,10 +197,14 @@ class CopyPlanner:
         sources = self._list_sources(file)
         receivers = [address for address in self._receivers if address not in lost_addresses]
         stripes = [i for i in range(1, len(holders)) if sources[i] and i not in present]
+        slow_counts = [min((self._slow_counts[a] for a in each), default=0) for each in sources]
         # A stripe that is lost together with the full copy helps after the most losses.
-        stripes.sort(key=lambda index: len(holders[index] - holders[0]))
-        needs_copy = len(stripes) < missing_count or missing_count >= file.data_stripe_count
-        indices = [0] if needs_copy and sources[0] else stripes[:missing_count]
+        stripes.sort(key=lambda index: (slow_counts[index], len(holders[index] - holders[0])))
+        indices = stripes[:missing_count]
+        stripe_slow_count = slow_counts[indices[-1]] if len(indices) == missing_count else math.inf
+        copy_cost = slow_counts[0], file.data_stripe_count  # The sizes are in stripes.
+        if sources[0] and copy_cost <= (stripe_slow_count, missing_count):
+            indices = [0]
         if not receivers or count_missing_stripes(file, {*present, *indices}):
             return False
         for index in indices:
@@ -198,12 +213,16 @@ class CopyPlanner:
             for piece_index, addresses in enumerate(holders):
                 loads.update(dict.fromkeys(addresses, get_piece_size(file, piece_index)))
             holders[index].add(receiver := min(receivers, key=loads.__getitem__))
-            self._add_copy(get_piece_key(file, index), receiver)
+            source = self._add_copy(get_piece_key(file, index), receiver)
+            if not count_missing_stripes(file, list_remaining_pieces(sources, [source])):
+                self.replaceable_names.add(file.pieces[index].name)
         return True
 
-    def _add_copy(self, key: tuple[str, int], receiver: str) -> None:
+    def _add_copy(self, key: tuple[str, int], receiver: str) -> str:
+        """Return the source."""
         name, size = key
-        source = min(self._sources[key], key=self._sent_bytes.__getitem__)
+        source = min(self._sources[key], key=lambda a: (self._slow_counts[a], self._sent_bytes[a]))
         self._sent_bytes[source] += size
         self._received_bytes[receiver] += size
         self.copies[receiver].append(PieceCopy(name, size, source))
+        return source

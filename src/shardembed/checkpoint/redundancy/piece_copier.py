@@ -11,7 +11,7 @@ from concurrent.futures import wait
 from msgspec import Struct
 
 from shardembed.checkpoint.errors import CommitWriteError, CorruptFileError
-from shardembed.checkpoint.files import Bytes, FileStore, FileWriter, verify_file
+from shardembed.checkpoint.files import BLOCK_BYTES, Bytes, FileStore, FileWriter, verify_file
 from shardembed.checkpoint.format.names import HEAD_LABEL, parse_file_name
 from shardembed.checkpoint.format.records import CommitHead, Count, StoredFile
 from shardembed.checkpoint.redundancy.locations import Locations
@@ -32,6 +32,9 @@ THREAD_COUNT = 8
 REBUILD_THREAD_COUNT = 2
 # A source that does not answer must fail its read first, so that the result names it.
 STALL_SECONDS = READ_TIMEOUT_SECONDS + 5.0
+# For how long a link may be idle before its slow sources are abandoned.
+MIN_IDLE_SECONDS = 1.0
+POLL_SECONDS = 0.25
 
 
 class PieceCopy(Struct, frozen=True):
@@ -66,6 +69,17 @@ class CopyRequest(Struct, frozen=True):
     # Pieces of the receiver, whose checksums it verifies.
     checks: list[PieceCopy] = []
     includes_leaving: bool = False  # Whether a receiver that is leaving accepts the request.
+    # The copies for which other sources have a substitute, and the predicted rate of all `copies`.
+    replaceable_names: frozenset[str] = frozenset()
+    expected_bytes_per_second: float = 0.0
+
+    def is_worth_abandoning(self, seconds: float, finished_bytes: int, partial_bytes: int) -> bool:
+        """Return whether slow sources have cost three times what `partial_bytes` would cost again.
+
+        `seconds` have passed since the start, and `finished_bytes` are in complete pieces.
+        """
+        missed_bytes = (seconds - MIN_IDLE_SECONDS) * self.expected_bytes_per_second
+        return missed_bytes - finished_bytes - partial_bytes > 3 * partial_bytes
 
 
 class CopyResult(Struct, frozen=True):
@@ -77,6 +91,28 @@ class CopyResult(Struct, frozen=True):
     error_message: str | None = None
     is_leaving: bool = False  # Whether that is the cause of the error.
     is_canceled: bool = False  # Whether another request has replaced this one.
+    # The sources of the unfinished copies, if the receiver has abandoned the request for its rate.
+    slow_sources: frozenset[str] = frozenset()
+
+
+class CopyProgress:
+    """The bytes that one request has received."""
+
+    def __init__(self, request: CopyRequest) -> None:
+        self._request, self._start_time = request, time.monotonic()
+        self.finished: list[PieceCopy] = []
+        self.partial_bytes: dict[PieceCopy, int] = {}
+
+    def select_slow_sources(self) -> frozenset[str]:
+        """Return those of the running copies if the request should be abandoned, or else none."""
+        request, running = self._request, self.partial_bytes.copy()
+        # Each thread may have received almost a block that it has not counted yet.
+        partial_bytes = sum(min(copy.size, n + BLOCK_BYTES) for copy, n in running.items())
+        finished_bytes = sum(copy.size for copy in self.finished.copy())
+        seconds = time.monotonic() - self._start_time
+        is_slow = any(copy.name in request.replaceable_names for copy in running)
+        is_slow = is_slow and request.is_worth_abandoning(seconds, finished_bytes, partial_bytes)
+        return frozenset(copy.source_address for copy in running if is_slow)
 
 
 class PieceCopier:
@@ -122,9 +158,13 @@ class PieceCopier:
                 error_message=f"{self._locations.address} is leaving", is_leaving=True
             )
         self._activity_time = time.monotonic()
-        task = start_thread("piece-copy", self._copy_pieces, request, cancellation)
+        progress = CopyProgress(request)
+        task = start_thread("piece-copy", self._copy_pieces, request, progress, cancellation)
         try:
-            while wait([task], STALL_SECONDS / 4).not_done:
+            while wait([task], POLL_SECONDS).not_done:
+                if slow_sources := progress.select_slow_sources():
+                    cancellation.cancel()
+                    return CopyResult(slow_sources=slow_sources)
                 if time.monotonic() - self._activity_time > STALL_SECONDS:
                     raise PeerError(f"no byte was copied for {STALL_SECONDS:g} s")
             return task.result()
@@ -136,7 +176,9 @@ class PieceCopier:
                 error_message=f"{self._locations.address}: {error}", is_leaving=self._is_closed
             )
 
-    def _copy_pieces(self, request: CopyRequest, cancellation: Cancellation) -> CopyResult:
+    def _copy_pieces(
+        self, request: CopyRequest, progress: CopyProgress, cancellation: Cancellation
+    ) -> CopyResult:
         self._maintainer.retain_files(request.sequence)
         map_in_threads(
             lambda rebuild: self._rebuild_stripe(rebuild, cancellation),
@@ -150,15 +192,18 @@ class PieceCopier:
         def copy_piece(copy: PieceCopy) -> None:
             if (address := copy.source_address) in result.source_errors:
                 return
+            progress.partial_bytes[copy] = 0
             if address not in sources:
                 sources[address] = self._locations.find_source(address)
                 self._record_activity()
             try:
-                if not self._copy_piece(copy, sources[address], cancellation):
+                if not self._copy_piece(copy, sources[address], progress, cancellation):
                     result.unreadable_copies.append(copy)
             except PeerError as error:
                 result.source_errors[address] = f"{self._locations.address}: {address}: {error}"
                 self._record_activity()
+            progress.finished.append(copy)
+            progress.partial_bytes.pop(copy)
 
         def check_piece(piece: PieceCopy) -> None:
             if not self._check_piece(piece, cancellation):
@@ -185,7 +230,9 @@ class PieceCopier:
         self._maintainer.clear_corruption(piece.name)
         return True
 
-    def _copy_piece(self, copy: PieceCopy, source: FileStore, cancellation: Cancellation) -> bool:
+    def _copy_piece(
+        self, copy: PieceCopy, source: FileStore, progress: CopyProgress, cancellation: Cancellation
+    ) -> bool:
         """Return whether the source is intact. The name appears only with verified contents."""
 
         def write_contents(file: FileWriter) -> None:
@@ -195,6 +242,7 @@ class PieceCopier:
                     file.append(block)
                 except OSError as error:
                     raise CommitWriteError(f"cannot write {copy.name}: {error}") from error
+                progress.partial_bytes[copy] += len(block)
                 self._record_activity()
 
             try:

@@ -82,7 +82,12 @@ class GenerationState(Struct, frozen=True, kw_only=True):
         if (manifest := self.confirmed_manifest) is None or self.link is None:
             return 0.0
         host_bytes = sum(item.live_bytes for item in manifest.segments) / manifest.plan.host_count
-        return host_bytes / min(self.link.bytes_per_second, MAX_TRANSFER_BYTES_PER_SECOND)
+        return host_bytes / self.link_bytes_per_second
+
+    @property
+    def link_bytes_per_second(self) -> float:
+        """The rate at which a host transfers commit files, or 0 if it is unknown."""
+        return min(self.link.bytes_per_second, MAX_TRANSFER_BYTES_PER_SECOND) if self.link else 0.0
 
     @property
     def store_seconds(self) -> float:

@@ -247,6 +247,7 @@ class Observation:
     absence_seconds: float = 0.0
     # The predicted time for which one host loads or rewrites its committed rows.
     transfer_seconds: float = 0.0
+    link_bytes_per_second: float = 0.0  # Of commit files. 0 until a generation has measured it.
     # The number of consecutive generations that stalled, which doubles the progress timeout.
     stall_count: int = 0
     # The number of consecutive host faults at the same step.

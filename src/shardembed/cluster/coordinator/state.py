@@ -102,6 +102,7 @@ class CoordinatorState:
     seen_locations: set[tuple[str, str | None]] = field(default_factory=set)
     failed_export_generation: int = 0  # See `HeartbeatResponse`.
     transfer_seconds: float = 0.0
+    link_bytes_per_second: float = 0.0
     # Of the last step with all members of the latest commit.
     complete_time: float = 0.0
     listing_counters: dict[str, int] = field(default_factory=dict)
@@ -216,6 +217,7 @@ class CoordinatorState:
             work_seconds=self.work_seconds,
             absence_seconds=now - max(self.complete_time, self.election_time),
             transfer_seconds=self.transfer_seconds,
+            link_bytes_per_second=self.link_bytes_per_second,
             stall_count=self.history.stall_count,
             repeated_fault_count=self.history.repeated_fault_count,
             is_failing_repeatedly=self.history.is_failing_repeatedly,
@@ -253,6 +255,7 @@ class CoordinatorState:
         state = monitor.state
         self.committed_disk_ids = state.committed_disk_ids or self.committed_disk_ids
         self.transfer_seconds = state.transfer_seconds or self.transfer_seconds
+        self.link_bytes_per_second = state.link_bytes_per_second or self.link_bytes_per_second
         if monitor is self.monitor and state.confirmed_head and state.commit_count:
             if state.confirmed_head.step > self.committed_step >= 0:
                 self.history.record_commit()

@@ -98,6 +98,7 @@ def build_cluster_event(
         has_shared_storage=policy.has_shared_storage,
         timeout_seconds=timeout,
         transfer_seconds=observation.transfer_seconds,
+        link_bytes_per_second=observation.link_bytes_per_second,
     )
 
 
