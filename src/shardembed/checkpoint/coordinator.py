@@ -47,6 +47,7 @@ from shardembed.checkpoint.redundancy.retention import (
 from shardembed.checkpoint.shared_location import check_mount, find_mount, list_absent_files
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_job
+from shardembed.config.snapshot_pins import get_snapshot_pins
 from shardembed.errors import PeerError
 from shardembed.faults import reach_fault_point
 from shardembed.models.layout import DenseLayout
@@ -242,6 +243,7 @@ class CommitCoordinator:
             ancestry=extend_ancestry(self.head, self._nonce),
             shared_mount=find_mount(self._shared_store),
             commit_url=manifest.job.commit.url,
+            input_snapshots=tuple(get_snapshot_pins(job).items()),
         )
         self._proposal = head, manifest, assignments
         return head

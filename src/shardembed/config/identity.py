@@ -18,6 +18,7 @@ IGNORED_SETTINGS = frozenset(
         "commit",
         "data.allow_repeated_files",
         "data.check_quotes",
+        "data.column_defaults",  # The listing has those that apply.
         "data.directory_format",
         "data.eval",
         "data.id_notations",  # A resumed job takes it over. See `id_rules`.

@@ -5,6 +5,8 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct, field
 
+from shardembed.config.table_source import InputSources
+
 PositiveInt = Annotated[int, Meta(gt=0)]
 NonNegativeInt = Annotated[int, Meta(ge=0)]
 PositiveFloat = Annotated[float, Meta(gt=0)]
@@ -43,8 +45,10 @@ class Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
 
 class DataConfig(Section, frozen=True, kw_only=True):
-    train: str | tuple[str, ...]
-    eval: str | tuple[str, ...] | None = None
+    train: InputSources
+    eval: InputSources | None = None
+    # The values of columns in the files that lack them.
+    column_defaults: dict[str, bool | int | float | str] = {}
     label: str | tuple[str, ...] = "label"
     sample_weight: str | None = None
     dense_features: tuple[str, ...] = ()

@@ -17,12 +17,15 @@ from shardembed.config.model_arguments import encode_arguments
 from shardembed.config.paths import map_paths
 from shardembed.config.stored_job import REMOVED_SETTINGS, find_sections
 from shardembed.config.suggestions import suggest_name
+from shardembed.config.table_source import InputSource, TableSource, validate_table_source
 from shardembed.config.urls import check_location
 from shardembed.config.validation import check_keys, describe_schema_error, validate_job
 from shardembed.errors import InvalidJobError
 
 NAME_RANGE_PATTERN = re.compile(r"\{(\d{1,9})\.\.(\d{1,9})\}")
+DATE_RANGE_PATTERN = re.compile(r"\{(\d{4}-\d\d-\d\d)\.\.(\d{4}-\d\d-\d\d)\}")
 MAX_EXPANDED_NAME_COUNT = 100_000
+INLINE_TABLE_PATTERN = re.compile(r"\{.*=.*\}", re.DOTALL)
 DEFAULTS_SECTION = "table_defaults"
 # A dot that is not between double quotes.
 KEY_SEPARATOR_PATTERN = re.compile(r'\.(?=(?:[^"]*"[^"]*")*[^"]*$)')
@@ -55,6 +58,7 @@ def build_job(document: Document, base_directory: str, overrides: Sequence[str] 
     check_keys(document, Job, extra_keys={DEFAULTS_SECTION: TableConfig})
     check_integers(document, "")
     expand_column_names(document)
+    expand_input_ranges(document)
     apply_defaults(document)
     try:
         job = msgspec.convert(document, Job)
@@ -148,6 +152,34 @@ def expand_column_names(document: Document) -> None:
                 section[key] = expand_names(section[key])
 
 
+def expand_date_range(path: Any) -> list[Any]:
+    """Replace `{2027-01-30..2027-02-01}` by each of its three days."""
+    if not isinstance(path, str) or not (match := DATE_RANGE_PATTERN.search(path)):
+        return [path]
+    try:
+        first, last = (datetime.date.fromisoformat(text).toordinal() for text in match.groups())
+    except ValueError as error:
+        raise InvalidJobError(f"The range in {path!r} has an invalid date: {error}.") from None
+    if first > last:
+        raise InvalidJobError(f"The range in {path!r} ends before it begins.")
+    check_name_count(last - first, f"The range in {path!r}")
+    days = map(datetime.date.fromordinal, range(first, last + 1))
+    return [f"{path[: match.start()]}{day}{path[match.end() :]}" for day in days]
+
+
+def expand_paths(paths: list[Any]) -> list[Any]:
+    return expand_names([each for path in paths for each in expand_date_range(path)])
+
+
+def expand_input_ranges(document: Document) -> None:
+    for key in ("data.train", "data.eval"):
+        for section, name in find_sections(document, key):
+            paths = section.get(name)
+            paths = paths if isinstance(paths, list) else [paths]
+            if (expanded := expand_paths(paths)) != paths:
+                section[name] = expanded
+
+
 def apply_defaults(document: Document) -> None:
     defaults = document.pop(DEFAULTS_SECTION, {})
     if not isinstance(defaults, dict):
@@ -216,6 +248,22 @@ def resolve_path(path: str, base_directory: str) -> str:
     if "://" in path:
         return path
     return get_absolute_path(os.path.join(base_directory, os.path.expanduser(path)))
+
+
+def parse_input_arguments(arguments: Sequence[str], base_directory: str) -> list[InputSource]:
+    """Each argument is a pattern, or a table in the notation of the job file."""
+    sources: list[InputSource] = []
+    for argument in arguments:
+        if not INLINE_TABLE_PATTERN.fullmatch(argument):
+            sources += [resolve_path(path, base_directory) for path in expand_paths([argument])]
+            continue
+        try:
+            source = msgspec.convert(tomllib.loads(f"table = {argument}")["table"], TableSource)
+        except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
+            raise InvalidJobError(f"The input table {argument} is invalid: {error}.") from None
+        validate_table_source(source, "INPUT")
+        sources.append(replace(source, url=source.url and resolve_path(source.url, base_directory)))
+    return sources
 
 
 def resolve_paths(job: Job, base_directory: str) -> Job:

@@ -6,12 +6,15 @@ from typing import Any
 from msgspec.structs import replace
 
 from shardembed.config.job import Job
+from shardembed.config.table_source import TableSource
 
 
 def map_paths(job: Job, convert_path: Callable[[str], str]) -> Job:
     def convert(paths: Any) -> Any:
         if isinstance(paths, tuple):
             return tuple(map(convert, paths))
+        if isinstance(paths, TableSource):
+            return replace(paths, url=convert(paths.url))
         return paths and convert_path(paths)
 
     return replace(

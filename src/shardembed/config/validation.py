@@ -22,6 +22,7 @@ from shardembed.config.job import (
     TableConfig,
 )
 from shardembed.config.suggestions import suggest_name
+from shardembed.config.table_source import TableSource, list_sources, validate_table_source
 from shardembed.config.tables import DENSE_TABLE_NAME
 from shardembed.errors import InvalidJobError
 
@@ -149,9 +150,11 @@ def validate_job(job: Job) -> None:
 
 def validate_data(data: DataConfig) -> None:
     for key in ("train", "eval"):
-        paths = getattr(data, key)
-        is_empty = paths is not None and (not paths or not all(paths))
-        require(not is_empty, f"data.{key} must not be empty.")
+        sources = list_sources(value := getattr(data, key))
+        require(value is None or (sources and all(sources)), f"data.{key} must not be empty.")
+        for source in sources:
+            if isinstance(source, TableSource):
+                validate_table_source(source, f"data.{key}")
     require(data.label_names, "data.label must name at least one column.")
     require_unique(data.label_names, "data.label")
     require_unique(data.dense_features, "data.dense_features")

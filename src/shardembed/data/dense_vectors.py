@@ -5,21 +5,22 @@ from collections.abc import Callable, Sequence
 
 import pyarrow as pa
 import pyarrow.compute as pc
-import pyarrow.parquet as pq
 from msgspec.structs import replace
 
-from shardembed.config.job import Job
+from shardembed.config.job import DataConfig, Job
 from shardembed.config.loader import MAX_EXPANDED_NAME_COUNT, load_job
+from shardembed.config.table_source import list_sources
 from shardembed.data import columns
-from shardembed.data.files import get_file_format, translate_read_errors
+from shardembed.data.files import translate_read_errors
 from shardembed.data.input_storage import create_handle
-from shardembed.data.nested import append_struct_fields, create_empty_record_batch
-from shardembed.data.patterns import find_files, join_url, split_pattern
+from shardembed.data.nested import append_struct_fields, create_empty_record_batch, select_leaves
+from shardembed.data.sources import FileLocation, find_source_files, locate_file
+from shardembed.data.warehouse.tables import pin_snapshots
 from shardembed.errors import InvalidInputError
 
 
 def load_expanded_job(path: str | os.PathLike[str], overrides: Sequence[str] = ()) -> Job:
-    return expand_dense_vectors(load_job(path, overrides))
+    return expand_dense_vectors(pin_snapshots(load_job(path, overrides)))
 
 
 def expand_dense_vectors(job: Job, on_progress: Callable[[], None] = lambda: None) -> Job:
@@ -42,34 +43,39 @@ def expand_dense_vectors(job: Job, on_progress: Callable[[], None] = lambda: Non
 def find_vector_widths(job: Job, on_progress: Callable[[], None]) -> dict[str, int]:
     """Return the length of the first non-empty list of each vector in the training files."""
     widths: dict[str, int] = {}
-    for pattern in (job.data.train,) if isinstance(job.data.train, str) else job.data.train:
-        directory = split_pattern(pattern, job.base_directory)[0]
-        for file in find_files(job, pattern, on_progress):
-            url = join_url(directory, file.name)
+    for source in list_sources(job.data.train):
+        for file in find_source_files(job, source, on_progress):
+            location = locate_file(job, source, file.name)
             if file.size and (
-                get_file_format(job.data, url) != "parquet"
-                or read_vector_widths(url, job.data.dense_features, widths)
+                not location.is_parquet(job.data) or read_vector_widths(location, job.data, widths)
             ):
                 return widths
     return widths
 
 
-def read_vector_widths(url: str, dense_names: Sequence[str], widths: dict[str, int]) -> bool:
+def read_vector_widths(location: FileLocation, data: DataConfig, widths: dict[str, int]) -> bool:
     """Add the widths that a Parquet file determines to `widths`. Return whether all are known."""
-    with translate_read_errors(url), create_handle(url).open_file() as stream:
-        file = pq.ParquetFile(stream, pre_buffer=False)
-        schema = append_struct_fields(create_empty_record_batch(file.schema_arrow)).schema
+    with translate_read_errors(location.url):
+        source = location.open_parquet(create_handle(location.url))
+        schema = append_struct_fields(create_empty_record_batch(source.get_schema())).schema
+        row_count = sum(source.get_extent_row_counts())
         list_names = {
             field.name for field in schema if columns.is_any_list(columns.unwrap_type(field.type))
         }
-        unknown_names = list_names.intersection(dense_names).difference(widths)
-        for name in unknown_names:
-            for batch in file.iter_batches(1024, columns=[name], use_threads=False):
-                lists = columns.unwrap_values(append_struct_fields(batch)[name])
+        unknown_names = list_names.intersection(data.dense_features).difference(widths)
+        for name in unknown_names if row_count else ():
+            leaves = select_leaves([name], source.layout.column_paths)
+            for rows in source.read_rows(leaves, 0, row_count, False):
+                lists = columns.unwrap_values(append_struct_fields(rows.batch)[name])
                 lengths = pc.list_value_length(lists)
                 if len(lengths := lengths.filter(pc.greater(lengths, 0))):
                     widths[name] = lengths[0].as_py()
                     break
         # A column whose values are all None has the null type, and can be a vector in other files.
-        unknown_names |= {each.name for each in schema if each.type == pa.null()} & {*dense_names}
-        return file.metadata.num_rows > 0 and unknown_names.issubset(widths)
+        # So can one that was added to a table after this file.
+        null_names = {each.name for each in schema if each.type == pa.null()}
+        if location.table_file:
+            missing_names = source.select_missing_names(data.dense_features)
+            null_names |= {*missing_names} - location.table_file.constants.keys()
+        unknown_names |= null_names.intersection(data.dense_features)
+        return row_count > 0 and unknown_names.issubset(widths)

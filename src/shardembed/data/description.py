@@ -11,19 +11,19 @@ import xxhash
 from msgspec.structs import replace
 
 from shardembed.config.job import Job
+from shardembed.config.table_source import InputSource, TableSource
 from shardembed.data.decode import check_schema
 from shardembed.data.files import (
     SIGNATURE_BYTES,
     InputFile,
     check_signature,
-    get_file_format,
     translate_read_errors,
 )
 from shardembed.data.handles import InputHandle
 from shardembed.data.input_storage import create_handle
 from shardembed.data.parquet import LeafSelector, ParquetSource
-from shardembed.data.partitions import find_partition_values
-from shardembed.data.patterns import join_url
+from shardembed.data.partitions import format_constants, parse_hive_partitions
+from shardembed.data.sources import locate_file
 from shardembed.data.text import TextSource
 from shardembed.errors import InvalidInputError
 
@@ -35,7 +35,7 @@ MAX_GROUP_BYTES = 1 << 30
 class FileEntry(NamedTuple):
     """A file that has been found but not opened."""
 
-    directory: str
+    source: InputSource
     pattern_index: int
     name: str
     size: int
@@ -53,8 +53,10 @@ def get_entry_key(entry: FileEntry) -> tuple:
 
     Files in two directories can have the same name, size and change time.
     """
-    partitions = [component for component in entry.directory.split("/") if "=" in component]
-    return *get_file_version(entry), entry.real_path, partitions
+    source = entry.source
+    if isinstance(source, TableSource):
+        return *get_file_version(entry), entry.real_path, replace(source, url=None)
+    return *get_file_version(entry), entry.real_path, parse_hive_partitions(f"{source}/")
 
 
 def group_entries(entries: Sequence[FileEntry]) -> Iterator[Sequence[FileEntry]]:
@@ -98,32 +100,37 @@ class FileDescriber:
         )
         if entry.size == 0:
             return file
-        url = join_url(entry.directory, entry.name)
-        with translate_read_errors(url):
-            handle = create_handle(url, self._on_progress)
-            if get_file_format(self._job.data, url) != "parquet":
+        location = locate_file(self._job, entry.source, entry.name)
+        with translate_read_errors(location.url):
+            handle = create_handle(location.url, self._on_progress)
+            if not location.is_parquet(self._job.data):
                 self._check_signature(handle)
                 return self._describe_text_file(file, handle)
             try:
-                return self._describe_parquet_file(file, handle)
+                return self._describe_parquet_file(file, location.open_parquet(handle))
             except InvalidInputError:
                 self._check_signature(handle)
                 raise
+
+    def _find_constants(
+        self, source: ParquetSource | TextSource
+    ) -> tuple[tuple[str, str | None], ...]:
+        defaults = self._job.data.column_defaults
+        return format_constants(source.find_constants(self._column_names, defaults))
 
     def _check_signature(self, handle: InputHandle) -> None:
         with handle.open_file() as file:
             check_signature(handle.url, self._job.data, file.read(SIGNATURE_BYTES))
 
-    def _describe_parquet_file(self, file: InputFile, handle: InputHandle) -> InputFile:
-        source = ParquetSource(handle.url, handle)
+    def _describe_parquet_file(self, file: InputFile, source: ParquetSource) -> InputFile:
         if not (row_counts := source.get_extent_row_counts()):
             return file
         schema = source.get_schema()
-        partition_values = find_partition_values(source, self._column_names)
+        partition_values = self._find_constants(source)
         for name, _ in partition_values:
             schema = schema.append(pa.field(name, pa.string()))
         if not schema.equals(self._checked_schema):
-            check_schema(self._job, schema, handle.url, self._has_labels)
+            check_schema(self._job, schema, source.url, self._has_labels)
             self._checked_schema = schema
         content_checksum = None
         if self._hashes_content:
@@ -138,7 +145,7 @@ class FileDescriber:
 
     def _describe_text_file(self, file: InputFile, handle: InputHandle) -> InputFile:
         source = TextSource(handle, self._job.data)
-        partition_values = find_partition_values(source, self._column_names)
+        partition_values = self._find_constants(source)
         stored_names = [name for name in self._column_names if name not in dict(partition_values)]
         blocks = source.list_blocks(stored_names)
         row_counts = [block.row_count for block in blocks]

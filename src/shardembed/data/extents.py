@@ -8,17 +8,19 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from shardembed.config.job import Job
+from shardembed.config.table_source import InputSource
 from shardembed.data.batch import SampleBatch
 from shardembed.data.decode import RawRows, SampleDecoder
-from shardembed.data.files import InputFile, get_file_format, translate_read_errors
+from shardembed.data.files import InputFile, translate_read_errors
 from shardembed.data.group_decoder import GroupDecoder
 from shardembed.data.handles import InputHandle
 from shardembed.data.input_storage import create_handle
-from shardembed.data.listing import Listing, get_file_url, get_patterns
+from shardembed.data.listing import Listing, get_patterns
 from shardembed.data.page_decoder import PageDecoder
 from shardembed.data.parquet import ParquetFileCache, ParquetSource
-from shardembed.data.partitions import append_partition_columns, find_partition_values
+from shardembed.data.partitions import append_constant_columns, format_constants
 from shardembed.data.read_errors import FileKey, attach_file_key
+from shardembed.data.sources import FileLocation, locate_file
 from shardembed.data.text import BlockIndex, TextSource
 from shardembed.data.verification import Rows, check_version, read_unchanged_rows
 from shardembed.errors import InvalidInputError
@@ -52,7 +54,7 @@ class InputReader:
     def __init__(
         self,
         job: Job,
-        patterns: Sequence[str],
+        patterns: Sequence[InputSource],
         has_labels: bool = True,
         extra_columns: Sequence[str] = (),
         skips_unseen_ids: bool = False,
@@ -107,7 +109,9 @@ class InputReader:
             # The unseen IDs of a batch that is read again must count once.
             self.decoder.unseen_id_count -= unconfirmed_id_count
             unconfirmed_id_count = 0
-            source = self.parquet_files.open_file(handle, file)[0]
+            source = self.parquet_files.open_file(handle, file, location.open_parquet)[0]
+            if source.selected_rows is not None:
+                return
             while start < stop and not self.may_have_invalid_groups(source):
                 end = min(stop, source.group_starts[source.find_groups(start, stop).start + 1])
                 previous_id_count = self.decoder.unseen_id_count
@@ -120,15 +124,15 @@ class InputReader:
                 yield batches.pop()
                 start, unconfirmed_id_count = end, 0
 
-        url = get_file_url(self.job, self.patterns[file.pattern_index], file.name)
-        if get_file_format(self.job.data, url) == "parquet":
-            yield from self.read_listed_file(url, file, decode_pages, (start, stop))
+        location = locate_file(self.job, self.patterns[file.pattern_index], file.name)
+        if location.is_parquet(self.job.data):
+            yield from self.read_listed_file(location, file, decode_pages, (start, stop))
         if start < stop:
             yield from map(decode or self.decode_rows, self.read_raw_rows(file, start, stop))
 
     def read_listed_file(
         self,
-        url: str,
+        location: FileLocation,
         file: InputFile,
         read: Callable[[InputHandle], Iterator[Rows]],
         row_range: tuple[int, int],
@@ -138,12 +142,12 @@ class InputReader:
 
         def open_handle() -> InputHandle:
             nonlocal file_key
-            handle = create_handle(url, self.on_progress)
-            check_version(self.job, self.decoder.has_labels, handle, file)
+            handle = create_handle(location.url, self.on_progress)
+            check_version(self.job, self.decoder.has_labels, location, handle, file)
             file_key = file_key._replace(row_range=row_range)  # Only decoding shows a later error.
             return handle
 
-        with attach_file_key(lambda: file_key), translate_read_errors(url):
+        with attach_file_key(lambda: file_key), translate_read_errors(location.url):
             yield from read_unchanged_rows(open_handle, read)
 
     def may_have_invalid_groups(self, source: ParquetSource) -> bool:
@@ -158,27 +162,29 @@ class InputReader:
         """The listing has only the columns of the job that made it, which may be another one."""
         values = dict(file.partition_values)
         names = [name for name in self.column_names if name not in values]
-        return values | dict(find_partition_values(source, names))
+        constants = source.find_constants(names, self.job.data.column_defaults)
+        return values | dict(format_constants(constants))
 
     def read_raw_rows(self, file: InputFile, start: int, stop: int) -> Iterator[RawRows]:
         """Like `read_batches`, but not decoded, and with `extra_columns`."""
-        url = get_file_url(self.job, self.patterns[file.pattern_index], file.name)
+        location = locate_file(self.job, self.patterns[file.pattern_index], file.name)
 
         def read_rows(handle: InputHandle) -> Iterator[RawRows]:
             nonlocal start
-            if get_file_format(self.job.data, url) == "parquet":
-                source, leaves = self.parquet_files.open_file(handle, file)
+            if location.is_parquet(self.job.data):
+                source, leaves = self.parquet_files.open_file(handle, file, location.open_parquet)
                 partition_values = self.get_partition_values(file, source)
                 rows = source.read_rows(leaves, start, stop, self.uses_threads)
             else:
-                if url not in self.block_indices:
+                if (url := location.url) not in self.block_indices:
                     self.block_indices[url] = BlockIndex(file.text_blocks)
                 text = TextSource(handle, self.job.data)
                 partition_values = self.get_partition_values(file, text)
                 names = [name for name in self.column_names if name not in partition_values]
                 rows = text.read_rows(self.block_indices[url], names, start, stop)
             for raw_rows in rows:
-                yield append_partition_columns(raw_rows, partition_values)
+                batch = append_constant_columns(raw_rows.batch, partition_values)
+                yield raw_rows._replace(batch=batch)
                 start += raw_rows.batch.num_rows
 
-        return self.read_listed_file(url, file, read_rows, (start, stop))
+        return self.read_listed_file(location, file, read_rows, (start, stop))

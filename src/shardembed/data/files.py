@@ -68,7 +68,7 @@ class InputFile(Struct, frozen=True, array_like=True, gc=False):
     """
 
     pattern_index: int
-    # Relative to the directory before the first wildcard, or the last component, of the pattern.
+    # Relative to the table, or to the directory before the pattern's first wildcard or last part.
     name: str
     size: int
     # Of the footer of a Parquet file, or of the blocks of a text file.
@@ -80,7 +80,7 @@ class InputFile(Struct, frozen=True, array_like=True, gc=False):
     # Of the Parquet column chunks that the job reads. None in a listing that is never committed,
     # and in commits of releases before 0.3.0.
     content_checksum: int | None = None
-    # The job's columns that exist only in the path, as `name=value` directories.
+    # The job's columns that the file lacks: those of its partition, and those with a default.
     partition_values: tuple[tuple[str, str | None], ...] = ()
     # The result of `get_change_time`, or on S3 a hash of that time and the ETag. It may differ
     # between hosts, so it identifies no content: another value only causes the checksums to be

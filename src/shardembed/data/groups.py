@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.job import Job
+from shardembed.config.table_source import InputSource
 from shardembed.data.decode import RawRows
 from shardembed.data.extents import InputReader, build_extents
 from shardembed.data.group_decoder import NO_GROUP, GroupDecoder
@@ -21,7 +22,7 @@ class GroupReader:
         self,
         job: Job,
         listing: Listing,
-        patterns: Sequence[str] = (),
+        patterns: Sequence[InputSource] = (),
         on_progress: Callable[[], None] = lambda: None,
     ) -> None:
         """Only `evaluate` passes `patterns`. It skips no rows, unlike the loader of a job."""

@@ -11,15 +11,15 @@ from msgspec.structs import replace
 
 from shardembed.config.job import Job
 from shardembed.config.progress import FileOrder
+from shardembed.config.table_source import InputSource, TableSource, list_sources
 from shardembed.data.description import FileDescriber, FileEntry, get_file_version
 from shardembed.data.files import InputFile
 from shardembed.data.patterns import (
     WILDCARD_PATTERN,
-    find_files,
     get_sort_key,
-    join_url,
     split_pattern,
 )
+from shardembed.data.sources import FileLocation, find_source_files, locate_file
 from shardembed.errors import InvalidInputError
 
 Split = Literal["train", "eval"]
@@ -51,17 +51,16 @@ def list_empty_files(*listings: Listing) -> list[str]:
     return [file.name for each in files.values() for file in each if not file.extent_runs]
 
 
-def get_patterns(job: Job, source_key: Split) -> tuple[str, ...]:
-    patterns = getattr(job.data, source_key) or ()
-    return (patterns,) if isinstance(patterns, str) else patterns
+def get_patterns(job: Job, source_key: Split) -> tuple[InputSource, ...]:
+    return list_sources(getattr(job.data, source_key))
 
 
 def get_source_key(job: Job, split: Split) -> Split:
     return "train" if job.data.eval_fraction else split
 
 
-def get_file_url(job: Job, pattern: str, name: str) -> str:
-    return join_url(split_pattern(pattern, job.base_directory)[0], name)
+def locate_listed_file(job: Job, listing: Listing, file: InputFile) -> FileLocation:
+    return locate_file(job, get_patterns(job, listing.source_key)[file.pattern_index], file.name)
 
 
 def list_dataset(
@@ -88,7 +87,8 @@ def build_listing(job: Job, split: Split, files: tuple[InputFile, ...]) -> Listi
         start, stop = (0, boundary) if split == "train" else (boundary, stop)
     if patterns and start == stop:
         cause = f" with data.eval_fraction = {fraction}" if fraction else ": its files are empty"
-        raise InvalidInputError(f"{', '.join(patterns)} has no {split} samples{cause}.")
+        names = ", ".join(map(str, patterns))
+        raise InvalidInputError(f"{names} has no {split} samples{cause}.")
     return Listing(source_key, files, start, stop, hash_listing(files, start, stop), "natural")
 
 
@@ -121,7 +121,7 @@ def restore_names(listing: Listing, stored_job: Job) -> Listing:
     patterns = dict(enumerate(get_patterns(stored_job, listing.source_key)))
     files = []
     for file in listing.files:
-        pattern = patterns.get(file.pattern_index, "/*")
+        pattern = str(patterns.get(file.pattern_index, "/*"))
         root = split_pattern(pattern, stored_job.base_directory)[1]
         _, separator, rest = file.name.partition("/")
         name = file.name if WILDCARD_PATTERN.search(root) else root + separator + rest
@@ -145,14 +145,13 @@ def sort_listing(listing: Listing, order: FileOrder) -> Listing:
 
 
 def find_entries(
-    job: Job, patterns: Sequence[str], on_progress: Callable[[], None] = lambda: None
+    job: Job, patterns: Sequence[InputSource], on_progress: Callable[[], None] = lambda: None
 ) -> list[FileEntry]:
-    """Return the files of each pattern in turn, in natural order."""
+    """Return the files of each pattern in turn, in natural order or that of their table."""
     entries, first_urls = [], dict[str, str]()
     for pattern_index, pattern in enumerate(patterns):
-        directory = split_pattern(pattern, job.base_directory)[0]
-        for file in find_files(job, pattern, on_progress):
-            url = join_url(directory, file.name)
+        for file in find_source_files(job, pattern, on_progress):
+            url = locate_file(job, pattern, file.name).url
             if (first_url := first_urls.get(file.real_path)) == url:
                 raise InvalidInputError(f"{url} is listed twice, the second time by {pattern}.")
             if first_url and file.size:
@@ -161,20 +160,22 @@ def find_entries(
                     "the symbolic link, or use a pattern that matches only one of the names."
                 )
             first_urls[file.real_path] = url
-            entries.append(FileEntry(directory, pattern_index, *file))
+            entries.append(FileEntry(pattern, pattern_index, *file))
     return entries
 
 
 def list_files(
     job: Job,
-    patterns: Sequence[str],
+    patterns: Sequence[InputSource],
     has_labels: bool = True,
     known_files: Sequence[InputFile] = (),
     hashes_content: bool = False,
 ) -> tuple[InputFile, ...]:
     entries = find_entries(job, patterns)
-    files = {get_file_version(file): file for file in known_files}
     hashes_content |= any(file.content_checksum is not None for file in known_files)
+    if job.data.column_defaults or any(isinstance(each, TableSource) for each in patterns):
+        known_files = ()  # The rows of an unchanged file may differ.
+    files = {get_file_version(file): file for file in known_files}
     new_entries = [entry for entry in entries if get_file_version(entry) not in files]
     new_files = FileDescriber(job, has_labels, hashes_content).describe_files(new_entries)
     files.update((get_file_version(file), file) for file in new_files)

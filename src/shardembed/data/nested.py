@@ -50,9 +50,13 @@ def select_source_names(names: Iterable[str], available: Iterable[str]) -> list[
     )
 
 
+def list_prefixes(path: Sequence[str]) -> list[str]:
+    return list(itertools.accumulate(path, "{}.{}".format))
+
+
 def select_leaves(names: Iterable[str], paths: Iterable[Sequence[str]]) -> list[int]:
     """Return the indices of the Parquet column `paths` that hold the values of `names`."""
-    prefixes = [list(itertools.accumulate(path, "{}.{}".format)) for path in paths]
+    prefixes = list(map(list_prefixes, paths))
     source_names = set(select_source_names(names, itertools.chain.from_iterable(prefixes)))
     return [index for index, item in enumerate(prefixes) if not source_names.isdisjoint(item)]
 

@@ -5,8 +5,9 @@ from msgspec.structs import replace
 from shardembed.config.job import Job
 from shardembed.data.description import FileDescriber, FileEntry
 from shardembed.data.files import InputFile
-from shardembed.data.listing import Listing, get_content_key, get_file_url, get_patterns
-from shardembed.data.patterns import split_pattern
+from shardembed.data.listing import Listing, get_content_key, get_patterns
+from shardembed.data.sources import locate_file
+from shardembed.data.table_overlap import find_common_file, list_selections
 from shardembed.errors import InvalidJobError
 
 
@@ -22,10 +23,9 @@ def find_content_urls(job: Job, listing: Listing, footer_keys: set[tuple]) -> di
         pattern = patterns[file.pattern_index]
         is_hashed = file.content_checksum is not None or file.text_blocks
         if not is_hashed and get_footer_key(file) in footer_keys:
-            directory = split_pattern(pattern, job.base_directory)[0]
-            entry = FileEntry(directory, file.pattern_index, file.name, file.size, file.change_time)
+            entry = FileEntry(pattern, file.pattern_index, file.name, file.size, file.change_time)
             (file,) = describer.describe_files([entry])
-        urls[get_content_key(file)] = get_file_url(job, pattern, file.name)
+        urls[get_content_key(file)] = locate_file(job, pattern, file.name).url
     return urls
 
 
@@ -40,7 +40,15 @@ def check_held_out(job: Job, train_listing: Listing, eval_listing: Listing) -> N
     shared_keys = set.intersection(*(set(map(get_footer_key, each.files)) for each in listings))
     train_urls, eval_urls = (find_content_urls(job, each, shared_keys) for each in listings)
     keys = [key for key in eval_urls if key in train_urls]
-    if not keys or train_urls.keys() == eval_urls.keys():
+    if train_urls.keys() == eval_urls.keys():
+        return
+    selections = list_selections(job, train_listing)
+    if url := find_common_file(get_patterns(job, "eval"), selections):
+        raise InvalidJobError(
+            f"{url} has rows that match the filters of both data.train and data.eval, so the model "
+            "would be evaluated on its training samples. Narrow one, or use data.eval_fraction."
+        )
+    if not keys:
         return
     eval_url, train_url = eval_urls[keys[0]], train_urls[keys[0]]
     relation = "is also in data.train"

@@ -200,7 +200,7 @@ class PageDecoder:
         )
         if unseen_id_count < 0 or table.num_rows != row_count:
             return None
-        rows = RawRows(table.combine_chunks().to_batches()[0], source.url)
+        rows = RawRows(source.rename_columns(table.combine_chunks().to_batches()[0]), source.url)
         labels, weights, dense, dense_nulls = decoder.decode_numbers(
             append_nested_columns(decoder.job, decoder.nested_names, rows)
         )

@@ -3,10 +3,12 @@
 import bisect
 import collections
 import copy
+import functools
 import itertools
-from collections.abc import Iterable, Iterator
-from typing import NamedTuple
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from typing import Any, NamedTuple
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import xxhash
@@ -18,6 +20,7 @@ from shardembed.data.files import InputFile, create_changed_file_error
 from shardembed.data.handles import ByteRange, InputHandle
 from shardembed.data.input_storage import create_handle
 from shardembed.data.parquet_schema import find_unsupported_column
+from shardembed.data.partitions import select_path_constants
 from shardembed.errors import InvalidInputError
 from shardembed.outages import is_outage
 
@@ -76,6 +79,8 @@ class ParquetSource:
         self.group_byte_counts = [group.total_byte_size for group in groups]
         # Filled by `data.page_decoder`, and shared by the copies of this object.
         self.chunk_tables: list[NDArray | None] = []
+        # Set if the file's table deletes rows or its filter excludes some.
+        self.selected_rows: NDArray[np.bool_] | None = None
 
     def read_footer(self, file: pa.NativeFile) -> bytes:
         trailer = file.read_at(TRAILER_BYTES, max(0, self.size - TRAILER_BYTES))
@@ -129,8 +134,25 @@ class ParquetSource:
         """Open the file to read these column chunks completely."""
         return self.handle.open_file(lambda: merge_ranges(self.iterate_chunks(leaves, groups)))
 
-    def read_column_names(self) -> list[str]:
-        return self.get_schema().names
+    def select_missing_names(self, names: Collection[str]) -> list[str]:
+        if not (names := [name for name in names if name not in self._stored_names]):
+            return []
+        return [name for name in names if nested.get_vector_name(name) not in self._stored_names]
+
+    @functools.cached_property
+    def _stored_names(self) -> set[str]:
+        return set(
+            itertools.chain.from_iterable(map(nested.list_prefixes, self.layout.column_paths))
+        )
+
+    def find_constants(self, names: Collection[str], defaults: Mapping[str, Any]) -> dict[str, Any]:
+        """Return the value of each of `names` that the file lacks, if it has a known one."""
+        values = select_path_constants(self.path, names, defaults)
+        return {name: values[name] for name in self.select_missing_names(values)}
+
+    def rename_columns(self, batch: pa.RecordBatch) -> pa.RecordBatch:
+        """Give a batch that Arrow has read the names of `layout`."""
+        return batch
 
     def read_rows(
         self, leaves: list[int], start: int, stop: int, uses_threads: bool
@@ -177,7 +199,7 @@ class ParquetSource:
                 if row > start:
                     if first_row < start or row > stop:
                         batch = batch[max(0, start - first_row) : stop - first_row]
-                    yield RawRows(batch, self.url, max(first_row, start))
+                    yield RawRows(self.rename_columns(batch), self.url, max(first_row, start))
                 if row >= stop:
                     return
         raise pa.ArrowInvalid(f"the data ends at row {row}, before the end in the footer.")
@@ -241,13 +263,18 @@ class ParquetFileCache:
 
     def __init__(self, column_names: list[str]) -> None:
         self.leaf_selector = LeafSelector(column_names)
-        self.footers: dict[tuple[str, int], tuple[ParquetSource, list[int]]] = {}
+        self.footers: dict[tuple[str, int, int], tuple[ParquetSource, list[int]]] = {}
 
-    def open_file(self, handle: InputHandle, file: InputFile) -> tuple[ParquetSource, list[int]]:
+    def open_file(
+        self,
+        handle: InputHandle,
+        file: InputFile,
+        open_source: Callable[[InputHandle, int], ParquetSource],
+    ) -> tuple[ParquetSource, list[int]]:
         """Raise InvalidInputError if the footer of `handle` is not that of the listed `file`."""
-        key = (handle.url, handle.change_time)
+        key = (handle.url, handle.change_time, file.pattern_index)
         if (cached := self.footers.pop(key, None)) is None:
-            source = ParquetSource(handle.url, handle)
+            source = open_source(handle, file.row_count)
             cached = (source, self.leaf_selector.select_leaves(source))
         if (cached[0].size, cached[0].checksum) != (file.size, file.checksum):
             raise create_changed_file_error(handle.url)

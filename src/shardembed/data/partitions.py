@@ -1,32 +1,48 @@
-"""Hive partition columns, whose values are in directory names such as `day=2024-03-01`."""
+"""Columns that a file lacks, and whose value its partition or `data.column_defaults` gives."""
 
 from collections.abc import Collection, Mapping
+from typing import Any
 from urllib.parse import unquote
 
 import pyarrow as pa
 
-from shardembed.data.decode import RawRows
-from shardembed.data.parquet import ParquetSource
-from shardembed.data.text import TextSource
-
 NULL_PARTITION_VALUES = ("__HIVE_DEFAULT_PARTITION__", "")
 
 
-def find_partition_values(
-    source: ParquetSource | TextSource, column_names: Collection[str]
-) -> tuple[tuple[str, str | None], ...]:
-    """Return those of `column_names` that are in the path of `source` but not in the file."""
-    values: dict[str, str | None] = {}
-    for component in source.path.split("/")[:-1]:
-        name, separator, value = component.partition("=")
-        if separator and unquote(name) in column_names:
-            values[unquote(name)] = None if value in NULL_PARTITION_VALUES else unquote(value)
-    stored_names = source.read_column_names() if values else []
-    return tuple(item for item in values.items() if item[0] not in stored_names)
+def parse_hive_partitions(path: str) -> dict[str, str | None]:
+    """Return the values in directory names such as `day=2024-03-01`."""
+    components = (component.partition("=") for component in path.split("/")[:-1])
+    return {
+        unquote(name): None if value in NULL_PARTITION_VALUES else unquote(value)
+        for name, separator, value in components
+        if separator
+    }
 
 
-def append_partition_columns(rows: RawRows, values: Mapping[str, str | None]) -> RawRows:
-    batch = rows.batch
+def select_path_constants(
+    path: str, names: Collection[str], defaults: Mapping[str, Any]
+) -> dict[str, Any]:
+    """Return the values of `names` that apply to the file at `path` unless it stores them."""
+    values = {**defaults, **parse_hive_partitions(path)}
+    return {name: value for name, value in values.items() if name in names}
+
+
+def format_constant(value: Any) -> str | None:
+    """The decoder reads this text as it does the value in a typed column."""
+    if isinstance(value, bool):
+        return str(int(value))
+    if isinstance(value, bytes):
+        return value.decode()
+    return None if value is None else str(value)
+
+
+def format_constants(values: Mapping[str, Any]) -> tuple[tuple[str, str | None], ...]:
+    return tuple((name, format_constant(value)) for name, value in values.items())
+
+
+def append_constant_columns(
+    batch: pa.RecordBatch, values: Mapping[str, str | None]
+) -> pa.RecordBatch:
     for name, value in values.items():
         batch = batch.append_column(name, pa.repeat(pa.scalar(value, pa.string()), batch.num_rows))
-    return rows._replace(batch=batch)
+    return batch

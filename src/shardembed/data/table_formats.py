@@ -19,6 +19,14 @@ LOG_FILE_PATTERNS = {
     "metadata": re.compile(r"(v\d+|\d+-[0-9a-f-]+)(\.gz)?\.metadata\.json(\.gz)?"),
     "snapshot": re.compile(r"snapshot-\d+"),
 }
+TABLE_REMEDIES = {
+    "_delta_log": 'Name the table instead: { format = "delta", url = "URL" }.',
+    "metadata": 'Name the table instead: { format = "iceberg", catalog = "NAME", table = "NAME" }.',
+}
+SNAPSHOT_REMEDY = (
+    "Write a snapshot of the table as plain Parquet outside its directory. If the table has no "
+    "row-level deletes, you can instead list its current files by name."
+)
 DENIAL_PATTERN = re.compile(r"_DENIED|AccessDenied|\b403\b")
 # The log of a transactional Hive table is in the metastore. Its directories are named by write IDs.
 HIVE_DIRECTORY_PATTERN = re.compile(r"(base|(delete_)?delta_\d{7})_\d{7}(_\d{4})?(_v\d+)?")
@@ -51,9 +59,8 @@ class TableDetector:
                         raise InvalidInputError(
                             f"{pattern} matches files of the {LOG_DIRECTORY_FORMATS[name]} table "
                             f"with the transaction log {path}. The log is not read, so deleted, "
-                            "overwritten and uncommitted rows would be included. Write a snapshot "
-                            "of the table as plain Parquet outside its directory. If the table has "
-                            "no row-level deletes, you can instead list its current files by name."
+                            "overwritten and uncommitted rows would be included. "
+                            + TABLE_REMEDIES.get(name, SNAPSHOT_REMEDY)
                         )
                 directory = posixpath.dirname(directory)
 

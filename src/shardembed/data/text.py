@@ -4,7 +4,8 @@ import csv
 import io
 import json
 import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -31,6 +32,7 @@ from shardembed.data.kernels.records import (
     scan_records,
 )
 from shardembed.data.nested import select_source_names
+from shardembed.data.partitions import select_path_constants
 from shardembed.errors import InvalidInputError
 from shardembed.faults import reach_fault_point
 
@@ -133,6 +135,12 @@ class TextSource:
         text = text.removeprefix(UTF8_BYTE_ORDER_MARK)
         scan = self.scan(text, 1)
         return self.parse_header(text[: scan.byte_count]) if len(scan.record_lines) else []
+
+    def find_constants(self, names: Collection[str], defaults: Mapping[str, Any]) -> dict[str, Any]:
+        """Return the value of each of `names` that the file lacks, if it has a known one."""
+        values = select_path_constants(self.path, names, defaults)
+        stored_names = self.read_column_names() if values else []
+        return {name: value for name, value in values.items() if name not in stored_names}
 
     def list_blocks(self, column_names: list[str]) -> list[TextBlock]:
         """Read the whole file once, and check that it has the columns `column_names`."""

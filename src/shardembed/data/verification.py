@@ -13,7 +13,8 @@ from shardembed.data.files import (
     create_changed_file_error,
 )
 from shardembed.data.handles import InputHandle
-from shardembed.data.parquet import LeafSelector, ParquetSource
+from shardembed.data.parquet import LeafSelector
+from shardembed.data.sources import FileLocation
 from shardembed.data.text import TextSource
 from shardembed.errors import ShardembedError
 
@@ -25,7 +26,9 @@ Rows = TypeVar("Rows")
 verified_versions: set[tuple[str, int, int, int | None]] = set()
 
 
-def check_version(job: Job, has_labels: bool, handle: InputHandle, file: InputFile) -> None:
+def check_version(
+    job: Job, has_labels: bool, location: FileLocation, handle: InputHandle, file: InputFile
+) -> None:
     """Raise InvalidInputError if `handle` has another content than the listed `file`."""
     if handle.size != file.size:
         raise create_changed_file_error(handle.url)
@@ -35,7 +38,7 @@ def check_version(job: Job, has_labels: bool, handle: InputHandle, file: InputFi
     if file.text_blocks:
         TextSource(handle, job.data).check_blocks(file.text_blocks)
     elif file.content_checksum is not None:
-        source = ParquetSource(handle.url, handle)
+        source = location.open_parquet(handle, file.row_count)
         checksum = source.hash_content(LeafSelector(job.get_column_names(has_labels)))
         if (source.checksum, checksum) != (file.checksum, file.content_checksum):
             raise create_changed_file_error(handle.url)

@@ -6,6 +6,7 @@ import msgspec
 import xxhash
 from msgspec import Struct
 
+from shardembed.config.table_source import TableSelection
 from shardembed.data.statistics.records import InputStatistics
 
 EndReason = Literal["completed", "deadline"]
@@ -32,6 +33,7 @@ class TrainedFiles(Struct, frozen=True):
     # Of that, and of the bytes and partition values of `column_names`.
     content_hashes: bytes = msgspec.field(default=b"", name="file_hashes")
     run_name: str | None = None
+    table_selections: tuple[TableSelection, ...] = ()  # A compaction does not change them.
 
 
 class OutputRecord(Struct, frozen=True):

@@ -22,7 +22,8 @@ from numpy.typing import NDArray
 
 from shardembed.config.identity import format_value
 from shardembed.config.job import FORMAT_KEYS, EvaluationConfig, Job
-from shardembed.config.loader import apply_override, expand_column_names, resolve_path
+from shardembed.config.loader import apply_override, expand_column_names, parse_input_arguments
+from shardembed.config.table_source import InputSource, TableSource
 from shardembed.config.validation import validate_data
 from shardembed.data.decode import RawRows, check_columns
 from shardembed.data.extents import InputReader, build_extents
@@ -30,6 +31,7 @@ from shardembed.data.files import InputFile, translate_read_errors
 from shardembed.data.groups import GroupReader
 from shardembed.data.ids import log_unseen_ids
 from shardembed.data.listing import Listing, get_patterns, list_dataset, list_files, sort_listing
+from shardembed.data.warehouse.tables import pin_source
 from shardembed.errors import InvalidInputError, InvalidJobError, ShardembedError
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import ExportIndex, InvalidExportError
@@ -78,7 +80,7 @@ class ScoredRows(NamedTuple):
 class ScoringInput(NamedTuple):
     job: Job
     listing: Listing
-    patterns: Sequence[str]
+    patterns: Sequence[InputSource]
 
 
 class ScoringSession(NamedTuple):
@@ -104,7 +106,7 @@ class Scorer:
         path: str,
         index: ExportIndex,
         job: Job,
-        patterns: Sequence[str],
+        patterns: Sequence[InputSource],
         request: ScoringRequest,
     ) -> None:
         """`job` has listed `patterns`. The job of `index` may have another `base_directory`."""
@@ -161,7 +163,11 @@ worker_scorer: Scorer
 
 
 def initialize_worker(
-    path: str, index: ExportIndex, job: Job, patterns: Sequence[str], request: ScoringRequest
+    path: str,
+    index: ExportIndex,
+    job: Job,
+    patterns: Sequence[InputSource],
+    request: ScoringRequest,
 ) -> None:
     global worker_scorer
     signal.signal(signal.SIGINT, signal.SIG_DFL)
@@ -242,10 +248,13 @@ def list_input(request: ScoringRequest, index: ExportIndex) -> ScoringInput:
                 "The export's job has no evaluation data: name the input files."
             )
         return ScoringInput(job, listing, get_patterns(job, listing.source_key))
-    patterns = [resolve_path(path, os.getcwd()) for path in request.paths]
+    patterns = [
+        pin_source(source) if isinstance(source, TableSource) else source
+        for source in parse_input_arguments(request.paths, os.getcwd())
+    ]
     files = list_files(job, patterns, request.has_labels)
     if not (row_count := sum(file.row_count for file in files)):
-        raise InvalidInputError(f"{', '.join(patterns)} has no rows.")
+        raise InvalidInputError(f"{', '.join(map(str, patterns))} has no rows.")
     return ScoringInput(job, Listing("eval", files, 0, row_count, fingerprint=""), patterns)
 
 

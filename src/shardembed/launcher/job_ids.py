@@ -39,8 +39,17 @@ from shardembed.cluster.common.resume import (
 )
 from shardembed.config.identity import check_same_arithmetic, describe_arithmetic
 from shardembed.config.job import Job
-from shardembed.data.listing import check_same_listing, list_dataset, sort_listing
+from shardembed.config.snapshot_pins import get_snapshot_pins, list_table_sources
+from shardembed.data.dense_vectors import expand_dense_vectors
+from shardembed.data.listing import (
+    check_same_listing,
+    find_entries,
+    get_patterns,
+    list_dataset,
+    sort_listing,
+)
 from shardembed.data.schedule import StepSchedule
+from shardembed.data.warehouse.tables import pin_snapshots
 from shardembed.errors import InvalidInputError, InvalidJobError
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.history import list_unreplaced_ids
@@ -181,18 +190,38 @@ def select_same_model_code(
         return [commit for commit in commits if has_same_code(commit.manifest, pool)]
 
 
+def select_input_job(job: Job, current_job: Job, commit: StoredCommit) -> Job:
+    """An unfinished run of the same selections keeps its snapshots, if those have not expired."""
+    stored_job = commit.manifest.job
+    selections, stored_selections = (
+        [(key, source.table_id, source.filter) for key, source in list_table_sources(each)]
+        for each in (current_job, stored_job)
+    )
+    is_unfinished = commit.head.step < count_steps(stored_job, commit.manifest)
+    if selections and selections == stored_selections and is_unfinished:
+        with contextlib.suppress(InvalidInputError):
+            pinned_job = expand_dense_vectors(pin_snapshots(job, get_snapshot_pins(stored_job)))
+            find_entries(pinned_job, get_patterns(pinned_job, "train"))
+            return pinned_job
+    return current_job
+
+
 def find_resumable_commit(
     job: Job, commits: Iterable[StoredCommit], cores: Sequence[int]
 ) -> StoredCommit | None:
     """Prefer the commit of the same job to that of one that ends at another step."""
+    unpinned_job = job
+    if list_table_sources(job):
+        job = expand_dense_vectors(pin_snapshots(job))
     candidates = [
         commit
         for commit in commits
         if commit.manifest.job.training.run_name == job.training.run_name
-        if find_difference(job, commit.manifest) is None
+        for input_job in [select_input_job(unpinned_job, job, commit)]
+        if find_difference(input_job, commit.manifest) is None
         if commit.head.step <= count_steps(job, commit.manifest)
         if has_same_warm_start(job, commit)
-        if has_same_baseline(job, commit.manifest)
+        if has_same_baseline(input_job, commit.manifest)
     ]
     candidates = select_same_model_code(job, candidates, cores)
     return max(candidates, key=lambda c: (has_same_end(job, c.manifest), c.head.step), default=None)

@@ -28,6 +28,7 @@ from shardembed.cluster.common.job_metadata import JobMetadata
 from shardembed.cluster.common.settings import AgentSettings, Timeouts
 from shardembed.cluster.common.size_limits import check_process_memory
 from shardembed.config.job import Job
+from shardembed.config.snapshot_pins import list_table_sources
 from shardembed.data.dense_vectors import expand_dense_vectors
 from shardembed.errors import RESUMABLE_EXIT_STATUS, InvalidJobError, RecoverableError
 from shardembed.launcher.agent_failures import AgentFailures
@@ -346,7 +347,8 @@ def run_local_cluster(
                 serve_startup_metrics(cluster.metrics_address, initial_job_id),
                 report_startup_waits(directory, None, contextlib.nullcontext()) as store_wait,
             ):
-                job = retry_during_outage(lambda: expand_dense_vectors(job), *retry_arguments)
+                if not list_table_sources(job):  # The agents expand it in their snapshot.
+                    job = retry_during_outage(lambda: expand_dense_vectors(job), *retry_arguments)
                 job_id, run_token = retry_during_outage(
                     lambda: acquire_job_id(job, directory, stack, assign_cores(cluster)[0]),
                     *retry_arguments,

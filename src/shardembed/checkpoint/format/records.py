@@ -13,6 +13,7 @@ from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress, migrate_progress
 from shardembed.config.run_record import RunRecord
 from shardembed.config.stored_job import migrate_job
+from shardembed.config.table_source import SnapshotPin
 from shardembed.models.layout import DenseLayout
 from shardembed.redundancy.groups import RedundancyGroup
 from shardembed.storage.plan import Plan
@@ -141,6 +142,7 @@ class CommitHead(Struct, frozen=True, kw_only=True):
     shared_mount: tuple[str, str] | None = None
     # `commit.url` as in the manifest, which may be only there. None before release 0.4.1.
     commit_url: str | None = None
+    input_snapshots: tuple[tuple[str, SnapshotPin], ...] = ()  # Of Iceberg and Delta tables.
     # Only release 0.4.1 has set these two.
     start_time: float | None = None
     settings_hash: str = ""

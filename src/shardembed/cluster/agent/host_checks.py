@@ -29,7 +29,7 @@ from shardembed.data.extents import InputReader
 from shardembed.data.file_operations import read_file_range
 from shardembed.data.filesystem import resolve_filesystem
 from shardembed.data.input_storage import create_handle
-from shardembed.data.listing import Listing, get_file_url, get_patterns
+from shardembed.data.listing import Listing, locate_listed_file
 from shardembed.data.read_errors import FileKey
 from shardembed.data.verification import check_version
 from shardembed.export.directory import ExportDirectory
@@ -92,12 +92,12 @@ def read_index_prefix(export_url: str) -> None:
 def select_pattern_urls(job: Job, listing: Listing) -> list[str]:
     """Return the largest file of each pattern, or of evenly spaced patterns if there are many."""
     largest = {f.pattern_index: f for f in sorted(listing.files, key=lambda f: (f.size, f.name))}
-    indices, patterns = sorted(largest), get_patterns(job, listing.source_key)
+    indices = sorted(largest)
     interval_count = MAX_CHECKED_PATTERN_COUNT - 1
     selected = {
         indices[(len(indices) - 1) * step // interval_count] for step in range(interval_count + 1)
     }
-    return [get_file_url(job, patterns[index], largest[index].name) for index in sorted(selected)]
+    return [locate_listed_file(job, listing, largest[index]).url for index in sorted(selected)]
 
 
 def check_listed_file(job: Job, prepared: PreparedJob, file_key: FileKey) -> None:
@@ -105,10 +105,9 @@ def check_listed_file(job: Job, prepared: PreparedJob, file_key: FileKey) -> Non
     listing = prepared.listing if file_key.source_key == "train" else prepared.eval_listing
     for file in listing.files:
         if (file.pattern_index, file.name) == (file_key.pattern_index, file_key.name):
-            pattern = get_patterns(job, listing.source_key)[file.pattern_index]
-            url = get_file_url(job, pattern, file.name)
-            read_file_prefixes(url)
-            check_version(job, True, create_handle(url), file)
+            location = locate_listed_file(job, listing, file)
+            read_file_prefixes(location.url)
+            check_version(job, True, location, create_handle(location.url), file)
             start, stop = file_key.row_range
             if start < stop:
                 reader = InputReader.create_for_listing(job, listing)

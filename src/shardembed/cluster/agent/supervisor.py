@@ -17,6 +17,7 @@ from shardembed.cluster.agent.departure import Departure
 from shardembed.cluster.agent.heartbeat_client import HeartbeatClient
 from shardembed.cluster.agent.open_step import STEP_COUNT_METHOD
 from shardembed.cluster.agent.peer_decommission import PeerDecommission
+from shardembed.cluster.agent.snapshot_agreement import SnapshotAgreement
 from shardembed.cluster.agent.status_reporter import StatusReporter
 from shardembed.cluster.agent.stopped_job import DeferredRefusal
 from shardembed.cluster.agent.superseded_records import load_nonces, store_nonces
@@ -112,6 +113,7 @@ class Supervisor:
         self._membership.is_outcome_refuted = self._departure.is_outcome_refuted
         self._peer_decommission = PeerDecommission(host, self._heartbeat_client)
         self._refusal = DeferredRefusal(host, metadata)
+        self._snapshot_agreement = SnapshotAgreement(host, metadata)
         self._watchdog: Watchdog | None = None
         self._checks: dict[str, Future[None]] = {}
         commit = load_reported_commit(host)
@@ -152,6 +154,7 @@ class Supervisor:
                 self._coordinator.close()
             self._heartbeat_client.close(self._host.timeouts.host_seconds)
             self._membership.close()
+            self._snapshot_agreement.withdraw_proposal()
         assert self._outcome
         wait([reports])
         outcome = self._outcome
@@ -242,8 +245,9 @@ class Supervisor:
     def _prepare_job(self, launcher: WorkerLauncher) -> PreparedJob:
         host = self._host
         host.startup_wait_reason = "reading the schema of data.train"
+        job = host.retry_storage(lambda: self._snapshot_agreement.pin_job(host.job))
         host.job, workers = host.retry_storage(
-            lambda: launcher.start_workers(host.listing_provider.record_activity)
+            lambda: launcher.start_workers(job, host.listing_provider.record_activity)
         )
         host.listing_provider.set_job(host.job)
         self._watchdog = Watchdog(host, workers, self._heartbeat_client.is_peer_heard)

@@ -9,6 +9,7 @@ from shardembed.cluster.common.prefaulting import start_prefaulting
 from shardembed.cluster.common.settings import AgentSettings
 from shardembed.cluster.common.workers import Workers
 from shardembed.config.job import Job
+from shardembed.config.snapshot_pins import list_table_sources
 from shardembed.errors import AbortedError
 from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME
 from shardembed.system.threads import start_thread
@@ -35,13 +36,17 @@ class WorkerLauncher:
         self._lock = threading.Lock()
         self._is_closed = False
         self._workers: Workers | None = None
-        attempt = start_thread("launch", self._run_attempt)
-        self._first_attempt: Future[tuple[Job, Workers]] | None = attempt
-        wait([attempt], MAX_LAUNCH_WAIT_SECONDS)
+        self._first_attempt: Future[tuple[Job, Workers]] | None = None
+        if not list_table_sources(job):  # The hosts first agree on their snapshots.
+            self._first_attempt = start_thread("launch", self._run_attempt)
+            wait([self._first_attempt], MAX_LAUNCH_WAIT_SECONDS)
 
-    def start_workers(self, on_progress: Callable[[], None]) -> tuple[Job, Workers]:
-        """Return the expanded job and its workers. Call it again after an error."""
-        self._on_progress = on_progress
+    def start_workers(self, job: Job, on_progress: Callable[[], None]) -> tuple[Job, Workers]:
+        """Return the expanded job and its workers. Call it again after an error.
+
+        `job` is that of the constructor, with the snapshots of its tables.
+        """
+        self._job, self._on_progress = job, on_progress
         attempt, self._first_attempt = self._first_attempt, None
         return attempt.result() if attempt else self._run_attempt()
 

@@ -124,7 +124,12 @@ class ListingProvider:
         job = self._job
         entries = find_entries(job, get_patterns(job, source_key), self.record_activity)
         settings_hash = hash_value(
-            (version("shardembed"), describe_arithmetic(job), job.get_column_names())
+            (
+                version("shardembed"),
+                describe_arithmetic(job),
+                job.get_column_names(),
+                job.data.column_defaults,
+            )
         )
         return {
             hash_value((settings_hash, list(map(get_entry_key, group)))): group

@@ -9,7 +9,7 @@ import functools
 import os
 import ssl
 from collections.abc import Callable, Iterator
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import botocore
 import botocore.config
@@ -99,6 +99,23 @@ def get_client(is_brief: bool = False) -> Any:
         if name.startswith("AWS_") or name.lower().endswith("_proxy")
     )
     return create_client(environment, is_brief)
+
+
+class Connection(NamedTuple):
+    endpoint_url: str | None  # None for AWS itself.
+    region: str
+    keys: Any  # None for anonymous requests.
+
+
+def describe_connection(bucket: str) -> Connection:
+    """Return the settings for a library that cannot use this client."""
+    with translate_client_errors():
+        credentials, client = create_session().get_credentials(), get_client()
+        keys = credentials and credentials.get_frozen_credentials()
+    if not client.meta.endpoint_url.endswith(".amazonaws.com"):
+        return Connection(client.meta.endpoint_url, client.meta.region_name, keys)
+    reply = send_request(lambda client: client.head_bucket(Bucket=bucket))
+    return Connection(None, reply.get("BucketRegion", client.meta.region_name), keys)
 
 
 def split_path(path: str) -> dict[str, str]:

@@ -10,9 +10,11 @@ from numpy.typing import NDArray
 from shardembed.config.job import Job
 from shardembed.data.files import InputFile, translate_read_errors
 from shardembed.data.input_storage import create_handle
-from shardembed.data.listing import Listing, get_content_key, get_file_url, get_patterns
-from shardembed.data.parquet import LeafSelector, ParquetSource
-from shardembed.data.partitions import find_partition_values
+from shardembed.data.listing import Listing, get_content_key, get_patterns, locate_listed_file
+from shardembed.data.parquet import LeafSelector
+from shardembed.data.partitions import format_constants
+from shardembed.data.sources import FileLocation
+from shardembed.data.table_overlap import find_common_file, list_selections
 from shardembed.export.provenance import TrainedFiles, hash_document
 
 FILE_HASH_BYTES = 8
@@ -31,6 +33,7 @@ def identify_files(job: Job, listing: Listing) -> TrainedFiles:
         footer_hashes=hash_keys((file.size, file.checksum) for file in files),
         content_hashes=hash_keys(map(get_content_key, files)),
         run_name=job.training.run_name,
+        table_selections=list_selections(job, listing),
     )
 
 
@@ -42,15 +45,20 @@ def find_known_hashes(hashes: bytes, known_hashes: Iterable[bytes]) -> NDArray[n
 
 
 def hash_columns(
-    url: str, file: InputFile, column_names: list[str], on_progress: Callable[[], None]
+    job: Job,
+    location: FileLocation,
+    file: InputFile,
+    column_names: list[str],
+    on_progress: Callable[[], None],
 ) -> bytes:
     """Return the content hash that a run with `column_names` has for this Parquet file."""
-    with translate_read_errors(url):
-        source = ParquetSource(url, create_handle(url, on_progress))
+    with translate_read_errors(location.url):
+        source = location.open_parquet(create_handle(location.url, on_progress), file.row_count)
+        constants = source.find_constants(column_names, job.data.column_defaults)
         file = replace(
             file,
             content_checksum=source.hash_content(LeafSelector(column_names)),
-            partition_values=find_partition_values(source, column_names),
+            partition_values=format_constants(constants),
         )
     return hash_keys([get_content_key(file)])
 
@@ -68,7 +76,7 @@ def find_repeated_file(
     footer is hashed again, since uncompressed files with different rows can have equal footers.
     """
     files = [file for file in listing.files if file.extent_runs]
-    patterns, compared_bytes = get_patterns(job, listing.source_key), 0
+    compared_bytes = 0
     groups = defaultdict[frozenset[str], list[TrainedFiles]](list)
     for run in runs:
         groups[frozenset(run.column_names)].append(run)
@@ -79,11 +87,12 @@ def find_repeated_file(
         else:
             indices = find_known_hashes(own.footer_hashes, (run.footer_hashes for run in group))
         for file in map(files.__getitem__, indices):
-            url = get_file_url(job, patterns[file.pattern_index], file.name)
+            location = locate_listed_file(job, listing, file)
             if has_same_columns or file.text_blocks or compared_bytes > MAX_COMPARED_BYTES:
-                return url
-            content_hash = hash_columns(url, file, sorted(column_names), on_progress)
+                return location.url
+            content_hash = hash_columns(job, location, file, sorted(column_names), on_progress)
             if any(content_hash in hashes for hashes in content_hashes):
-                return url
+                return location.url
             compared_bytes += file.size
-    return None
+    selections = (selection for run in runs for selection in run.table_selections)
+    return find_common_file(get_patterns(job, listing.source_key), selections, on_progress)

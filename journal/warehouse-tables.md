@@ -1,0 +1,52 @@
+# Iceberg and Delta input
+
+## Problem
+
+Click logs live in Iceberg and Delta tables, which 0.4.1 refused. Listing their files by name lost the date order,
+failed after an added column, and ignored deletes.
+
+## Who reads the rows
+
+| Option | Result |
+|---|---|
+| The libraries' scans | Not built. deltalake's has no defined row order, and neither can start at a row number, which a resume and the division among hosts need |
+| The libraries plan the scan, and the Parquet decoder reads the files | Chosen. A table file is a `ParquetSource` with other column names and an optional row mask |
+
+The listing stores no mask, since 50 billion rows would need 6 GB. It stores the selected rows per extent, and the
+mask's hash in the file's checksum. A reader computes the mask again, unless the listed row count shows that every row is selected.
+
+Both libraries parse filters, with different results for nulls, and deltalake offers no way to evaluate one on a batch.
+They therefore only skip files. `filters.py` selects rows, from sqlglot's syntax tree. deltalake's pruning fails on
+struct fields, so it does not get those terms.
+
+pyiceberg reads through the product's storage layer, by a `FileIO`. deltalake has no such hook, and gets the
+endpoint, region and keys that boto3 has resolved. Its errors do not show an outage, so a failure is followed by a
+listing of the log through the product's client.
+
+## Agreeing on a snapshot
+
+Every host lists the input itself, and hosts start minutes apart.
+
+| Option | Problem |
+|---|---|
+| One permanent key per job ID | A launch before the night's rows have arrived pins the empty snapshot, and so every retry fails |
+| A key with a lease | The death of its agent before the first commit lets a late host choose another snapshot |
+| A file in each state directory | A new host, or a resume from `commit.url` alone, has none |
+| The commit head, and before it one proposal per agent, withdrawn at its exit | Chosen. Heads are in etcd, on the disks and at `commit.url` |
+
+A new host that reaches an emptied etcd before any member may choose a later snapshot. It is then refused like any
+host with other files, and its restart succeeds.
+
+An Iceberg rename creates no snapshot, so the schema ID is pinned too.
+
+## Repeated rows
+
+File hashes do not survive a compaction. Partitions alone refuse every night of an unpartitioned table, and filters
+alone refuse `dt >= X` on a table with a retention. The lineage has both, and the check reads the filter columns of
+the files that match both filters in the recorded partitions. It also refuses rows that arrived after the earlier
+night in its partition and filter, since nothing distinguishes them from compacted ones.
+
+## Wrong guesses
+
+- pyiceberg's `MappedField` has a length, so a mapping without children is false. Every imported column was null.
+- Arrow's schema equality ignores field IDs, so it cannot be the key of a cache of renamings.

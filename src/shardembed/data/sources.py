@@ -1,0 +1,46 @@
+"""The files of an entry of `data.train` or `data.eval`, which is a pattern or a table."""
+
+from collections.abc import Callable, Iterable
+from typing import TYPE_CHECKING, NamedTuple
+
+from shardembed.config.job import DataConfig, Job
+from shardembed.config.table_source import InputSource, TableSource
+from shardembed.data.files import get_file_format
+from shardembed.data.handles import InputHandle
+from shardembed.data.parquet import ParquetSource
+from shardembed.data.patterns import FoundFile, find_files, join_url, split_pattern
+from shardembed.data.warehouse.tables import find_table_files, get_table_files
+
+if TYPE_CHECKING:  # It needs one of the extras.
+    from shardembed.data.warehouse.snapshot import TableFile
+
+
+class FileLocation(NamedTuple):
+    url: str
+    table_file: "TableFile | None" = None
+
+    def is_parquet(self, data: DataConfig) -> bool:
+        return self.table_file is not None or get_file_format(data, self.url) == "parquet"
+
+    def open_parquet(self, handle: InputHandle, row_count: int | None = None) -> ParquetSource:
+        """`row_count` is that of the file in a listing."""
+        if self.table_file is None:
+            return ParquetSource(handle.url, handle)
+        from shardembed.data.warehouse.table_parquet import TableParquetSource
+
+        return TableParquetSource(handle, self.table_file, row_count)
+
+
+def find_source_files(
+    job: Job, source: InputSource, on_progress: Callable[[], None]
+) -> Iterable[FoundFile]:
+    if isinstance(source, TableSource):
+        return find_table_files(source, on_progress)
+    return find_files(job, source, on_progress)
+
+
+def locate_file(job: Job, source: InputSource, name: str) -> FileLocation:
+    if isinstance(source, TableSource):
+        table_file = get_table_files(source)[name]
+        return FileLocation(table_file.url, table_file)
+    return FileLocation(join_url(split_pattern(source, job.base_directory)[0], name))

@@ -1,0 +1,175 @@
+"""Iceberg tables, through pyiceberg."""
+
+import contextlib
+import errno
+import functools
+from collections.abc import Collection, Iterator
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import requests
+from msgspec.structs import replace
+from numpy.typing import NDArray
+from pyiceberg import exceptions
+from pyiceberg.catalog import load_catalog
+from pyiceberg.expressions import AlwaysTrue
+from pyiceberg.io import PY_IO_IMPL
+from pyiceberg.io.pyarrow import schema_to_pyarrow
+from pyiceberg.manifest import DataFile, FileFormat, ManifestEntry
+from pyiceberg.schema import Schema
+from pyiceberg.table import FileScanTask, ManifestGroupPlanner, StaticTable
+from pyiceberg.table.deletion_vector import deletion_vectors_from_puffin_file
+from pyiceberg.table.metadata import TableMetadata
+from pyiceberg.table.name_mapping import MappedField
+from pyiceberg.table.puffin import PuffinFile
+from pyiceberg.transforms import IdentityTransform
+from pyiceberg.types import ListType, NestedField, StructType
+
+from shardembed.config.table_source import TableSource
+from shardembed.data.files import InputUnavailableError
+from shardembed.data.warehouse.filters import compile_filter
+from shardembed.data.warehouse.iceberg_storage import StorageFileIO, convert_location
+from shardembed.data.warehouse.snapshot import TableColumn, TableFile, TableSchema, TableSnapshot
+from shardembed.errors import InvalidInputError, ShardembedError
+
+IO_PROPERTIES = {PY_IO_IMPL: f"{StorageFileIO.__module__}.{StorageFileIO.__name__}"}
+CATALOG_OUTAGE_ERRORS = (
+    exceptions.ServerError,
+    exceptions.ServiceUnavailableError,
+    requests.ConnectionError,
+    requests.Timeout,
+    ConnectionError,
+    TimeoutError,
+)
+
+
+@contextlib.contextmanager
+def translate_library_errors(source: TableSource) -> Iterator[None]:
+    try:
+        yield
+    except ShardembedError:
+        raise
+    except CATALOG_OUTAGE_ERRORS as error:
+        cause = OSError(errno.EIO, str(error))
+        raise InputUnavailableError(f"Cannot reach the catalog of the {source}: {error}") from cause
+    except Exception as error:  # The errors of pyiceberg and its catalogs have no common base.
+        reason = f"{type(error).__name__}: {error}".rstrip(".")
+        raise InvalidInputError(f"Cannot read the {source}: {reason}.") from None
+
+
+def load_metadata(source: TableSource) -> TableMetadata:
+    if source.url:
+        return StaticTable.from_metadata(source.url, IO_PROPERTIES).metadata
+    return load_catalog(source.catalog, **IO_PROPERTIES).load_table(str(source.table)).metadata
+
+
+def pin_source(source: TableSource) -> TableSource:
+    with translate_library_errors(source):
+        metadata = load_metadata(source)
+    source = replace(source, table_id=str(metadata.table_uuid))
+    if source.is_pinned:
+        return source
+    if metadata.current_snapshot_id is None:
+        raise InvalidInputError(f"The {source} has no snapshot yet, and so no rows.")
+    return replace(
+        source, snapshot_id=metadata.current_snapshot_id, schema_id=metadata.current_schema_id
+    )
+
+
+def describe_column(field: NestedField, mapped_fields: Collection[MappedField]) -> TableColumn:
+    """`mapped_fields` has the names in files that were imported without field IDs."""
+    matches = [each for each in mapped_fields if each.field_id == field.field_id]
+    data_type, children = field.field_type, [child for each in matches for child in each.fields]
+    if isinstance(data_type, ListType):
+        data_type, children = data_type.element_type, children[0].fields if children else []
+    fields = data_type.fields if isinstance(data_type, StructType) else ()
+    return TableColumn(
+        field.name,
+        field.field_id,
+        tuple(name for each in matches for name in each.names),
+        tuple(describe_column(child, children) for child in fields),
+        field.initial_default,
+    )
+
+
+def read_deleted_rows(data_path: str, delete_files: Collection[DataFile]) -> NDArray[np.int64]:
+    positions = [np.empty(0, np.int64)]
+    for file in delete_files:
+        stream = StorageFileIO().new_input(file.file_path).open()
+        if file.file_format == FileFormat.PUFFIN:
+            vectors = deletion_vectors_from_puffin_file(PuffinFile(stream.read()))
+            arrays = [
+                each.to_vector() for each in vectors if each.referenced_data_file == data_path
+            ]
+        else:
+            condition = [("file_path", "=", data_path)]
+            arrays = pq.read_table(stream, columns=["pos"], filters=condition).columns
+        positions += [array.to_numpy().astype(np.int64) for array in arrays]
+    return np.concatenate(positions)
+
+
+def convert_partition_value(value: Any, schema: Schema, field_id: int) -> Any:
+    """A manifest has dates and times as integers."""
+    return pa.scalar(value, schema_to_pyarrow(schema.find_type(field_id))).as_py()
+
+
+def describe_file(
+    task: FileScanTask, metadata: TableMetadata, schema: TableSchema, sequence_number: int
+) -> TableFile:
+    data_file = task.file
+    for file in (data_file, *task.delete_files):
+        if file.file_format not in (FileFormat.PARQUET, FileFormat.PUFFIN):
+            raise ValueError(f"{file.file_path} is {file.file_format.name}, and not Parquet")
+    partition, constants, table_schema = {}, {}, metadata.schema()
+    for index, field in enumerate(metadata.specs()[data_file.spec_id].fields):
+        partition[field.name] = value = data_file.partition[index]
+        name = table_schema.find_column_name(field.source_id)
+        if name and isinstance(field.transform, IdentityTransform):
+            constants[name] = convert_partition_value(value, table_schema, field.source_id)
+    read_deleted = functools.partial(read_deleted_rows, data_file.file_path, task.delete_files)
+    url = convert_location(data_file.file_path)
+    return TableFile(
+        url,
+        schema,
+        partition,
+        constants,
+        sequence_number,
+        read_deleted if task.delete_files else None,
+    )
+
+
+def load_snapshot(source: TableSource) -> TableSnapshot:
+    with translate_library_errors(source):
+        metadata = load_metadata(source)
+        if (snapshot := metadata.snapshot_by_id(source.snapshot_id or 0)) is None:
+            raise InvalidInputError(
+                f"The {source} has no snapshot {source.snapshot_id}. If it has expired, start a "
+                "new run, and raise the table's history.expire.max-snapshot-age-ms."
+            )
+        schema_ids = (source.schema_id, snapshot.schema_id, metadata.current_schema_id)
+        schema_id = next(each for each in schema_ids if each is not None)
+        if metadata.schema_by_id(schema_id) is None:
+            raise InvalidInputError(f"The {source} has no schema {schema_id}.")
+        metadata = metadata.model_copy(update={"current_schema_id": schema_id})
+        mapping, arrow_schema = metadata.name_mapping(), schema_to_pyarrow(metadata.schema())
+        fields = metadata.schema().fields
+        schema = TableSchema(
+            tuple(describe_column(field, mapping.root if mapping else ()) for field in fields),
+            arrow_schema,
+            compile_filter(source.filter, arrow_schema),
+        )
+        sequence_numbers = {}
+
+        def record_entry(entry: ManifestEntry) -> bool:
+            sequence_numbers[entry.data_file.file_path] = entry.sequence_number or 0
+            return True
+
+        storage = StorageFileIO()
+        planner = ManifestGroupPlanner(metadata, storage, source.filter or AlwaysTrue())
+        files = [
+            describe_file(task, metadata, schema, sequence_numbers[task.file.file_path])
+            for task in planner.plan_files(snapshot.manifests(storage), record_entry)
+        ]
+    return TableSnapshot(convert_location(metadata.location).rstrip("/"), files)

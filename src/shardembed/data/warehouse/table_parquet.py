@@ -1,0 +1,190 @@
+"""A Parquet file as its table defines it: with the table's column names, and only current rows."""
+
+import functools
+import itertools
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import xxhash
+from numpy.typing import NDArray
+
+from shardembed.data import nested
+from shardembed.data.decode import RawRows
+from shardembed.data.handles import InputHandle
+from shardembed.data.parquet import ParquetLayout, ParquetSource
+from shardembed.data.warehouse.filters import RowFilter
+from shardembed.data.warehouse.snapshot import TableColumn, TableFile, TableSchema
+from shardembed.errors import InvalidInputError
+
+FIELD_ID_KEY = b"PARQUET:field_id"
+
+
+def find_column(field: pa.Field, columns: Iterable[TableColumn]) -> TableColumn | None:
+    field_id = (field.metadata or {}).get(FIELD_ID_KEY)
+    for column in columns:
+        if field_id is not None and column.field_id is not None:
+            if int(field_id) == column.field_id:
+                return column
+        elif field.name in column.stored_names:
+            return column
+    return None
+
+
+def rename_type(data_type: pa.DataType, columns: Sequence[TableColumn]) -> pa.DataType:
+    if pa.types.is_struct(data_type):
+        return pa.struct([rename_field(field, columns) for field in data_type])
+    if columns and (pa.types.is_list(data_type) or pa.types.is_large_list(data_type)):
+        element = data_type.value_field.with_type(rename_type(data_type.value_type, columns))
+        return pa.list_(element) if pa.types.is_list(data_type) else pa.large_list(element)
+    return data_type
+
+
+def rename_field(field: pa.Field, columns: Sequence[TableColumn]) -> pa.Field:
+    if (column := find_column(field, columns)) is None:  # A later column may have its name.
+        return field.with_name(f"(dropped) {field.name}")
+    return field.with_name(column.name).with_type(rename_type(field.type, column.children))
+
+
+def rename_path(path: Sequence[str], stored: pa.DataType, renamed: pa.DataType) -> list[str]:
+    """The components that only encode a list, such as `list.element`, stay as they are."""
+    names = []
+    for name in path:
+        if pa.types.is_struct(stored) and (index := stored.get_field_index(name)) >= 0:
+            name, stored, renamed = renamed[index].name, stored[index].type, renamed[index].type
+        elif pa.types.is_list(stored) or pa.types.is_large_list(stored):
+            stored, renamed = stored.value_type, renamed.value_type
+        names.append(name)
+    return names
+
+
+def iterate_defaults(columns: Iterable[TableColumn], prefix: str = "") -> Iterator[tuple[str, Any]]:
+    for column in columns:
+        yield prefix + column.name, column.default
+        yield from iterate_defaults(column.children, f"{prefix}{column.name}.")
+
+
+class SchemaMapping:
+    """The renaming of stored schemas, which consecutive files and batches have in common."""
+
+    def __init__(self, schema: TableSchema) -> None:
+        self._columns = schema.columns
+        self.defaults = dict(iterate_defaults(schema.columns))
+        self._schemas: dict[bytes, pa.Schema] = {}
+
+    def rename_schema(self, stored: pa.Schema) -> pa.Schema:
+        # Arrow's equality ignores field IDs.
+        key = xxhash.xxh3_128_digest(stored.remove_metadata().serialize())
+        if key not in self._schemas:
+            self._schemas[key] = pa.schema([rename_field(each, self._columns) for each in stored])
+        return self._schemas[key]
+
+
+get_schema_mapping = functools.lru_cache(16)(SchemaMapping)
+
+
+class TableParquetSource(ParquetSource):
+    """Row numbers count only the selected rows, except in `group_starts` and its users."""
+
+    def __init__(self, handle: InputHandle, file: TableFile, row_count: int | None = None) -> None:
+        """If the listed `row_count` shows that all rows are selected, none is tested again."""
+        super().__init__(handle.url, handle)
+        self._file, self._mapping = file, get_schema_mapping(file.schema)
+        paths, parquet_schema, stored = self.layout
+        if not (renamed := self._mapping.rename_schema(stored)).equals(stored):
+            if all(find_column(field, file.schema.columns) is None for field in stored):
+                raise InvalidInputError(
+                    f"{self.url} has none of the columns of its table, by field ID or by name."
+                )
+            types = pa.struct(stored), pa.struct(renamed)
+            paths = [rename_path(path, *types) for path in paths]
+            self.layout = ParquetLayout(paths, parquet_schema, renamed)
+        self._has_stored_names = self.layout.arrow_schema is stored
+        if row_count != self.group_starts[-1] and not (is_selected := self._select_rows()).all():
+            self.selected_rows = is_selected
+            self.checksum = xxhash.xxh3_64_intdigest(np.packbits(is_selected).data, self.checksum)
+            counts = (is_selected[a:b].sum() for a, b in itertools.pairwise(self.group_starts))
+            self._selected_starts = np.cumsum([0, *counts])
+
+    def rename_columns(self, batch: pa.RecordBatch) -> pa.RecordBatch:
+        if self._has_stored_names:
+            return batch
+        schema = self._mapping.rename_schema(batch.schema)
+        arrays = [
+            array if array.type == field.type else array.view(field.type)
+            for array, field in zip(batch.columns, schema, strict=True)
+        ]
+        return pa.record_batch(arrays, schema=schema)
+
+    def find_constants(self, names: Collection[str], defaults: Mapping[str, Any]) -> dict[str, Any]:
+        values = {**self._mapping.defaults, **defaults, **self._file.constants}
+        return {
+            name: values[name if name in values else nested.get_vector_name(name)]
+            for name in self.select_missing_names(names)
+            if name in values or nested.get_vector_name(name) in values
+        }
+
+    def get_extent_row_counts(self) -> list[int]:
+        row_counts = super().get_extent_row_counts()
+        if self.selected_rows is None:
+            return row_counts
+        bounds = itertools.pairwise(itertools.accumulate(row_counts, initial=0))
+        counts = (int(self.selected_rows[start:stop].sum()) for start, stop in bounds)
+        return list(filter(None, counts))
+
+    def read_rows(
+        self, leaves: list[int], start: int, stop: int, uses_threads: bool
+    ) -> Iterator[RawRows]:
+        if self.selected_rows is None:
+            yield from super().read_rows(leaves, start, stop, uses_threads)
+            return
+        first, last = self._find_stored_row(start), self._find_stored_row(stop - 1)
+        for batch, url, row, *_ in super().read_rows(leaves, first, last + 1, uses_threads):
+            batch = batch.filter(pa.array(self.selected_rows[row : row + batch.num_rows]))
+            if batch.num_rows:
+                yield RawRows(batch, url, start)
+                start += batch.num_rows
+
+    def _find_stored_row(self, index: int) -> int:
+        assert self.selected_rows is not None
+        group = int(self._selected_starts.searchsorted(index, "right")) - 1
+        start, stop = self.group_starts[group : group + 2]
+        indices = np.flatnonzero(self.selected_rows[start:stop])
+        return start + int(indices[index - self._selected_starts[group]])
+
+    def _select_rows(self) -> NDArray[np.bool_]:
+        is_selected = np.ones(self.group_starts[-1], bool)
+        if len(is_selected) and (row_filter := self._file.schema.row_filter):
+            is_selected &= self._evaluate_filter(row_filter)
+        if self._file.read_deleted_rows:
+            deleted_rows = self._file.read_deleted_rows()
+            if len(deleted_rows) and deleted_rows.max() >= len(is_selected):
+                raise InvalidInputError(
+                    f"{self.url} has {len(is_selected)} rows, but its table deletes row "
+                    f"{deleted_rows.max()} of it."
+                )
+            is_selected[deleted_rows] = False
+        return is_selected
+
+    def _evaluate_filter(self, row_filter: RowFilter) -> NDArray[np.bool_]:
+        """The result has one element if the partition determines all columns of the filter."""
+        types = row_filter.column_types
+        constants = {**self.find_constants(types, {}), **self._file.constants}
+        scalars = {
+            name: pa.scalar(constants[name], types[name]) for name in types & constants.keys()
+        }
+        leaves = nested.select_leaves(types.keys() - scalars.keys(), self.layout.column_paths)
+
+        def select_rows(columns: Mapping[str, pa.Array], row_count: int) -> NDArray[np.bool_]:
+            repeated = {name: pa.repeat(value, row_count) for name, value in scalars.items()}
+            return row_filter.select_rows({**columns, **repeated}).to_numpy(zero_copy_only=False)
+
+        if not leaves:
+            return select_rows({}, 1)
+        results = []
+        for rows in super().read_rows(leaves, 0, self.group_starts[-1], False):
+            batch = nested.append_struct_fields(rows.batch)
+            columns = dict(zip(batch.schema.names, batch.columns, strict=True))
+            results.append(select_rows(columns, batch.num_rows))
+        return np.concatenate(results)

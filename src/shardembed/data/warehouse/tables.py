@@ -1,0 +1,103 @@
+"""Pins a table to a snapshot, and lists the files of that. See journal/warehouse-tables.md."""
+
+import functools
+import importlib
+import posixpath
+import threading
+from collections.abc import Callable, Iterator
+from types import ModuleType
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from shardembed.config.job import Job
+from shardembed.config.snapshot_pins import SnapshotPins, get_pin_key, map_table_sources
+from shardembed.config.table_source import TableSource
+from shardembed.data.directories import DirectoryEntry
+from shardembed.data.files import translate_read_errors
+from shardembed.data.filesystem import resolve_filesystem
+from shardembed.data.input_storage import create_directory_reader
+from shardembed.data.patterns import FoundFile, get_sort_key
+from shardembed.errors import InvalidInputError, InvalidJobError
+
+if TYPE_CHECKING:  # It needs one of the extras.
+    from shardembed.data.warehouse.snapshot import TableFile
+
+CACHED_SNAPSHOT_COUNT = 16
+
+snapshot_lock = threading.Lock()
+
+
+def import_format(source: TableSource) -> ModuleType:
+    try:
+        return importlib.import_module(f"shardembed.data.warehouse.{source.format}")
+    except ImportError as error:
+        raise InvalidJobError(
+            f"The {source} needs an extra: pip install 'shardembed[{source.format}]' ({error})."
+        ) from None
+
+
+def pin_source(source: TableSource) -> TableSource:
+    """Set the table's ID, and its current snapshot unless `source` names one."""
+    pinned: TableSource = import_format(source).pin_source(source)
+    if source.table_id not in (None, pinned.table_id):
+        raise InvalidInputError(
+            f"The {source} has the ID {pinned.table_id}; expected {source.table_id}. It was "
+            "dropped and created again, or is another table."
+        )
+    return pinned
+
+
+def pin_snapshots(job: Job, pins: SnapshotPins | None = None) -> Job:
+    """A table without a snapshot in `job` gets that of `pins`, or else its current one."""
+    pin_once = functools.cache(pin_source)  # Both splits of one table get the same snapshot.
+
+    def pin_table(source_key: str, source: TableSource) -> TableSource:
+        pinned = replace(pin_once(replace(source, filter=None)), filter=source.filter)
+        pin = pins.get(get_pin_key(source_key, pinned)) if pins else None
+        return pinned.apply_pin(pin) if pin and not source.is_pinned else pinned
+
+    return map_table_sources(job, pin_table)
+
+
+def get_file_order(file: "TableFile") -> tuple:
+    """Null partitions come last. Names and types separate the partitions of different specs."""
+    values = [
+        (name, value is None, type(value).__name__, 0 if value is None or value != value else value)
+        for name, value in file.partition.items()
+    ]
+    return values, file.commit_order, get_sort_key(file.url)
+
+
+@functools.lru_cache(CACHED_SNAPSHOT_COUNT)
+def read_table_files(source: TableSource) -> dict[str, "TableFile"]:
+    assert source.is_pinned and source.table_id, "`pin_snapshots` precedes the listing"
+    snapshot = import_format(source).load_snapshot(pin_source(source))
+    files = sorted(snapshot.files, key=get_file_order)
+    return {file.url.removeprefix(f"{snapshot.root}/"): file for file in files}
+
+
+def get_table_files(source: TableSource) -> dict[str, "TableFile"]:
+    """Return the files in the order of their samples, by their name relative to the table."""
+    with snapshot_lock:
+        return read_table_files(source)
+
+
+def find_table_files(source: TableSource, on_progress: Callable[[], None]) -> Iterator[FoundFile]:
+    @functools.cache
+    def list_directory(url: str) -> dict[str, DirectoryEntry]:
+        on_progress()
+        with translate_read_errors(url):
+            filesystem, path = resolve_filesystem(url)
+            entries = create_directory_reader(filesystem).list_children(path)
+        return {entry.name: entry for entry in entries if entry.kind == "file"}
+
+    for name, file in get_table_files(source).items():
+        directory, file_name = posixpath.split(file.url)
+        if (entry := list_directory(directory).get(file_name)) is None or not entry.size:
+            raise InvalidInputError(
+                f"{file.url} is missing or empty, but belongs to this run's snapshot of the "
+                f"{source}. If a vacuum or an expiry has deleted it, start a new run, and retain "
+                "the table's snapshots for longer than a run takes."
+            )
+        yield FoundFile(name, entry.size, entry.change_time, entry.real_path)

@@ -1,0 +1,72 @@
+"""A job trains one snapshot, although its table changes while its hosts start, fail and resume."""
+
+import shutil
+
+import pyarrow.parquet as pq
+import pytest
+
+from tests.support.jobs import format_toml_value
+from tests.support.warehouse import create_table
+
+
+@pytest.fixture(params=["delta", "iceberg"])
+def writer(request, harness, tmp_path, monkeypatch):
+    """The table has the rows of the job's plain files, from which the reference trains."""
+    harness.write_job(step_count=16)
+    tables = [pq.read_table(path) for path in sorted(harness.job_path.parent.glob("train/*"))]
+    writer = create_table(
+        request.param, tmp_path / "table", tables[0].schema, (), tmp_path, monkeypatch
+    )
+    for rows in tables:
+        writer.append_rows(rows)
+    writer.options = ("--set", f"data.train={format_toml_value(writer.source)}")
+    return writer
+
+
+def change_table(writer):
+    writer.append_rows(writer.read_rows()[:50])
+    writer.compact_files()
+
+
+def test_resume_with_only_the_commit_url_keeps_the_snapshot(harness, writer, tmp_path):
+    options = (*writer.options, "--set", f"commit.url={tmp_path / 'commits'}")
+    harness.add_step_barrier(9)
+    command = harness.start_train(2, *options)
+    harness.wait_for_event("step_committed", step=8)
+    command.kill()
+    harness.faults.release("barrier")
+    change_table(writer)
+    shutil.rmtree(harness.state_directory)
+    harness.check_result(harness.start_train(1, *options))
+    assert harness.read_events("training_started")[0]["step"] == 8
+
+    table_argument = format_toml_value(writer.source | {"filter": "label = 1"})
+    output_path = tmp_path / "scores.parquet"
+    arguments = ("predict", harness.output_directory, table_argument, "--output", output_path)
+    harness.start_command(*arguments).wait_for_exit()
+    assert pq.read_metadata(output_path).num_rows == writer.read_rows("label = 1").num_rows
+
+
+def test_agents_that_start_at_different_times_agree(harness, writer, etcd):
+    first_agent = harness.start_agent("a", etcd, 2, *writer.options)
+    harness.wait_for_event("input_listed", host="a")
+    change_table(writer)
+    harness.add_step_barrier(9)
+    second_agent = harness.start_agent("b", etcd, 2, *writer.options)
+    harness.wait_for_event("step_committed", step=8)
+    first_agent.kill()
+    second_agent.kill()
+    harness.faults.release("barrier")
+    change_table(writer)
+    agents = [harness.start_agent(name, etcd, 2, *writer.options) for name in "cab"]
+    harness.check_result(agents[1])
+
+
+@pytest.mark.parametrize("writer", ["delta"], indirect=True)
+def test_launch_before_the_rows_arrive_pins_nothing(harness, writer):
+    rows = writer.read_rows()
+    writer.load_table().delete()
+    assert "no train samples" in harness.start_train(1, *writer.options).wait_for_exit(2).stderr
+    writer.append_rows(rows)
+    summary = harness.start_train(1, *writer.options).get_summary()
+    assert summary["committed_samples"] == rows.num_rows
