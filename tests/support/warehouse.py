@@ -44,6 +44,7 @@ class DeltaWriter:
         return deltalake.DeltaTable(self.url, storage_options=self._options)
 
     def append_rows(self, rows):
+        rows = rows.combine_chunks()  # deltalake writes batches in any order.
         deltalake.write_deltalake(self.url, rows, mode="append", storage_options=self._options)
 
     def read_rows(self, condition=None):
