@@ -15,14 +15,17 @@ import time
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+import deltalake
 import numpy as np
 import psutil
 import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
+from pyiceberg.catalog.sql import SqlCatalog
 
 from shardembed.config.job import Job
 from shardembed.config.loader import load_job
+from shardembed.data.dense_vectors import load_expanded_job
 from shardembed.data.kernel_loading import load_page_kernels
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches, iterate_loader
@@ -46,6 +49,19 @@ def draw_criteo_rows(sample_count: int) -> pa.Table:
     return pa.table(columns)
 
 
+def register_tables(plain_directory: Path, directory: Path) -> dict[str, str]:
+    """Return the `data.train` of a Delta and an Iceberg table with the same files."""
+    shutil.copytree(plain_directory, directory / "delta")
+    deltalake.convert_to_deltalake(directory / "delta")
+    catalog = SqlCatalog("default", uri="sqlite://", warehouse=str(directory / "iceberg"))
+    catalog.create_namespace("ads")
+    paths = sorted(map(str, plain_directory.glob("*.parquet")))
+    table = catalog.create_table("ads.clicks", pq.read_schema(paths[0]))
+    table.add_files(paths)
+    urls = {"delta": directory / "delta", "iceberg": table.metadata_location}
+    return {name: f'{{format="{name}", url="{url}"}}' for name, url in urls.items()}
+
+
 def write_jobs(directory: Path, sample_count: int) -> dict[str, Job]:
     paths = {
         name: generate_workload(name, directory / name, files=8, samples_per_file=sample_count // 8)
@@ -66,6 +82,12 @@ def write_jobs(directory: Path, sample_count: int) -> dict[str, Job]:
 
     return {
         "marketplace": load_job(paths["marketplace"]),
+        **{
+            f"marketplace, {name}": load_expanded_job(
+                paths["marketplace"], [f"data.train={source}"]
+            )
+            for name, source in register_tables(directory / "marketplace/train", directory).items()
+        },
         "marketplace, shuffled": load_job(paths["marketplace"], ["data.shuffle=true"]),
         "marketplace, one row group": load_with_file(paths["marketplace"], "one_group.parquet"),
         "marketplace, zstd": load_with_file(paths["marketplace"], "zstd.parquet"),

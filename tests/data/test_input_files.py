@@ -96,7 +96,9 @@ def test_numbers_in_names_are_sorted_by_value(tmp_path, names):
 )
 def test_table_with_a_transaction_log_is_refused(tmp_path, pattern, log_file, format_name):
     files = {"t/data/day=1/a.parquet": PARQUET, f"t/{log_file}": b"{}"}
-    with pytest.raises(InvalidInputError, match=f"{format_name} table.*files by name"):
+    remedies = {"Delta Lake": 'format = "delta"', "Iceberg": 'format = "iceberg"'}
+    remedy = remedies.get(format_name, "files by name")
+    with pytest.raises(InvalidInputError, match=f"{format_name} table.*{remedy}"):
         list_dataset(create_job(tmp_path, files, f"data.train={pattern}"), "train")
     job = create_job(tmp_path, {}, "data.train=['input/t/data/day=1/a.parquet']")
     assert read_split(job).sample_count == 3
