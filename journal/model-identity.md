@@ -41,9 +41,23 @@ the graph, and no traced number stays in the user's objects.
 The first search varied only sequences without `max_length`, each from one fixed input. It found 5 of the 8
 paths of three sequences with one threshold, and missed the middle one of a trimmed sequence with two. Such
 models trained and then raised in scoring. Each input that adds a graph is now varied again, one sequence at a
-time. A branch that only a simultaneous change of some, but not all, sequences reaches can still be missed.
-A threshold inside a call, as in `split(50, 1)`, is in no guard. A fixed length of 257 finds those below it.
-Longer fixed inputs were rejected, because attention needs memory for the square of the length.
+time. No search finds every path: `if length > 5000` or `split(300, 1)` still trained and then raised in scoring.
+
+The search is therefore followed by a coverage check of each guard that has only one traced outcome:
+
+1. Each size that it reads is observed by replaying the graph without guards. One replay has sequences of 2^20
+   elements, the longest bag, with large tensors as sizes only. It reveals a threshold inside a call. If it fails, as
+   with a table of 500 positions, a bisection finds the longest accepted length.
+2. A condition on one varying size is evaluated for all its values, under the earlier conditions of the path.
+   The smallest value without a graph becomes a new input. A condition on several sizes counts as reachable.
+3. A reachable outcome needs no graph if the code raises there. A fork negates the guard to find out.
+4. Other sample counts are all tried, or padded. Any other reachable outcome is refused.
+
+| Rejected option | Reason |
+|---|---|
+| Longer real inputs | Attention needs memory for the square of the length |
+| Require `max_length` for any guard downstream of a sequence | Refuses `math.sqrt(query.size(-1))` and every `nn.GRU` |
+| Record the forced branch as a graph | It fails on the small input, and impossible combinations use up the 16 graphs |
 
 `len`, `min` and `max` are replaced in the globals of the user's modules, as `torch.fx.wrap` does.
 Otherwise `len(dense)` would pad each request to a full micro-batch.

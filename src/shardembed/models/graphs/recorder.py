@@ -7,6 +7,7 @@ input therefore makes the calls that the code would make for it.
 import contextlib
 import linecache
 import sys
+import traceback
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from enum import IntEnum
 from pathlib import Path
@@ -97,6 +98,11 @@ def describe_location() -> str:
     return f"{Path(path).name}, line {number}: {linecache.getline(path, number).strip()}"
 
 
+def is_formatting() -> bool:
+    """Return whether the code is building a text, such as the message of a distribution's error."""
+    return any(frame.f_code.co_name == "__repr__" for frame, _ in traceback.walk_stack(None))
+
+
 class OperatorMonitor(TorchDispatchMode):
     """Reports the ATen operators of a pass, whose schemas and tags show the effects of a call."""
 
@@ -120,16 +126,20 @@ class OperatorMonitor(TorchDispatchMode):
 class GraphRecorder(TorchFunctionMode):
     """It never interrupts the user's code: `refusal` has the first reason against the graph."""
 
-    def __init__(self, is_stored: bool) -> None:
-        """A graph that is only hashed may have any function and argument."""
+    def __init__(self, is_stored: bool, negated_guard_number: int = 0) -> None:
+        """A graph that is only hashed may have any function and argument.
+
+        The code receives the wrong outcome of guard `negated_guard_number`, counted from 1.
+        """
         super().__init__()
-        self._is_stored = is_stored
+        self._is_stored, self._negated_guard_number = is_stored, negated_guard_number
         self.nodes: list[Node] = []
         self.locations: list[str] = []
         self.constants: dict[int, Tensor] = {}  # By node, the values at their first use.
         self.effect_indices: set[int] = set()  # Of guards, writes and random draws.
         self.refusal: str | None = None
         self.is_backward = False
+        self.guard_count = 0
         self._dependences: list[Dependence] = []
         # By ID. The references keep the IDs and the storage keys unique.
         self._tensors: dict[int, tuple[Tensor, int]] = {}
@@ -216,6 +226,7 @@ class GraphRecorder(TorchFunctionMode):
                 self.refuse_graph("its Python code depends on the values of a tensor")
         if index not in self._guarded_indices:
             self._guarded_indices.add(index)
+            self.guard_count += not (self._negated_guard_number and is_formatting())
             node = Node(GUARD, [{"node": index}, self._encode_argument(expected)])
             self.effect_indices.add(self._append_node(node, Dependence.NONE))
 
@@ -308,7 +319,7 @@ class GraphRecorder(TorchFunctionMode):
     def _mark_selections(self, arguments: list[Tensor], results: list[Tensor]) -> None:
         """A result is one too if only selections among `arguments` have its length.
 
-        A missed one costs no wrong score: its guards are then tested on the fixed inputs only.
+        `GuardCoverage` examines the guards of a missed one.
         """
         lengths = {x.shape[:1] for x in arguments if id(x) in self._selection_ids}
         lengths -= {x.shape[:1] for x in arguments if id(x) not in self._selection_ids}
@@ -385,7 +396,9 @@ class GraphRecorder(TorchFunctionMode):
         if isinstance(result, Tensor):
             self._register_tensor(result, index)
         elif isinstance(result, bool):
+            is_negated = self.guard_count + 1 == self._negated_guard_number
             self.record_guard(index, result)
+            return result != is_negated
         elif isinstance(result, int | float):
             return (TracedInteger if isinstance(result, int) else TracedFloat)(self, index, result)
         elif isinstance(result, tuple | list):

@@ -1,11 +1,11 @@
 """Finds graphs for the sample counts and sequence lengths that scoring can receive.
 
 Each fixed input is scored by the user's code and by the graphs. One that takes a new branch adds a
-graph, and the sizes next to the integers in that graph's conditions add inputs.
+graph, and the sizes next to the integers in that graph's conditions add inputs. The model is
+refused unless `GuardCoverage` then shows that every input which the code accepts has a graph.
 """
 
 import contextlib
-from typing import NamedTuple
 
 import numpy as np
 import torch
@@ -14,6 +14,7 @@ from torch import nn
 
 from shardembed.errors import InvalidJobError, ModelAllocationError
 from shardembed.models.determinism import SyntheticInput, draw_synthetic_input, draw_values
+from shardembed.models.graphs.coverage import Gap, GuardCoverage, InputShape
 from shardembed.models.graphs.execution import (
     GraphFunction,
     GraphInputs,
@@ -22,7 +23,13 @@ from shardembed.models.graphs.execution import (
     run_padded_graph,
 )
 from shardembed.models.graphs.records import ScoringGraphs, list_compared_integers
-from shardembed.models.graphs.tracing import Trace, build_refusal, create_arguments, trace_scoring
+from shardembed.models.graphs.tracing import (
+    Trace,
+    build_refusal,
+    create_arguments,
+    is_validation,
+    trace_scoring,
+)
 from shardembed.models.layout import has_same_logits
 from shardembed.models.loss import extract_logits
 from shardembed.models.runner import DenseRunner
@@ -32,18 +39,12 @@ from shardembed.system.forks import call_in_fork
 
 MAX_GRAPH_COUNT = 16
 SAMPLE_COUNTS = (1, 2, 3)
-# The last one exceeds the usual thresholds that no guard names, as in `vectors.split(100, 1)`.
+# The last one exceeds the usual thresholds that no guard names, as in `vectors[:, :-100]`.
 SEQUENCE_LENGTHS = (0, 1, 2, 5, 8, 17, 257)
-# Attention needs memory for the square of the length. Beyond it, a guard raises in scoring.
+# Attention needs memory for the square of the length. A branch beyond it is refused.
 MAX_SEQUENCE_LENGTH = 2**11 + 1
 BAG_LENGTH = 3
 VECTOR_SCALE, STATE_PERTURBATION = 0.5, 0.05
-
-
-class InputShape(NamedTuple):
-    sample_count: int
-    max_lengths: tuple[int, ...]  # By feature, those of the first sample's bags.
-    is_full: bool = False  # Whether all samples have these lengths.
 
 
 def create_input(spec: ModelSpec, shape: InputShape) -> SyntheticInput:
@@ -60,7 +61,7 @@ def list_shapes(
     """Vary the sequences together and separately, also in each shape that took a new branch.
 
     One with `max_length` has another size only if the code trims it, which few models do. It is
-    therefore varied separately only after a first branch.
+    therefore shortened once, and varied separately only after a first branch.
     """
     features, full_count = runner.spec.features, runner.job.training.micro_batch_size
     sizes = {value + offset for value in integers for offset in (-1, 0, 1)}
@@ -69,9 +70,10 @@ def list_shapes(
     counts = sorted(count for count in {*SAMPLE_COUNTS, *sizes} if 0 < count < full_count)
     shapes = [InputShape(count, lengths) for count in (full_count, *counts)]
     shapes += [InputShape(count, limits, is_full=True) for count in (full_count, *counts[:2])]
-    shapes.append(InputShape(min_count, (0,) * len(features)))
+    shapes += [InputShape(count, (0,) * len(features)) for count in (min_count, 1)]
     unbounded = runner.spec.list_unbounded_sequences()
     sequences = [index for index, each in enumerate(features) if each.pooling == "none"]
+    shapes += [InputShape(min_count, (*lengths[:i], 0, *lengths[i + 1 :])) for i in sequences]
     variations = [(lengths, [index]) for index in unbounded]
     variations += [(lengths, selected) for selected in (unbounded, sequences) if selected]
     for shape in traced_shapes[1:] if sequences else ():
@@ -120,6 +122,7 @@ class ScoringTracer:
         self._functions: list[GraphFunction] = []
         self._allows_padding = False
         self._traced_shapes: list[InputShape] = []
+        self._validations: dict[tuple[object, ...], bool] = {}  # By `Gap.outcomes`.
         self.traces: list[Trace] = []
 
     def trace_paths(self) -> ScoringGraphs:
@@ -135,7 +138,8 @@ class ScoringTracer:
         self._allows_padding = first.sample_count > 1 and self._has_independent_samples(first)
         if all(shape.sample_count != min_count for shape in expected):
             min_count = self._full_count
-        visited = set[InputShape]()
+        visited, gaps = set[InputShape](), list[Gap]()
+        coverage = GuardCoverage(runner.spec, shapes, self._create_graph_inputs)
         while shapes:
             for shape, logits in expected.items():
                 if not has_same_logits(logits, self._predict_with_new_graphs(shape)):
@@ -146,9 +150,20 @@ class ScoringTracer:
                     )
             visited.update(shapes)
             integers = list_compared_integers([trace.graph for trace in self.traces])
+            gaps = [
+                gap for gap in coverage.iterate_gaps(self.traces) if not self._is_validation(gap)
+            ]
+            integers |= {int(gap.values[0]) for gap in gaps if gap.values is not None}
             shapes = list_shapes(runner, integers, min_count, self._traced_shapes)
-            shapes = [shape for shape in shapes if shape not in visited]
+            shapes += [shape for gap in gaps for shape in self._list_other_counts(gap)]
+            shapes = [shape for shape in dict.fromkeys(shapes) if shape not in visited]
             expected = call_in_fork(predict_with_code, runner, shapes) if shapes else {}
+        for gap in gaps:
+            if not gap.is_function_of_count:
+                reason = (
+                    f"its Python code takes a path that no fixed input reaches ({gap.location})"
+                )
+                raise build_refusal(self._add_length_remedy(reason))
         names = [(name, isinstance(each, nn.Parameter)) for name, each in self._state.items()]
         graphs = [trace.graph for trace in self.traces]
         return ScoringGraphs(1, graphs, self._full_count * self._allows_padding, names)
@@ -159,6 +174,30 @@ class ScoringTracer:
         self._traced_shapes.append(shape)
         self._functions.append(GraphFunction(trace.graph, trace.constants))
 
+    def _is_validation(self, gap: Gap) -> bool:
+        if gap.outcomes not in self._validations and isinstance(gap.outcomes[-1], bool):
+            inputs = create_input(self._runner.spec, self._traced_shapes[gap.graph_index])
+            self._validations[gap.outcomes] = call_in_fork(
+                is_validation, self._runner, inputs, len(gap.outcomes)
+            )
+        return self._validations.get(gap.outcomes, False)
+
+    def _list_other_counts(self, gap: Gap) -> list[InputShape]:
+        """Padding covers the counts that the code converts or rejects. Others are all tried."""
+        counts = list(range(1, self._full_count + 1))
+        is_count = gap.values is not None and all(each.is_count for each in gap.variables)
+        is_branch = is_count and isinstance(gap.outcomes[-1], bool)
+        if not gap.is_function_of_count or (self._allows_padding and not is_branch):
+            return []
+        if gap.values is not None and is_count:
+            counts = gap.values.tolist()
+        return [self._traced_shapes[gap.graph_index]._replace(sample_count=x) for x in counts]
+
+    def _create_graph_inputs(self, shape: InputShape) -> GraphInputs:
+        spec = self._runner.spec
+        arguments = create_arguments(spec, create_input(spec, shape))
+        return GraphInputs(*arguments, self._state.__getitem__)
+
     def _has_independent_samples(self, shape: InputShape) -> bool:
         count = shape.sample_count // 2
         with contextlib.suppress(InvalidJobError):
@@ -167,9 +206,7 @@ class ScoringTracer:
 
     def _predict(self, shape: InputShape, kept_count: int = 0) -> NDArray[np.float32]:
         """With `kept_count`, pad that many samples to a full micro-batch."""
-        spec = self._runner.spec
-        arguments = create_arguments(spec, create_input(spec, shape))
-        inputs = GraphInputs(*arguments, self._state.__getitem__)
+        spec, inputs = self._runner.spec, self._create_graph_inputs(shape)
         self._runner.seed_generator("evaluation")
         with report_model_errors("its graph"), torch.no_grad():
             if kept_count:
@@ -191,10 +228,14 @@ class ScoringTracer:
                     kept_count = shape.sample_count
                     traced_shape = shape._replace(sample_count=self._full_count)
                 else:
-                    raise build_refusal(self._describe_guard(error)) from None
+                    reason = "its Python code takes another path for each size of the input"
+                    reason = self._add_length_remedy(f"{reason} ({error.location})")
+                    raise build_refusal(reason) from None
 
-    def _describe_guard(self, error: GuardError) -> str:
-        reason = f"its Python code takes another path for each size of the input ({error.location})"
+    def _add_length_remedy(self, reason: str) -> str:
         if names := self._runner.spec.describe_unbounded_sequences():
-            return f"{reason}. If that is the length of {names}: Set max_length for the feature"
+            return (
+                f"{reason}. If the length of {names} decides that: Set max_length for the feature, "
+                "such as `max_length = 200` in its table"
+            )
         return reason

@@ -114,16 +114,31 @@ def record_pass(
             recorder.mark_written(buffer)
 
 
-def trace_scoring(runner: DenseRunner, inputs: SyntheticInput) -> Trace:
+def record_scoring(runner: DenseRunner, inputs: SyntheticInput, recorder: GraphRecorder) -> Any:
     """The graph includes the `eval` method, which may derive tensors from the trained ones."""
-    recorder = GraphRecorder(is_stored=True)
     with (
         torch.no_grad(),
         disable_attention_fast_path(),
         record_pass(runner, inputs, recorder) as arguments,
     ):
         runner.module.eval()
-        outputs = runner.module(*arguments)
+        return runner.module(*arguments)
+
+
+def is_validation(runner: DenseRunner, inputs: SyntheticInput, guard_number: int) -> bool:
+    """Return whether the code raises an exception of its own at the guard's other outcome."""
+    recorder = GraphRecorder(is_stored=False, negated_guard_number=guard_number)
+    try:
+        with contextlib.redirect_stdout(None):
+            record_scoring(runner, inputs, recorder)
+    except (InvalidJobError, SystemExit):
+        return recorder.guard_count == guard_number and not recorder.refusal
+    return False
+
+
+def trace_scoring(runner: DenseRunner, inputs: SyntheticInput) -> Trace:
+    recorder = GraphRecorder(is_stored=True)
+    outputs = record_scoring(runner, inputs, recorder)
     if isinstance(outputs, Mapping):  # Only the loss can use an object of another type.
         outputs = {
             name: value

@@ -1,0 +1,136 @@
+"""Replays a graph without its guards, to observe the sizes that they read on any input."""
+
+import math
+from collections.abc import Callable, Collection, Sequence
+from typing import Any
+
+import torch
+from torch import Tensor
+from torch.utils._python_dispatch import TorchDispatchMode
+from torch.utils._pytree import tree_map_only
+
+from shardembed.models.graphs.execution import GraphInputs, compile_node
+from shardembed.models.graphs.recorder import list_tensors
+from shardembed.models.graphs.records import (
+    GUARD,
+    SAMPLE_COUNT,
+    Node,
+    decode_argument,
+    iterate_references,
+)
+from shardembed.models.graphs.tracing import Trace
+
+MAX_ELEMENT_COUNT = 2**21
+RECURRENT_FUNCTIONS = frozenset({"torch.gru", "torch.lstm", "torch.rnn_tanh", "torch.rnn_relu"})
+SHAPE_FUNCTIONS = frozenset(
+    {SAMPLE_COUNT, "len", *(f"Tensor.{name}" for name in ("size", "numel", "nelement", "dim"))}
+)
+VALUE_TAGS = frozenset({torch.Tag.dynamic_output_shape, torch.Tag.data_dependent_output})
+
+
+def create_placeholder(shape: Sequence[int], dtype: torch.dtype = torch.float32) -> Tensor:
+    return torch.zeros((), dtype=dtype).expand(shape)
+
+
+def is_small(value: object) -> bool:
+    return all(math.prod(each.shape) <= MAX_ELEMENT_COUNT for each in list_tensors(value))
+
+
+class SizeMode(TorchDispatchMode):
+    """With `limits_memory`, an operator on large tensors returns zeros that take no memory."""
+
+    def __init__(self, limits_memory: bool) -> None:
+        super().__init__()
+        self._limits_memory = limits_memory
+        self.has_read_values = False  # Whether values may have determined a size.
+        self.has_placeholder = False
+
+    @classmethod
+    def _should_skip_dynamo(cls) -> bool:
+        return False  # Otherwise the first operator imports the compiler, which takes seconds.
+
+    def __torch_dispatch__(
+        self, function: Any, types: object, args: Sequence[Any] = (), kwargs: Any = None
+    ) -> Any:
+        kwargs = kwargs or {}
+        reads_values = not VALUE_TAGS.isdisjoint(function.tags)
+        if function is torch.ops.aten.index.Tensor:
+            reads_values = any(each.dtype == torch.bool for each in list_tensors(args[1]))
+        self.has_read_values |= reads_values
+        if not self._limits_memory:
+            return function(*args, **kwargs)
+        meta_args, meta_kwargs = tree_map_only(Tensor, lambda x: x.to("meta"), (args, kwargs))
+        try:
+            result = function(
+                *meta_args, **meta_kwargs | ({"device": "meta"} if "device" in kwargs else {})
+            )
+        except RuntimeError:  # It needs values, or has no implementation for sizes alone.
+            if not is_small(args):
+                raise
+            return function(*args, **kwargs)
+        if is_small((args, result)) and "attention" not in function.name():
+            return function(*args, **kwargs)
+        self.has_placeholder = True
+        if function._schema.is_mutable:
+            return args[0]
+        return tree_map_only(Tensor, lambda x: create_placeholder(x.shape, x.dtype), result)
+
+
+def create_recurrent_placeholder(node: Node) -> Callable[[list[Any]], Any]:
+    """The function itself would run one step for each element of the sequence."""
+    get_arguments = decode_argument(node.args)
+
+    def create_results(results: list[Any]) -> tuple[Tensor, ...]:
+        inputs, *arguments = get_arguments(results)
+        is_packed = list_tensors(arguments[0])[0].dtype == torch.int64
+        states, is_bidirectional = list_tensors(arguments[is_packed]), arguments[6 + is_packed]
+        width = states[0].shape[-1] * (1 + is_bidirectional)
+        return create_placeholder((*inputs.shape[:-1], width)), *states
+
+    return create_results
+
+
+class SizeReplay:
+    def __init__(self, trace: Trace, observed_indices: Collection[int]) -> None:
+        self._trace, self._observed_indices = trace, observed_indices
+        self._nodes = trace.graph.nodes[: max(observed_indices) + 1]
+        self._arguments = [[x["node"] for x in iterate_references(node)] for node in self._nodes]
+        self._functions = [compile_node(node, trace.constants, "") for node in self._nodes]
+        self._last_uses = {x: index for index, each in enumerate(self._arguments) for x in each}
+        self.data_dependent_indices = set[int]()  # Of the nodes whose sizes may depend on values.
+
+    def observe_nodes(self, inputs: GraphInputs, limits_memory: bool = False) -> dict[int, Any]:
+        """Return the results of the observed nodes, except those for which a call has failed.
+
+        A result that the values or the strides of a placeholder have determined is None.
+        """
+        results: list[Any] = [*[None] * len(self._nodes), inputs]
+        failed_indices, placeholder_indices, observations = set[int](), set[int](), {}
+        with SizeMode(limits_memory) as mode, torch.no_grad():
+            for index, node in enumerate(self._nodes):
+                arguments, function = self._arguments[index], self._functions[index]
+                if node.function == GUARD or not failed_indices.isdisjoint(arguments):
+                    failed_indices.add(index)
+                    continue
+                if limits_memory and node.function in RECURRENT_FUNCTIONS:
+                    function = create_recurrent_placeholder(node)
+                mode.has_read_values = node.function in ("get_bags", "get_unpadded_sequence")
+                mode.has_placeholder = not placeholder_indices.isdisjoint(arguments)
+                try:
+                    result = function(results)
+                    is_written = index in self._trace.graph.written_indices
+                    results[index] = result.clone() if is_written else result
+                except Exception:  # The code would fail too, or take another path.
+                    failed_indices.add(index)
+                    continue
+                if mode.has_read_values or not self.data_dependent_indices.isdisjoint(arguments):
+                    self.data_dependent_indices.add(index)
+                if mode.has_placeholder and node.function not in SHAPE_FUNCTIONS:
+                    placeholder_indices.add(index)
+                if index in self._observed_indices:
+                    value = result.item() if isinstance(result, Tensor) else result
+                    observations[index] = None if index in placeholder_indices else value
+                for argument in arguments:
+                    if self._last_uses[argument] == index:
+                        results[argument] = None
+        return observations
