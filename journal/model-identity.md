@@ -89,6 +89,26 @@ Built-in models without `model.loss` are not traced.
 Release 0.4.1 wrote 208 exports in its own tests of constants. The reader that remains, without the
 bytecode analysis, gave 0.4.1's scores bit for bit for 206, and its error for the other 2.
 
+## Models without a graph
+
+An eager model was at first compared only by its source and its outputs on fixed samples, which missed
+a cap of 1e12 that became 1e10.
+
+| Option | Result |
+|---|---|
+| Hash every value that a new instance and its modules hold | Rejected. It is 0.4.1's search again: it cannot read a library's objects, misses a read in the forward pass, and refuses caches and start times |
+| Trace the fixed samples with their branches taken | Rejected. It misses the constants of every other branch |
+| **Hash the files and environment variables that the code reads**, as build systems do | Chosen. It is independent of the CPU and of where the code keeps a value. An unread key of a file counts too, so `model.ignored_constants` exempts inputs by name |
+
+An audit hook sees Python's `open`. Arrow and safetensors open files in native code, so a profile
+function also records each existing file whose path the user's code passes to a library. A file that
+the code writes is an output. Only the variables that the user's code reads itself count, since
+libraries read `HOME` and their own settings.
+
+A commit of 0.4.1 has a hash of each constant. A resume recomputes them, and refuses a changed, new or
+missing one. With a built-in model, 0.4.1 did not store which parts of a loss's variable it had left
+out, so such a variable is refused too, with the line that accepts it.
+
 ## Other choices
 
 - **Large constants.** Every manifest has the graph file, so one above 4 MiB is omitted, and
@@ -107,8 +127,7 @@ bytecode analysis, gave 0.4.1's scores bit for bit for 206, and its error for th
 
 - A resume of a commit of 0.4.0 or 0.4.1 at first compared only the fixed samples, since the new record
   has no paths to match the old one's. The coordinator's worker template now runs the reader of old
-  exports on a new instance. It cannot compare the loss's variables: 0.4.1 stored only hashes of those,
-  over the parts that its bytecode analysis had selected.
+  exports on a new instance. That omitted the loss's variables, and new and missing constants.
 - `requires_grad_(False)` in an `eval` method was recorded as a call. Its replay froze the parameters
   that the workers train, since no schema declares that write. Calls that only concern autograd are omitted.
 - Two traces of one job differed if an earlier job of the process had filled a module-level cache. A

@@ -2,11 +2,13 @@
 
 The archive has the result of release 0.4.1 for `reference job.toml --output model`. Its model reads
 caps from `settings.json`. `constants-state-0.4.1.tar.xz` has its result for
-`train job.toml --hosts 1 --workers-per-host 1 --state-dir state`. Never regenerate an archive.
+`train job.toml --hosts 1 --workers-per-host 1 --state-dir state`. `loss-constants-0.4.1.tar.xz`
+has both for a job with a loss. Never regenerate an archive.
 """
 
 import contextlib
 import json
+import re
 import tarfile
 from pathlib import Path
 
@@ -14,9 +16,10 @@ import pytest
 
 import shardembed
 from shardembed.checkpoint.reader import open_commit
+from shardembed.cluster.common.resume import check_recorded_constants
 from shardembed.config.loader import load_job
 from shardembed.errors import InvalidJobError
-from shardembed.launcher.job_ids import select_same_model_code
+from shardembed.launcher.job_ids import select_same_model_code, start_worker_template
 from shardembed.reference.trainer import run_reference
 from tests.support.clusters import JobHarness
 
@@ -97,3 +100,36 @@ def test_commit_with_another_constant_belongs_to_another_job(tmp_path, name, exp
     job = load_job(tmp_path / "job.toml")
     with open_commit([str(tmp_path / "state")]) as commit:
         assert len(select_same_model_code(job, [commit], ())) == expected_count
+
+
+def change_loss_job(directory, settings, *overrides):
+    with tarfile.open(Path(__file__).with_name("loss-constants-0.4.1.tar.xz")) as archive:
+        archive.extractall(directory, filter="data")
+    (directory / "settings.json").write_text(json.dumps(settings))
+    return load_job(directory / "job.toml", ['model.raw_outputs=["label"]', *overrides])
+
+
+def test_resume_names_changed_constants_of_the_loss_and_new_and_missing_ones(tmp_path):
+    directory = tmp_path / "loss"
+    settings = {"loss_variable": 1e11, "loss_field": 1e11, "missing": None, "new": -1e12}
+    paths = ["cap", "floor", "released_loss:LIMITS", "released_loss:compute_loss.cap"]
+    remedy = f"ignored_constants = {json.dumps(paths)}"
+
+    def check_resume(*arguments):
+        job = change_loss_job(directory, *arguments)
+        with (
+            open_commit([str(directory / "state")]) as commit,
+            start_worker_template(job, ()) as pool,
+        ):
+            check_recorded_constants(commit.manifest, job, pool)
+
+    with pytest.raises(InvalidJobError, match=re.escape(remedy)):
+        check_resume(settings)
+    check_resume(settings, f"model.{remedy.replace(' ', '')}")
+    check_resume({"unread_key": 5})
+
+
+def test_load_refuses_a_missing_number(tmp_path):
+    change_loss_job(directory := tmp_path / "loss", {"missing": None})
+    with pytest.raises(InvalidJobError, match="constant 'cap'"):
+        shardembed.load_model(directory / "model", code_directory=directory).predict(REQUEST)

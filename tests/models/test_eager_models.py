@@ -106,7 +106,8 @@ def test_loss_with_a_branch_needs_eager_execution(tmp_path):
 
 def test_load_and_hosts_refuse_other_outputs_on_fixed_samples(tmp_path):
     forward = "dense = dense.clamp(max=CAP)"
-    job = create_model_job(tmp_path, "", forward, "CAP = read_setting()", setting=1e4, model=EAGER)
+    model = EAGER | {"ignored_constants": ["./setting.json"]}
+    job = create_model_job(tmp_path, "", forward, "CAP = read_setting()", setting=1e4, model=model)
     identity = describe_host(job)[1]
     check_scores_are_equal(tmp_path, job, 1e4)
     change_setting(tmp_path, 1e5)

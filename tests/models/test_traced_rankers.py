@@ -98,6 +98,12 @@ def test_graph_can_be_served(tmp_path, name):
         np.testing.assert_allclose(served.predict(request), model.predict(request), atol=1e-6)
 
 
+def test_serving_export_of_packed_sequences_is_refused_with_the_remedy(tmp_path):
+    train_ranker(tmp_path, "PackedRecurrentNetwork", max_length=6)
+    with pytest.raises(InvalidJobError, match=r"calls pack_padded_sequence.*the padded sequence"):
+        write_serving_export(tmp_path / "model", tmp_path / "serving")
+
+
 @pytest.mark.parametrize("name", ["SqueezedCrossNetwork", "FixedSampleCount"])
 def test_model_needs_to_accept_only_the_micro_batches_of_training(tmp_path, name):
     model, request = train_ranker(tmp_path, name), draw_request(32, 4)

@@ -1,7 +1,7 @@
 """Restores and compares the constants that releases 0.4.0 and 0.4.1 recorded by attribute path."""
 
 import sys
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from types import SimpleNamespace
 
 import numpy as np
@@ -12,6 +12,8 @@ from torch import Tensor, nn
 
 from shardembed.errors import InvalidJobError
 from shardembed.models.array_summaries import describe_array
+from shardembed.models.determinism import create_synthetic_input, hash_array
+from shardembed.models.external_inputs import remove_ignored_names
 from shardembed.models.inspection import (
     Number,
     format_key,
@@ -23,13 +25,20 @@ from shardembed.models.inspection import (
     list_fields,
     list_items,
 )
-from shardembed.models.layout import ModelConstants, describe_constant
+from shardembed.models.layout import (
+    LEGACY_PROBE_COUNT,
+    PROBE_KEY,
+    ModelConstants,
+    describe_constant,
+)
 from shardembed.models.probes import CONSTANT_REMEDY
 from shardembed.models.runner import DenseRunner
+from shardembed.models.synthetic_lengths import call_with_accepted_lengths
 
 # Before the path of a value that the code does not read, or of which it reads only the length.
 UNREAD_PREFIX, LENGTH_PREFIX = "unread ", "length "
 MAX_SEPARATE_NUMBER_COUNT = 1024  # Of one attribute.
+EMPTY_CHECKSUM = xxhash.xxh3_64_hexdigest(b"[]")  # Of an empty container, in `hash_numbers`.
 
 
 def list_path_prefixes(path: str) -> list[str]:
@@ -141,10 +150,10 @@ def restore_constants(runner: DenseRunner, constants: ModelConstants) -> None:
                 setattr(layer, name, torch.tensor(array).to(value) if is_tensor else array)  # type: ignore[call-overload]
 
 
-def collect_variables(constants: ModelConstants) -> dict[str, object]:
-    """Return the module and class variables that the recorded paths begin with."""
+def collect_variables(paths: Collection[str]) -> dict[str, object]:
+    """Return the module and class variables that `paths` begin with."""
     variables = {}
-    for path in constants.get_paths():
+    for path in paths:
         module_name, _, qualified_name = path.partition("[")[0].partition(":")
         names, value = qualified_name.split("."), sys.modules.get(module_name)
         for count, name in enumerate(names if qualified_name and value else (), 1):
@@ -155,29 +164,91 @@ def collect_variables(constants: ModelConstants) -> dict[str, object]:
     return dict[str, object](variables)
 
 
-def find_changed_constant(module: nn.Module, constants: ModelConstants) -> str | None:
-    """Return the path of a constant of the new `module` that differs from `constants`.
+def select_compared_values(values: dict[str, object], ignored_paths: set[str]) -> dict[str, object]:
+    return remove_numbers(remove_unread_values(values, ignored_paths), ignored_paths)
 
-    A new or missing value may be a lazily filled cache, so only the recorded logits can show it.
-    """
+
+def find_changed_constants(module: nn.Module, constants: ModelConstants) -> list[str]:
+    """Return the paths that both the new `module` and `constants` have, with different values."""
     if not constants.get_paths():
-        return None
+        return []
     numbers = {
         path: value
         for path, layer, name, value in iterate_attributes(module)
         if isinstance(value, int | float) and is_setting(layer, name)
     }
-    ignored_paths = set(constants.varying_numbers)
-    values = collect_values(module) | collect_variables(constants)
-    values = remove_numbers(remove_unread_values(values, ignored_paths), ignored_paths)
+    values = collect_values(module) | collect_variables(constants.get_paths())
+    values = select_compared_values(values, set(constants.varying_numbers))
     arrays = collect_arrays(values)
     described = {path: describe_array(arrays[path]) for path in arrays if path in constants.arrays}
-    return constants.find_difference(ModelConstants(numbers, described, (), hash_numbers(values)))
+    current = ModelConstants(numbers, described, (), hash_numbers(values))
+    return list(constants.iterate_differences(current))
 
 
-def check_constants(runner: DenseRunner, constants: ModelConstants) -> None:
+def hash_values(values: dict[str, object]) -> dict[str, str]:
+    """Return the `constant_hashes` of release 0.4.1, for the values that have numbers or arrays."""
+    checksums, hashes = hash_numbers(values), {}
+    for path, value in values.items():
+        arrays = sorted((key, x.shape, hash_array(x)) for key, x in iterate_arrays("", value))
+        if arrays or path in checksums:
+            hashes[path] = xxhash.xxh3_64_hexdigest(repr((checksums.get(path), arrays)).encode())
+    return hashes
+
+
+def compare_commit_constants(
+    runner: DenseRunner, constants: ModelConstants | None, stored_hashes: dict[str, str]
+) -> list[str]:
+    """Return the paths of the changed, missing and new constants of the new `runner`.
+
+    Only commits of 0.4.1 have `stored_hashes`, and only those cover the loss.
+    """
+    constants = constants or ModelConstants({}, {}, ())
+    paths = set(find_changed_constants(runner.module, constants))
+    if stored_hashes:
+        stored_paths, job = stored_hashes.keys() - {PROBE_KEY}, runner.job
+        ignored_paths = set(constants.varying_numbers)
+        variables = collect_variables(stored_paths)
+        if (loss := job.model.loss) and loss not in stored_paths and loss in variables:
+            children = list_children(variables.pop(loss)) or ()
+            variables |= {loss + suffix: child for suffix, child in children}
+        attributes = collect_values(runner.module) if job.model.factory else {}
+        attributes = select_compared_values(attributes, ignored_paths)
+        hashes = hash_values(attributes | select_compared_values(variables, ignored_paths))
+        paths |= stored_paths - hashes.keys() | (hashes.keys() & attributes.keys()) - stored_paths
+        # `constants` allows for the rounding of another CPU, so it decides what it covers.
+        covered_paths = {x for path in constants.get_paths() for x in list_path_prefixes(path)}
+        paths |= {x for x in stored_paths - covered_paths if hashes.get(x) != stored_hashes[x]}
+        arrays = collect_arrays(attributes)
+        paths |= {x for x in arrays.keys() ^ constants.arrays.keys() if ":" not in x.split("[")[0]}
+    return remove_ignored_names(paths, runner.job)
+
+
+def find_missing_numbers(module: nn.Module, constants: ModelConstants) -> list[str]:
+    if len(constants.probe_logits) == LEGACY_PROBE_COUNT:  # Release 0.4.0 recorded other paths.
+        return []
+    values = collect_values(module) | collect_variables(constants.get_paths())
+    paths = hash_numbers(select_compared_values(values, set(constants.varying_numbers)))
+    nested_paths = {path for path, each in constants.nested.items() if each != EMPTY_CHECKSUM}
+    return sorted({*constants.numbers, *nested_paths} - paths.keys())
+
+
+def check_constants(
+    runner: DenseRunner, constants: ModelConstants, create_runner: Callable[[], DenseRunner]
+) -> None:
     """Raise InvalidJobError if a constant of `runner` differs after `restore_constants`."""
-    if path := find_changed_constant(runner.module, constants):
+    paths = find_changed_constants(runner.module, constants)
+    if not paths and find_missing_numbers(runner.module, constants):
+        # The recorded instance was built after passes, and may have copied a value from a cache.
+        used_runner, spec = create_runner(), runner.spec
+
+        def run_passes() -> None:
+            synthetic = create_synthetic_input(spec, spec.get_synthetic_sample_count(), key=0)
+            used_runner.train_micro_batch(*synthetic, 0, 0)
+            used_runner.predict_logits(*synthetic)
+
+        call_with_accepted_lengths(spec, run_passes)
+        paths = find_missing_numbers(create_runner().module, constants)
+    if paths:
         raise InvalidJobError(
-            f"{describe_constant(path)} differs from its value in training. {CONSTANT_REMEDY}."
+            f"{describe_constant(paths[0])} differs from its value in training. {CONSTANT_REMEDY}."
         )

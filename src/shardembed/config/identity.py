@@ -29,6 +29,7 @@ IGNORED_SETTINGS = frozenset(
         "export",
         "model.exact_buffers",  # The model fingerprint covers it.
         "model.execution",
+        "model.ignored_constants",
         "model.raw_outputs",
         "plan",
         "tables",

@@ -131,6 +131,9 @@ class ModelConfig(Section, frozen=True, kw_only=True):
     # "auto" traces the user's code. Set "eager" for code that branches on the values of tensors:
     # each load then needs it. See journal/model-identity.md.
     execution: Literal["auto", "traced", "eager"] = "auto"
+    # What may differ in a model without a graph: `$VARIABLE`, a file, or a constant that a refusal
+    # names. Each may be a glob pattern.
+    ignored_constants: tuple[str, ...] = ()
     # Buffers that no pass changes, to store in their own dtype. Set it for a warm start with values
     # that float32 cannot hold.
     exact_buffers: tuple[str, ...] = ()
@@ -148,6 +151,10 @@ class ModelConfig(Section, frozen=True, kw_only=True):
     @property
     def is_traced(self) -> bool:
         return bool(self.factory or self.loss) and self.execution != "eager"
+
+    @property
+    def is_eager(self) -> bool:
+        return bool(self.factory or self.loss) and self.execution == "eager"
 
     @property
     def is_compiled(self) -> bool:

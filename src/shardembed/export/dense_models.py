@@ -12,7 +12,13 @@ from shardembed.compatibility.model_constants import check_constants, restore_co
 from shardembed.compatibility.raw_labels import find_raw_labels
 from shardembed.config.job import Job
 from shardembed.errors import InvalidJobError
+from shardembed.models.external_inputs import (
+    describe_inputs,
+    find_changed_inputs,
+    format_ignore_remedy,
+)
 from shardembed.models.graphs.execution import GraphModule
+from shardembed.models.input_recording import get_recorded_inputs
 from shardembed.models.layout import DenseLayout
 from shardembed.models.mixing import should_interleave_predictions
 from shardembed.models.module_state import allocate_dense_values
@@ -61,8 +67,10 @@ def build_eager_model(
 
     runner = imports.call_factory(create_runner) if imports else create_runner()
     if constants:
-        check_constants(runner, constants)
+        check_external_inputs(job, layout)
+        check_constants(runner, constants, create_runner)
         check_probe_logits(runner, constants)
+        check_external_inputs(job, layout, reads_stored_inputs=False)  # The passes may read more.
     raw_labels = layout.raw_labels if layout.code else find_raw_labels(runner)
     interleaves_predictions = call_with_accepted_lengths(
         runner.spec, partial(should_interleave_predictions, runner)
@@ -76,6 +84,20 @@ def build_eager_model(
     runner.bind_values(values)
     runner.enter_serving_mode()
     return DenseModel(runner, raw_labels, interleaves_predictions)
+
+
+def check_external_inputs(job: Job, layout: DenseLayout, reads_stored_inputs: bool = True) -> None:
+    if (stored := layout.external_inputs) is None or layout.code is None:
+        return
+    observed = get_recorded_inputs(layout.code.sources, job)
+    if names := find_changed_inputs(
+        stored, observed if reads_stored_inputs else stored | observed, job
+    ):
+        raise InvalidJobError(
+            f"The model reads {describe_inputs(names)}, which training did not see with this "
+            f"content. Restore that. {format_ignore_remedy(names, job)} of a job with "
+            "warm_start.path and training.max_steps = 0, and load its export."
+        )
 
 
 def check_same_tensors(stored: DenseLayout, current: DenseLayout) -> None:

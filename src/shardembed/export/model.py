@@ -238,9 +238,11 @@ class ExportedModel:
 
     def _create_eager_model(self) -> "DenseModel":
         from shardembed.export.dense_models import build_eager_model
+        from shardembed.models.input_recording import record_inputs
 
         imports = self._imports
         with (
+            record_inputs(self.job, imports_again=False),
             imports.activate_modules() if imports else contextlib.nullcontext(),
             isolate_torch_state(),
         ):

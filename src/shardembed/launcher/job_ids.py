@@ -181,7 +181,7 @@ def select_same_model_code(
             if decode_cluster_state(manifest).identity.model_fingerprint != model.fingerprint:
                 check_same_definition(manifest.dense_layout, model.layout)
             check_same_constants(manifest.dense_layout, model.layout, has_same_arithmetic)
-            check_recorded_constants(manifest.dense_layout, pool)
+            check_recorded_constants(manifest, job, pool)
         except InvalidJobError:
             return False
         return True

@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from shardembed.models.graphs.model_graphs import trace_model
+from shardembed.models.input_recording import get_recorded_inputs, record_inputs
 from shardembed.models.layout import DenseLayout, ModelCode, TracedGraphs
 from shardembed.models.mixing import should_interleave_predictions
 from shardembed.models.probes import record_probe_logits
@@ -15,7 +16,8 @@ from shardembed.models.user_code import register_sources
 def build_stored_layout(runner: DenseRunner) -> DenseLayout:
     """Return the layout of `describe_code`, for a model that no check has run."""
     graphs = trace_model(runner).graphs if runner.job.model.is_traced else None
-    return call_with_accepted_inputs(runner.job, runner.spec, lambda: describe_code(runner, graphs))
+    with record_inputs(job := runner.job):
+        return call_with_accepted_inputs(job, runner.spec, lambda: describe_code(runner, graphs))
 
 
 def describe_code(runner: DenseRunner, graphs: TracedGraphs | None) -> DenseLayout:
@@ -36,4 +38,8 @@ def describe_code(runner: DenseRunner, graphs: TracedGraphs | None) -> DenseLayo
     if graphs:
         graphs = replace(graphs, interleaves_predictions=should_interleave_predictions(runner))
     code = ModelCode(fingerprints, runner.job.model.raw_outputs or (), constants)
-    return replace(runner.layout, code=code, late_ties=runner.state.late_ties, graphs=graphs)
+    inputs = get_recorded_inputs(sources, runner.job) if runner.job.model.is_eager else None
+    late_ties = runner.state.late_ties
+    return replace(
+        runner.layout, code=code, late_ties=late_ties, graphs=graphs, external_inputs=inputs
+    )

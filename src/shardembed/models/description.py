@@ -11,6 +11,7 @@ from shardembed.models.evaluation.metric_functions import (
 )
 from shardembed.models.evaluation_mode import create_graph_runner, create_serving_copy
 from shardembed.models.graphs.model_graphs import TracedModel, trace_model
+from shardembed.models.input_recording import record_inputs
 from shardembed.models.layout import GRAPH_KEY, PROBE_KEY, TENSOR_KEY, DenseLayout, ModelDescription
 from shardembed.models.mixing import detect_sample_mixing, should_interleave_predictions
 from shardembed.models.runner import DenseRunner
@@ -26,9 +27,10 @@ def describe_model(runner: DenseRunner) -> ModelDescription:
     except InvalidJobError as error:  # The checks may find a defect, which eager execution has too.
         refusal = error
     try:
-        description = call_with_accepted_inputs(
-            job, runner.spec, lambda: run_checks(runner, traced)
-        )
+        with record_inputs(job):
+            description = call_with_accepted_inputs(
+                job, runner.spec, lambda: run_checks(runner, traced)
+            )
         if refusal:
             raise refusal
         apply_description(runner, description)

@@ -1,6 +1,7 @@
 """The position of each tensor of the dense model in the dense table. Does not import torch."""
 
 import math
+from collections.abc import Iterator
 from typing import Literal
 
 import msgspec
@@ -111,19 +112,21 @@ class ModelConstants(Struct, frozen=True, omit_defaults=True):
         return {*self.numbers, *self.arrays, *self.nested}
 
     def find_difference(self, other: "ModelConstants") -> str | None:
-        """Return a path or PROBE_KEY that differs beyond rounding, among those that both have."""
+        return next(self.iterate_differences(other), None)
+
+    def iterate_differences(self, other: "ModelConstants") -> Iterator[str]:
+        """Yield each path or PROBE_KEY that differs beyond rounding, among those that both have."""
         for own, others in ((self.numbers, other.numbers), (self.nested, other.nested)):
             for path, value in own.items():
                 if others.get(path, value) != value:
-                    return path
+                    yield path
         for path, array in self.arrays.items():
             if not array.is_equivalent(other.arrays.get(path, array)):
-                return path
+                yield path
         for contents in zip(self.probe_logits, other.probe_logits, strict=False):
             logits = (np.frombuffer(content, np.float32) for content in contents)
             if all(contents) and not has_same_logits(*logits):
-                return PROBE_KEY
-        return None
+                yield PROBE_KEY
 
 
 class ModelCode(Struct, frozen=True):
@@ -167,6 +170,8 @@ class DenseLayout(Struct, frozen=True, omit_defaults=True):
     late_ties: tuple[tuple[str, str], ...] = ()
     # None without `code`, with `model.execution = "eager"`, and before release 0.5.0.
     graphs: TracedGraphs | None = None
+    # With `model.execution = "eager"`, the hash of each file and `$VARIABLE` that the code reads.
+    external_inputs: dict[str, str] | None = None
 
     @property
     def code_hash(self) -> str:
@@ -177,6 +182,8 @@ class DenseLayout(Struct, frozen=True, omit_defaults=True):
         results: object = self.code.constants and self.code.constants.probe_logits
         if self.graphs:
             results = (self.graphs.scoring_hash, self.graphs.training_hash)
+        elif self.external_inputs:
+            results = (results, self.external_inputs)
         parts = (self.tensors, self.buffer_row_start, sources, results)
         return xxhash.xxh3_128_hexdigest(msgspec.json.encode(parts))
 

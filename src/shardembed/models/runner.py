@@ -24,6 +24,7 @@ from shardembed.models.compiled import (
 )
 from shardembed.models.embedding_batch import EmbeddingBatch
 from shardembed.models.factory import build_module
+from shardembed.models.input_recording import record_inputs
 from shardembed.models.linear_operands import Operands
 from shardembed.models.loss import (
     LossFunction,
@@ -72,11 +73,12 @@ class DenseRunner:
         self.job = job
         self.spec = ModelSpec(job)
         self.features = build_feature_arrays(job)
-        self.module = build_module(job, self.spec) if module is None else module
-        self._compiled = CompiledModel(job) if job.model.is_compiled else None
         self.loss_function = None
-        if job.model.loss is not None:
-            self.loss_function = import_function("model.loss", job.model.loss, job.base_directory)
+        with record_inputs(job):
+            self.module = build_module(job, self.spec) if module is None else module
+            if loss := job.model.loss:
+                self.loss_function = import_function("model.loss", loss, job.base_directory)
+        self._compiled = CompiledModel(job) if job.model.is_compiled else None
         # Those of `export.gate_metrics`, once an evaluation has imported them.
         self.metric_functions: list[LossFunction] | None = None
         self.uses_autograd = self._compiled is None or self.loss_function is not None

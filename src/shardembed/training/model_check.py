@@ -5,7 +5,7 @@ CPU tensors, and PyTorch refuses backward passes in all processes that are forke
 See journal/worker-start.md.
 """
 
-from shardembed.compatibility.model_constants import find_changed_constant
+from shardembed.compatibility.model_constants import compare_commit_constants
 from shardembed.config.job import Job
 from shardembed.models.description import apply_description, describe_model
 from shardembed.models.determinism import create_synthetic_input
@@ -29,6 +29,8 @@ def describe_model_before_fork(runner: DenseRunner) -> ModelDescription:
     return description
 
 
-def compare_constants_in_fork(job: Job, constants: ModelConstants) -> str | None:
+def compare_constants_in_fork(
+    job: Job, constants: ModelConstants | None, hashes: dict[str, str]
+) -> list[str]:
     """`constants` describe a new instance, whose construction must not affect later workers."""
-    return call_in_fork(lambda: find_changed_constant(DenseRunner(job).module, constants))
+    return call_in_fork(lambda: compare_commit_constants(DenseRunner(job), constants, hashes))

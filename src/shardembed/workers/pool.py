@@ -79,18 +79,20 @@ class WorkerPool:
         self.describe_model()
         return self._initial_values
 
-    def find_changed_constant(self, constants: ModelConstants) -> str | None:
-        """Return the path of a constant of the model that differs from `constants`."""
+    def find_changed_constants(
+        self, constants: ModelConstants | None, hashes: dict[str, str]
+    ) -> list[str]:
+        """Return the paths of the model's constants that differ from a commit's before 0.5.0."""
         with self._lock:
             try:
                 self.describe_model()
                 with contextlib.suppress(OSError):  # `_receive_reply` reports an exited template.
-                    self._connection.send(CompareConstantsRequest(constants))
-                path: str | None = self._receive_reply()
+                    self._connection.send(CompareConstantsRequest(constants, hashes))
+                paths: list[str] = self._receive_reply()
             except WorkerError:
                 self.fence_workers()  # The caller's next attempt needs a new template.
                 raise
-            return path
+            return paths
 
     def get_worker_pids(self) -> list[int]:
         return list(self.worker_descriptors)

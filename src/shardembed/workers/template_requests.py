@@ -19,9 +19,10 @@ class ReapRequest(NamedTuple):
 
 
 class CompareConstantsRequest(NamedTuple):
-    """The reply is the result of `find_changed_constant` for a new instance of the model."""
+    """The reply is the result of `compare_commit_constants` for a new instance of the model."""
 
-    constants: ModelConstants
+    constants: ModelConstants | None
+    hashes: dict[str, str]
 
 
 def describe_exit_status(status: int | None) -> str:

@@ -57,6 +57,10 @@ def build_identity(
     run_settings = {
         "data.max_invalid_rows": format_value(job.data.max_invalid_rows),
         "model.execution": format_value(job.model.execution),
+        "model.ignored_constants": format_value(job.model.ignored_constants),
+        "what the model reads, besides model.ignored_constants,": format_value(
+            model.layout.external_inputs
+        ),
         "model.raw_outputs": format_value(job.model.raw_outputs),
         "training.epochs": format_value(job.training.epochs),
         "training.max_steps": format_value(job.training.max_steps),

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from shardembed.checkpoint.format.records import Manifest
-from shardembed.cluster.common.cluster_state import ClusterState
+from shardembed.cluster.common.cluster_state import ClusterState, decode_cluster_state
 from shardembed.cluster.common.host import PreparedJob
 from shardembed.cluster.common.identity import (
     JobIdentity,
@@ -18,6 +18,11 @@ from shardembed.errors import InvalidJobError
 from shardembed.export.baseline import Baseline
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import InvalidExportError
+from shardembed.models.external_inputs import (
+    describe_inputs,
+    find_changed_inputs,
+    format_ignore_remedy,
+)
 from shardembed.models.layout import GRAPH_KEY, DenseLayout
 from shardembed.workers.pool import WorkerPool
 
@@ -106,11 +111,24 @@ def check_same_constants(
         raise build_constant_error(path)
 
 
-def check_recorded_constants(stored: DenseLayout, pool: WorkerPool) -> None:
-    """Compare the constants that a commit of 0.4.0 or 0.4.1 has instead of a graph."""
-    constants = stored.code.constants if stored.code else None
-    if constants and constants.get_paths() and (path := pool.find_changed_constant(constants)):
-        raise build_constant_error(path)
+def check_recorded_constants(manifest: Manifest, job: Job, pool: WorkerPool) -> None:
+    """Compare what identifies the model if the commit or `job` has no graph."""
+    stored, current = manifest.dense_layout, pool.describe_model().layout
+    if stored.code is None:
+        return
+    if stored.graphs or stored.external_inputs is not None:
+        inputs = (stored.external_inputs or {}, current.external_inputs or {})
+        if names := find_changed_inputs(*inputs, job):
+            raise InvalidJobError(
+                f"The model reads {describe_inputs(names)}, which the last commit does not record "
+                "with this content. Restore that, or use a new state directory. "
+                f"{format_ignore_remedy(names, job)}."
+            )
+        return
+    hashes = decode_cluster_state(manifest).identity.constant_hashes
+    if paths := pool.find_changed_constants(stored.code.constants, hashes):
+        error = build_constant_error(paths[0])
+        raise InvalidJobError(f"{error} {format_ignore_remedy(paths, job)}.")
 
 
 def migrate_baseline(baseline: Baseline, stored_job: Job, eval_listing: Listing) -> Baseline:
@@ -136,7 +154,7 @@ def check_commit(
     if enables_portable:
         check_same_definition(manifest.dense_layout, prepared.dense_layout)
     check_same_constants(manifest.dense_layout, prepared.dense_layout, not enables_portable)
-    check_recorded_constants(manifest.dense_layout, prepared.workers.pool)
+    check_recorded_constants(manifest, job, prepared.workers.pool)
     check_same_warm_start(manifest.job, cluster_state.warm_start_id, job)
     check_step_count(manifest, job, prepared.step_count)
     if baseline := cluster_state.baseline:

@@ -1,11 +1,15 @@
 """The dense model as a `torch.export` program whose inputs are plain tensors."""
 
+import contextlib
 import io
+from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor, nn
+from torch.overrides import TorchFunctionMode
 
+from shardembed.errors import InvalidJobError, ModelAllocationError
 from shardembed.export.serving.program_check import ProgramChecker
 from shardembed.models.attention import disable_attention_fast_path
 from shardembed.models.loss import extract_logits
@@ -18,6 +22,10 @@ EXAMPLE_SEQUENCE_LENGTH = 3
 # Each call of the program has a fixed cost. See journal/serving-export.md.
 MAX_INPUT_VALUE_COUNT = 2**20
 MIN_BATCH_SIZE, MAX_BATCH_SIZE = 64, 512
+EXPORT_REMEDY = (
+    "A job with warm_start.path and training.max_steps = 0 gives the weights new code. "
+    "`predict` and `load_model` score the model as it is."
+)
 
 
 class DenseProgram(NamedTuple):
@@ -64,6 +72,34 @@ class TensorModel(nn.Module):
         return extract_logits(outputs, self.spec.label_names, dense.shape[0])
 
 
+class PackedSequenceRefusal(TorchFunctionMode):
+    """`torch.export` would fail later, inside the recurrent layer, without naming the cause."""
+
+    def __torch_function__(
+        self, func: Any, types: Any, args: Any = (), kwargs: dict[str, Any] | None = None
+    ) -> Any:
+        if func is torch._pack_padded_sequence:
+            raise InvalidJobError(
+                "The model calls pack_padded_sequence, which torch.export cannot trace. Run the "
+                "recurrent layer on the padded sequence and select each sample's last state by "
+                f"its length. {EXPORT_REMEDY}"
+            )
+        return func(*args, **kwargs or {})
+
+
+@contextlib.contextmanager
+def report_export_errors() -> Iterator[None]:
+    try:
+        with report_model_errors("torch.export of the model"):
+            yield
+    except InvalidJobError as error:
+        if error.__cause__ is None or isinstance(error, ModelAllocationError):
+            raise
+        raise InvalidJobError(
+            f"{error}\nA serving export needs code that torch.export can trace. {EXPORT_REMEDY}"
+        ) from error.__cause__
+
+
 def choose_batch_size(runner: DenseRunner) -> int:
     """A factory's model receives the micro-batches of training, since it may depend on them."""
     if runner.job.model.factory:
@@ -94,12 +130,13 @@ def export_program(runner: DenseRunner, probe_module: nn.Module) -> DenseProgram
     static = torch.export.Dim.STATIC
     sequence_shapes = tuple({0: auto, 1: static if each.max_length else auto} for each in features)
     with (
-        report_model_errors("torch.export of the model"),
+        report_export_errors(),
         torch.no_grad(),
         disable_attention_fast_path(),
     ):
         model, probe = TensorModel(runner.module, spec), TensorModel(probe_module, spec)
-        model.changing_buffer_names = probe.find_changing_buffers(*inputs, *sequence_inputs)
+        with PackedSequenceRefusal():
+            model.changing_buffer_names = probe.find_changing_buffers(*inputs, *sequence_inputs)
         runner.state.restore_shared_layers()
         program = torch.export.export(
             model,
