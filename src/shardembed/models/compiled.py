@@ -18,6 +18,7 @@ from shardembed.models.kernels.passes import backpropagate_logits, compute_logit
 from shardembed.models.kernels.weight_gradients import add_weight_gradients
 from shardembed.models.layout import count_rows
 from shardembed.models.network import Network
+from shardembed.models.products.gradients import ProductGradient
 from shardembed.models.vectors import PooledVectors, ReusableBuffer
 from shardembed.numerics.dense_sums import Accumulator, DenseSums, add_dense_values
 
@@ -44,18 +45,18 @@ class WeightGradient(NamedTuple):
         return sums.terms.ravel()[: self.value_count].astype(np.float32)
 
 
-DenseGradient = Floats | WeightGradient
+DenseGradient = Floats | WeightGradient | ProductGradient
 
 
 def add_dense_gradient(gradient: DenseGradient, sums: Accumulator, index: int) -> bool:
     """Do as `add_dense_values`."""
     if isinstance(gradient, WeightGradient):
         return gradient.add_product(sums, index)
-    return add_dense_values(gradient, sums, index)
+    return add_dense_values(compute_gradient_values(gradient), sums, index)
 
 
 def compute_gradient_values(gradient: DenseGradient) -> Floats:
-    return gradient.compute_values() if isinstance(gradient, WeightGradient) else gradient
+    return gradient if isinstance(gradient, np.ndarray) else gradient.compute_values()
 
 
 class CompiledModel:

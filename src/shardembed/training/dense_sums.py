@@ -11,7 +11,7 @@ from shardembed.config.tables import DENSE_ROW_WIDTH
 from shardembed.jit import simd
 from shardembed.jit.atomics import LOCK_BYTES, acquire_lock, release_lock
 from shardembed.jit.compilation import inline_kernel, kernel, load_kernel
-from shardembed.models.compiled import DenseGradient, WeightGradient
+from shardembed.models.compiled import DenseGradient, WeightGradient, compute_gradient_values
 from shardembed.models.kernels.network import MicroBatch, count_tiles, get_layer
 from shardembed.models.kernels.weight_gradients import add_weight_gradients, count_panel_rows
 from shardembed.numerics.dense_sums import Accumulator, DenseSums, add_dense_values
@@ -77,7 +77,7 @@ def add_shared_gradient(
     """Do as `add_dense_gradient`."""
     if isinstance(gradient, WeightGradient):
         return add_shared_product(gradient.batch, gradient.layer_index, sums, index, locks)
-    return add_shared_values(gradient, sums, index, locks)
+    return add_shared_values(compute_gradient_values(gradient), sums, index, locks)
 
 
 def load_shared_sum_kernels(job: Job) -> None:

@@ -1,0 +1,1 @@
+"""Matrix products of any shape, whose bits depend only on their values."""
