@@ -48,3 +48,25 @@ allocated blocks of each memfd.
 With table-wise sharding, one rank has the 100 IDs per sample of `multihot`'s longest bag. `--split-bag-length 50`
 shards such a table by rows over the ranks of one host, which TorchRec offers only for CUDA but runs on Gloo.
 The losses at step 25 were 0.6209 without it and 0.6206 with it. [throughput.md](throughput.md) has the rates.
+
+## PyTorch models
+
+Until release 0.4.1 the baseline was not tuned for dense models on AMD processors. MKL selects its kernels by
+vendor, and one large product ran at 82 GFLOP/s. A preloaded `mkl_serv_intel_cpu_true` that returns 1 raises that
+to 182, so every rank now gets it. Core microseconds per sample on 2 hosts of 4 workers of a busy EPYC (family 26),
+in single runs, with a prototype of these options:
+
+| | `dcn` | `attention` | `din_mmoe` | `hstu` |
+|---|---|---|---|---|
+| Without the preload | 2,915 | 1,052 | 768 | 1,411 |
+| With it | 1,768 | 791 | 577 | 1,008 |
+| And `--compile` | 1,821 | 843 | 576 | 1,005 |
+| And `--autocast` | 1,287; 1,636 | 880 | 454 | 838 |
+
+`torch.compile` is within the noise, so both configurations run and the faster counts. DDP accepts its own bfloat16
+hook only with NCCL, so `--bf16-all-reduce` has a hook of three lines. The baseline passes the pooled features in the
+order of its sharding, which saves it a permutation. `din_mmoe` and `hstu` then take another feature as the
+candidate, at the same cost, so their losses are not comparable with ours.
+
+A relative `--work-directory` made the rendezvous URL `file://work/...`, whose first component is a host name. The
+ranks then waited forever for a file in a missing directory.
