@@ -92,10 +92,26 @@ The prototype's share of sent sums that were expansions, on 4 hosts:
 | A dense feature of up to 2e8 | 0.7% | 0 |
 | `dcn_v2` with outliers of 100,000 | 0 | 52% |
 
-The planner reserves two terms for every dense sum, 45 bytes per parameter with copies and messages, and for one in
-32 row sums. That covers the range of 10^12 above, and not that of 10^30. Reserving the proven maximum of 7 terms
-would take about 200 bytes per parameter from every job. An error at the planned amount would end a job under some
-plans only, although its host may have the memory. So a step allocates more, up to `compute_max_term_count`.
+At first the planner reserved two terms for every dense sum, 45 bytes per parameter with copies and messages, and for one in
+32 row sums. That covers the range of 10^12 above, but 10^30 took 99 bytes. A step allocated them unchecked, so a full
+host would have met the OOM killer, which names no cause.
+
+| Option | Outcome |
+|---|---|
+| Reserve the proven maximum of 7 terms everywhere | About 200 bytes per parameter from every job, and 8 bytes per value of every lookup |
+| An error at the planned amount | Ends jobs whose hosts have the memory |
+| A limit on the terms of a frame | Needs a value that all hosts agree on, and refuses one extreme sum in a small frame |
+| Compare the resident size of the arena at each growth | Ignores the snapshot buffer until a commit needs it |
+| **Reserve the accumulator's maximum, and limit the heap** | Chosen |
+
+The accumulator's later terms are touched inside a kernel that cannot fail, so their maximum is planned: 1 byte and 8 per
+later term, at most 49. Copies, sent frames and received frames all come from the workers' heap. Its limit,
+`compute_max_heap_bytes`, also bounds the buffers of unexpectedly long bags. It does not subtract the estimated buffers
+outside the heap, such as the readers', so that no error of an estimate ends a job that fits. The OOM killer can therefore
+still come first on a host that is within those few hundred MiB of its cgroup's limit.
+
+An `mlp` of 1.1 million parameters on 2 hosts needs a heap of 12 to 16 MiB, and of 34 to 44 MiB with weights down to 1e-30.
+`tests/cluster/test_exact_sums.py` gives it 24.
 
 ## Accuracy
 

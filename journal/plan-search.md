@@ -128,3 +128,10 @@ Each swap compared all shards of one host with all shards of its partners, so `s
 600 tables on 4 hosts within 1% of balance. The whole command, with its alternatives, takes 8 s and
 0.5 GB for 2,500 tables, 21 s and 1.0 GB for 10,000, and 54 s and 2.3 GB for 40,000. The last figure was
 208 s while the threads of NumPy's BLAS spun between small products.
+
+## Disk space as a limit of the placement
+
+Placement ignored the disks, and a plan that exceeded one was only discarded. Measured core speeds shift the shards, so
+a job with 2% of slack was refused in 4 of 8 starts: one host needed 21.1 instead of 18.7 MiB. Disk use depends on the
+commit interval, and so on the finished plan. A discarded plan therefore gives each host's capacity in committed bytes,
+and up to three more placements respect it. A candidate that fits at once is unchanged.

@@ -1,3 +1,4 @@
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -11,6 +12,7 @@ from shardembed.planner.snapshot_buffer import create_fitting_plan
 from tests.support.planning import (
     DENSE_ROW_COUNT,
     GIB,
+    SMALL_TABLES,
     build_cluster,
     build_job,
     create_checked_plan,
@@ -110,6 +112,20 @@ def test_only_rows_that_differ_from_their_seeded_values_need_disk_space():
     create_checked_plan(warm_job, draw_statistics(TABLES), larger_cluster)
     remote_job = replace(warm_job, commit=CommitConfig(url="s3://bucket"))
     create_checked_plan(remote_job, draw_statistics(TABLES), cluster)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_measured_speeds_do_not_decide_whether_a_job_fits_onto_the_disks(seed):
+    job = replace(build_job(SMALL_TABLES), warm_start=WarmStartConfig(path="model"))
+    statistics, cluster = draw_statistics(SMALL_TABLES), build_cluster(3, gigabits=100)
+    hosts = create_checked_plan(job, statistics, cluster).estimate.hosts
+    disk_bytes = int(1.02 * np.mean([host.disk_bytes for host in hosts]))
+    measured_hosts = tuple(
+        replace(cluster.hosts[0], disk_bytes=disk_bytes, speed_factor=speed_factor)
+        for speed_factor in np.random.default_rng(seed).uniform(0.3, 1, 3).tolist()
+    )
+    result = create_checked_plan(job, statistics, replace(cluster, hosts=measured_hosts))
+    assert max(host.disk_bytes for host in result.estimate.hosts) <= disk_bytes
 
 
 def test_a_table_that_exceeds_the_shard_row_limit_cannot_be_table_wise():

@@ -4,8 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from shardembed.config.job import ModelConfig
-from shardembed.planner.cost.memory import compute_process_bytes
+from shardembed.config.tables import build_table_layouts
+from shardembed.planner.cost.memory import compute_max_heap_bytes, compute_process_bytes
 from tests.support.planning import (
+    DENSE_ROW_COUNT,
     SMALL_TABLES,
     build_access_profile,
     build_cluster,
@@ -37,6 +39,16 @@ def test_each_evaluated_label_takes_memory_for_its_histograms():
     many = replace(job, data=replace(job.data, label=labels, eval="unused"))
     # Two accumulators have at least three limbs of 2 MiB per label.
     assert get_process_bytes(many) - get_process_bytes(job) >= 100 * 12 * 2**20
+
+
+def test_heap_may_take_the_planned_buffers_and_the_unplanned_memory_but_not_the_shards():
+    job, cluster = build_job(SMALL_TABLES), build_cluster(3)
+    plan, estimate = create_checked_plan(job, draw_statistics(SMALL_TABLES), cluster)
+    layouts = build_table_layouts(job, DENSE_ROW_COUNT)
+    for index, (host, planned) in enumerate(zip(cluster.hosts, estimate.hosts, strict=True)):
+        heap_bytes = compute_max_heap_bytes(job, layouts, plan, index, host)
+        assert heap_bytes >= planned.buffer_bytes + host.memory_bytes - planned.memory_bytes
+        assert heap_bytes <= host.memory_bytes - planned.shard_bytes - planned.snapshot_bytes
 
 
 def test_frames_of_trained_replicas_are_planned():

@@ -159,6 +159,10 @@ def run_action(action, released_path, context):
         from shardembed.cluster.coordinator import generation_state
 
         generation_state.MAX_TRANSFER_BYTES_PER_SECOND = 1
+    elif action.startswith("limit_heap_"):
+        from shardembed.cluster.agent import command_handler
+
+        command_handler.compute_max_heap_bytes = lambda *_: int(action.removeprefix("limit_heap_"))
     elif action == "await_restarts":
         from shardembed.cluster.coordinator.rules import returning
 

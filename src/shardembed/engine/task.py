@@ -12,7 +12,7 @@ from shardembed.engine.kernels.frames import MAX_PAYLOAD_BYTES
 from shardembed.engine.kernels.state import ENGINE, INSTANCE, SLOT, SLOT_COUNT, WORKER
 from shardembed.errors import PeerError, ShardembedError
 from shardembed.system.addresses import Address
-from shardembed.system.arena import Arena, GrowingBuffer, Scope
+from shardembed.system.arena import Arena, Scope
 from shardembed.workers.serialization import deserialize_value, serialize_value
 
 CACHED_RESULT_COUNT = 64
@@ -53,10 +53,7 @@ class HeapScope(Scope):
     def create_array(self, dtype: DTypeLike, *shape: int) -> NDArray[Any]:
         byte_count = int(math.prod(shape)) * np.dtype(dtype).itemsize
         if not (address := heap.allocate_block(self._engine, byte_count, self._block_list)):
-            raise MemoryError(
-                f"the steps need more than {GrowingBuffer.VIRTUAL_BYTES} bytes of buffers on this "
-                "host; lower training.batch_size or add hosts"
-            )
+            raise MemoryError("the heap of the workers is full")
         return self.arena.get_array(self.arena.convert_address(Address(address)), dtype, *shape)
 
     def free(self) -> None:

@@ -8,7 +8,7 @@ import numpy as np
 from shardembed.errors import InvalidJobError
 from shardembed.planner.cluster import MAX_HOST_COUNT, format_byte_count
 from shardembed.planner.cost import memory
-from shardembed.planner.cost.access_profile import AccessProfile, get_plan_setting
+from shardembed.planner.cost.access_profile import AccessProfile, FloatArray, get_plan_setting
 from shardembed.planner.cost.estimate import Estimate
 from shardembed.planner.cost.loads import ShardLoads
 from shardembed.planner.options import UNASSIGNED, OptionCosts
@@ -17,6 +17,8 @@ from shardembed.storage.commit_sizes import get_snapshot_budget
 
 # Shards cannot fill a host completely, and splitting a table adds bookkeeping.
 SUGGESTED_FILL_FRACTION = 0.9
+# A new placement also changes the commit interval and the owners of the dense rows.
+DISK_FILL_FRACTION = 0.998
 
 Resource = Literal["memory", "disk"]
 
@@ -129,11 +131,28 @@ def create_placement_error(costs: OptionCosts, placement: Placement) -> Infeasib
     )
 
 
+def list_disk_bytes(profile: AccessProfile, estimate: Estimate) -> tuple[FloatArray, FloatArray]:
+    """Return the disk space that each host has, and that it requires."""
+    hosts = profile.cluster.hosts
+    limits = np.array([np.inf if host.disk_bytes is None else host.disk_bytes for host in hosts])
+    return limits, np.array([host.disk_bytes for host in estimate.hosts])
+
+
+def compute_disk_capacities(
+    profile: AccessProfile, placement: Placement, estimate: Estimate
+) -> FloatArray:
+    """Return the `Placement.committed_bytes` that fill each disk, given the plan of `placement`."""
+    limits, required = list_disk_bytes(profile, estimate)
+    committed = np.bincount(placement.hosts, placement.committed_bytes, profile.host_count)
+    dense = profile.layouts[-1]
+    total_bytes = committed.sum() + dense.row_count * dense.get_row_bytes(dense.width)
+    # The redundancy on a disk does not depend on its host's shards.
+    file_factor = required.sum() / (1 + memory.get_redundancy_factor(profile)) / total_bytes
+    return committed + (DISK_FILL_FRACTION * limits - required) / file_factor
+
+
 def find_disk_error(profile: AccessProfile, estimate: Estimate) -> InfeasiblePlanError | None:
-    limits = np.array(
-        [np.inf if host.disk_bytes is None else host.disk_bytes for host in profile.cluster.hosts]
-    )
-    required = np.array([host.disk_bytes for host in estimate.hosts])
+    limits, required = list_disk_bytes(profile, estimate)
     shortfall = float((required - limits).clip(0).sum())
     if shortfall == 0:
         return None

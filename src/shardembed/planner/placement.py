@@ -58,6 +58,7 @@ class Placement:
     """The shards of `tables` on their hosts. A shard that is on no host has the host UNASSIGNED.
 
     With `is_recovery`, the hosts receive the unassigned shards over their links.
+    `disk_capacities` limits the `committed_bytes` of each host's shards.
     """
 
     def __init__(
@@ -67,6 +68,7 @@ class Placement:
         link_weight: float | None = None,
         relocation_pool_row_count: int = 0,
         is_recovery: bool = False,
+        disk_capacities: FloatArray | float = np.inf,
     ) -> None:
         shapes = build_shard_shapes(profile, tables, relocation_pool_row_count)
         is_packed = profile.job.plan.packing is not False
@@ -90,10 +92,12 @@ class Placement:
         self.is_divisible &= profile.table_settings["sharding"][self.table_indices, 0] == "auto"
         self.grid_width = HostGrid(profile.host_count).width
         self.shard_bytes = loads.stored_bytes + memory.compute_owner_buffer_bytes(profile, loads)
-        self.free_bytes = memory.compute_shard_capacities(
-            profile, loads, memory.compute_copy_bytes(profile, tables, relocation_pool_row_count)
-        )
+        copy_bytes = memory.compute_copy_bytes(profile.layouts, tables, relocation_pool_row_count)
+        self.free_bytes = memory.compute_shard_capacities(profile, loads, copy_bytes)
         self.max_capacity = max(self.free_bytes.max(), 1)
+        committed_fractions = memory.compute_committed_fractions(profile)[self.table_indices]
+        self.committed_bytes = loads.value_bytes * committed_fractions
+        self.free_disk_bytes = np.full(profile.host_count, disk_capacities)
 
         trained_rows = shapes.row_counts * profile.trained_fractions[self.table_indices]
         sizes = np.stack(
@@ -157,8 +161,13 @@ class Placement:
                     row = self.totals[host - host % self.grid_width :][: self.grid_width, RELAYED]
                     row += sign * size / len(row)
                 self.free_bytes[host] -= sign * self.shard_bytes[shard]
+                self.free_disk_bytes[host] -= sign * self.committed_bytes[shard]
                 self.table_shard_counts[self.table_indices[shard], host] += sign
         self.hosts[shard] = destination
+
+    def select_fitting_hosts(self, shard: int) -> BoolArray:
+        has_memory = self.free_bytes >= self.shard_bytes[shard]
+        return has_memory & (self.free_disk_bytes >= self.committed_bytes[shard])
 
     def compute_host_costs(self, shard: int) -> FloatArray:
         size = self.sizes[shard]
@@ -178,7 +187,7 @@ class Placement:
             costs = self.compute_host_costs(shards[0])
             row_costs = np.add.reduceat(costs % COLOCATION_PENALTY, row_starts)
             row_costs /= np.diff(row_starts, append=len(costs))
-            fits = self.free_bytes >= self.shard_bytes[shards].max()
+            fits = self.select_fitting_hosts(shards[self.shard_bytes[shards].argmax()])
             hosts = find_host_run(costs, fits, row_costs, width, len(shards))
             for shard, host in zip(shards.tolist(), hosts or (), strict=False):
                 self.move_shard(shard, host)
@@ -192,7 +201,7 @@ class Placement:
         self.assign_shard_groups()
         for shard in order[self.hosts[order] == UNASSIGNED].tolist():
             costs = -self.free_bytes if by_memory else self.compute_host_costs(shard)
-            fits = self.free_bytes >= self.shard_bytes[shard]
+            fits = self.select_fitting_hosts(shard)
             host = int(np.where(fits, costs, np.inf).argmin())
             if fits[host]:
                 self.move_shard(shard, host)
@@ -250,7 +259,6 @@ class Placement:
         hosts = np.concatenate([self.hosts[incoming], partners])
         empty_sizes = np.zeros((len(partners), self.sizes.shape[1]))
         incoming_sizes = np.concatenate([self.sizes[incoming], empty_sizes])
-        incoming_bytes = np.concatenate([self.shard_bytes[incoming], empty_sizes[:, 0]])
         outgoing_sizes, outgoing_bytes = self.sizes[outgoing], self.shard_bytes[outgoing, None]
 
         # Sending d = outgoing - incoming to a host adds slope * d + curvature * d**2.
@@ -262,8 +270,13 @@ class Placement:
             + outgoing_sizes**2 @ curvatures.T
             + ((curvatures * incoming_sizes - slopes) * incoming_sizes).sum(axis=1)
         )
-        net_bytes = outgoing_bytes - incoming_bytes
-        is_allowed = (net_bytes <= self.free_bytes[hosts]) & (-net_bytes <= self.free_bytes[source])
+        is_allowed = np.ones(changes.shape, bool)
+        for sizes, free_bytes in (
+            (self.shard_bytes, self.free_bytes),
+            (self.committed_bytes, self.free_disk_bytes),
+        ):
+            net_bytes = sizes[outgoing, None] - np.concatenate([sizes[incoming], empty_sizes[:, 0]])
+            is_allowed &= (net_bytes <= free_bytes[hosts]) & (-net_bytes <= free_bytes[source])
         is_other_row = hosts // self.grid_width != source // self.grid_width
         is_allowed &= ~(self.is_grouped[outgoing, None] & is_other_row)
         is_allowed[:, : len(incoming)] &= ~(
@@ -358,9 +371,10 @@ def place_shards(
     link_weight: float | None = None,
     relocation_pool_row_count: int = 0,
     is_recovery: bool = False,
+    disk_capacities: FloatArray | float = np.inf,
 ) -> Placement:
     """Assign the unassigned shards, and halve those that fit nowhere. Some may stay unassigned."""
-    arguments = (link_weight, relocation_pool_row_count, is_recovery)
+    arguments = (link_weight, relocation_pool_row_count, is_recovery, disk_capacities)
     for by_memory in (False, True):
         placement = Placement(profile, tables, *arguments)
         while True:

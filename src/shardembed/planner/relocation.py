@@ -113,6 +113,6 @@ def choose_pool_row_count(
     if (required_count := count_required_slots(profile, tables)) == 0:
         return 0
     affordable_count = (
-        MAX_POOL_MEMORY_FRACTION * free_bytes / memory.get_pool_bytes(profile, tables)
+        MAX_POOL_MEMORY_FRACTION * free_bytes / memory.get_pool_bytes(profile.layouts, tables)
     )
     return max(0, int(min(required_count, affordable_count, MAX_POOL_ROW_COUNT)))

@@ -15,6 +15,7 @@ from shardembed.planner.exchange_settings import PlanResult, choose_exchange_set
 from shardembed.planner.feasibility import (
     InfeasiblePlanError,
     check_total_memory,
+    compute_disk_capacities,
     create_placement_error,
     find_disk_error,
 )
@@ -55,6 +56,7 @@ CANDIDATE_SWAP_COUNT = 20
 # only the best candidate gets swaps in proportion to the hosts, which take most of the time.
 MAX_REFINED_HOST_COUNT = 128
 MIN_LEFTOVER_FRACTIONS = (0.0, 0.4)
+DISK_PLACEMENT_COUNT = 3
 DIVISION_COUNT = 3
 DIVISION_TOLERANCE = 0.005
 # A host with much more work than the others is the first to delay a step when its cores are slower
@@ -85,19 +87,36 @@ def compute_score(result: PlanResult) -> float:
     return estimate.step_seconds * (1 + penalty) * traffic_factor
 
 
-def place_choices(costs: OptionCosts, choices: IntArray) -> PlanResult | InfeasiblePlanError:
-    """Return the plan with the chosen option of each table, or the reason that it does not fit."""
-    placement = place_shards(costs.profile, costs.build_tables(choices), costs.link_weight)
-    if not placement.is_complete:
-        return create_placement_error(costs, placement)
-    if costs.profile.host_count <= MAX_REFINED_HOST_COUNT:
+def balance_placement(profile: AccessProfile, placement: Placement) -> PlanResult:
+    if profile.host_count <= MAX_REFINED_HOST_COUNT:
         placement.balance_loads(BALANCE_TOLERANCE, min_swap_count=CANDIDATE_SWAP_COUNT)
     else:
         placement.balance_loads(BALANCE_TOLERANCE, swaps_per_host=0)
-    result = choose_exchange_settings(
-        costs.profile, merge_row_blocks(costs.profile, placement.get_tables())
-    )
-    return find_disk_error(costs.profile, result.estimate) or result
+    return choose_exchange_settings(profile, merge_row_blocks(profile, placement.get_tables()))
+
+
+def place_choices(costs: OptionCosts, choices: IntArray) -> PlanResult | InfeasiblePlanError:
+    """Return the plan with the chosen option of each table, or the reason that it does not fit."""
+    profile, tables = costs.profile, costs.build_tables(choices)
+    placement = place_shards(profile, tables, costs.link_weight)
+    if not placement.is_complete:
+        return create_placement_error(costs, placement)
+    result = balance_placement(profile, placement)
+    error = find_disk_error(profile, result.estimate)
+    if error is None:
+        return result
+    # Disk use depends on the commit interval, so only a plan gives its limit on the shards.
+    for _ in range(DISK_PLACEMENT_COUNT):
+        capacities = compute_disk_capacities(profile, placement, result.estimate)
+        if capacities.min() < 0 or capacities.sum() < placement.committed_bytes.sum():
+            break
+        placement = place_shards(profile, tables, costs.link_weight, disk_capacities=capacities)
+        if not placement.is_complete:
+            break
+        result = balance_placement(profile, placement)
+        if find_disk_error(profile, result.estimate) is None:
+            return result
+    return error
 
 
 def level_traffic(costs: OptionCosts, result: PlanResult) -> PlanResult:

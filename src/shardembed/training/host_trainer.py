@@ -63,7 +63,9 @@ class HostTrainer:
         mesh: Mesh,
         dense_layout: DenseLayout,
         hooks: StepHooks,
+        max_heap_bytes: int = GrowingBuffer.VIRTUAL_BYTES,
     ) -> None:
+        self._max_heap_bytes = max_heap_bytes
         self._job, self._pool, self._mesh = job, pool, mesh
         self._dense_layout, self._hooks = dense_layout.remove_large_graph(), hooks
         self._scope = Scope(store.arena)
@@ -280,7 +282,9 @@ class HostTrainer:
         )
         evaluation_graph = evaluation.EvaluationGraph(scoring, job, vectors, locations)
         self._replicas = ReplicaGraph(replicas)
-        engine = Engine([*graphs, self._gather.graph], self._pool, self._mesh, scope)
+        engine = Engine(
+            [*graphs, self._gather.graph], self._pool, self._mesh, scope, self._max_heap_bytes
+        )
         raw_labels = self._dense_layout.raw_labels
         self._evaluator = Evaluator(engine, evaluation_graph, self._gather, raw_labels)
         self._engine = engine

@@ -58,6 +58,7 @@ from shardembed.export.warm_start import WarmStart, read_warm_start_index
 from shardembed.export.writer import translate_write_errors, write_part
 from shardembed.faults import reach_fault_point
 from shardembed.planner.cluster import LinkDescription
+from shardembed.planner.cost.memory import compute_max_heap_bytes
 from shardembed.storage.plan import Plan
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
@@ -316,6 +317,13 @@ class CommandHandler:
             self.mesh,
             prepared.dense_layout,
             self.hooks,
+            compute_max_heap_bytes(
+                self._host.job,
+                prepared.store.layouts,
+                self._plan,
+                self.host_index,
+                prepared.description,
+            ),
         )
         with self._abort_lock:
             self.trainer = trainer

@@ -110,6 +110,7 @@ def allocate_block(engine_address: Address, byte_count: int, block_list: Address
     last_byte = max(byte_count + BLOCK_HEADER_BYTES + PADDING_BYTES, MIN_BLOCK_BYTES) - 1
     (size_class, block_bytes), start, stop = get_size_class(last_byte), 0, 0
     if size_class >= CLASS_COUNT:
+        engine.is_heap_full = 1
         return 0
     acquire_lock(engine.heap_lock)
     state.allocations_until_merge -= 1
@@ -117,16 +118,19 @@ def allocate_block(engine_address: Address, byte_count: int, block_list: Address
     if not address:
         state.start = state.start or engine.heap_cursor
         address = split_span(engine, size_class, block_bytes)
-        if not address and state.allocations_until_merge < 0:
+        is_at_limit = engine.heap_cursor + block_bytes > engine.heap_stop
+        if not address and (state.allocations_until_merge < 0 or is_at_limit):
             merge_free_blocks(engine, state)
             address = split_span(engine, size_class, block_bytes)
-        if not address and engine.heap_cursor + 2 * last_byte < engine.heap_stop:
+        if not address and engine.heap_cursor + block_bytes <= engine.heap_stop:
             start, stop = engine.heap_cursor, engine.heap_cursor + block_bytes
             address, engine.heap_cursor = start + BLOCK_HEADER_BYTES, stop
         if address:
             header = get_block_header(address)
             header.size_class, header.byte_count, header.is_span = size_class, block_bytes, 0
             state.block_count += 1
+        else:
+            engine.is_heap_full = 1
     if address and block_list:
         push_block(block_list, address)
     release_lock(engine.heap_lock)

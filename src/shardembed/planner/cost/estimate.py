@@ -100,7 +100,7 @@ class CostModel(TimeModel):
         profile, loads = self.profile, self.loads
         shard_bytes = self.sum_by_host(loads.stored_bytes)
         replica_bytes = memory.compute_copy_bytes(
-            profile, self.plan.embedding_tables, self.plan.relocation_pool_row_count
+            profile.layouts, self.plan.embedding_tables, self.plan.relocation_pool_row_count
         )
         return {
             "shard_bytes": shard_bytes,

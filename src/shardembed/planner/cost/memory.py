@@ -4,17 +4,20 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from shardembed.config.tables import get_relocation_class
+from shardembed.config.job import Job
+from shardembed.config.tables import TableLayout, get_relocation_class
 from shardembed.data.sample_loader import count_decoding_threads
-from shardembed.planner.cluster import HOST_BYTES, WORKER_BYTES
+from shardembed.numerics.expansions import compute_max_term_count
+from shardembed.planner.cluster import HOST_BYTES, WORKER_BYTES, HostDescription
 from shardembed.planner.cost.access_profile import AccessProfile, FloatArray
 from shardembed.planner.cost.loads import ShardLoads
 from shardembed.redundancy.groups import get_traffic_factor
 from shardembed.storage.commit_sizes import (
     MIN_SNAPSHOT_BYTES,
     SNAPSHOT_STEP_BYTES,
+    get_snapshot_budget,
 )
-from shardembed.storage.plan import TablePlan
+from shardembed.storage.plan import Plan, TablePlan
 from shardembed.storage.replica_sizes import count_broadcast_copies
 
 # The sizes below are fitted to measured runs. See journal/cost-model.md.
@@ -30,9 +33,9 @@ PYTORCH_WORKER_BYTES = 48 * 2**20
 # sums and outgoing messages in each host.
 WORKER_PARAMETER_BYTES = 16
 HOST_PARAMETER_BYTES = 106
-# Per dense parameter if all its sums have two terms: the term count, the second term, the copy of
-# both, and the growth of the sent and the received messages. See journal/arithmetic.md.
-EXPANSION_PARAMETER_BYTES = 1 + 8 + 16 + 8 + 12
+# In the heap, per dense parameter if all its sums have two terms: the copy of both, and the growth
+# of the sent and the received messages. See journal/arithmetic.md.
+EXPANSION_PARAMETER_BYTES = 16 + 8 + 12
 # The growth of gradient messages if 1 in 32 sums has two terms instead of 24 bits per value.
 EXPANSION_MESSAGE_FACTOR = 1 + (128 / 24 - 1) / 32
 # The histograms of an evaluation. HOST_BYTES includes those of one label.
@@ -54,10 +57,38 @@ COMMIT_FILE_FACTOR = 3.0
 COMMIT_PACKING_FACTOR = 0.85
 
 
+def compute_base_bytes(job: Job, dense_layout: TableLayout, worker_count: int) -> int:
+    """Return the memory of a host's processes, and the most that its dense sums' terms can take."""
+    parameter_count = dense_layout.row_count * dense_layout.width
+    micro_batch_count = -(-job.training.batch_size // job.training.micro_batch_size)
+    later_term_bytes = 1 + 8 * (compute_max_term_count(micro_batch_count) - 1)  # With their count.
+    worker_bytes = WORKER_BYTES + WORKER_PARAMETER_BYTES * parameter_count
+    return HOST_BYTES + later_term_bytes * parameter_count + worker_count * worker_bytes
+
+
+def compute_max_heap_bytes(
+    job: Job, layouts: Sequence[TableLayout], plan: Plan, host_index: int, host: HostDescription
+) -> int:
+    """Return the limit of a host's step buffers: the planned ones, and all unplanned memory."""
+    shard_bytes = sum(
+        shard.row_count * layouts[shard.table_index].get_row_bytes(shard.column_count)
+        for owner, shard in plan.iterate_shards()
+        if owner == host_index
+    )
+    buffer_fraction = min(job.commit.buffer_fraction, plan.max_buffer_fraction or 1.0)
+    return (
+        host.memory_bytes
+        - compute_base_bytes(job, layouts[-1], host.worker_count)
+        - shard_bytes
+        - get_snapshot_budget(shard_bytes, buffer_fraction)
+        - compute_copy_bytes(layouts, plan.embedding_tables, plan.relocation_pool_row_count)
+    )
+
+
 def compute_process_bytes(profile: AccessProfile) -> FloatArray:
     """Return the memory of each host's interpreters, dense model and commit I/O."""
-    job, parameter_count = profile.job, profile.layouts[-1].row_count * profile.layouts[-1].width
-    worker_bytes = WORKER_BYTES + WORKER_PARAMETER_BYTES * parameter_count
+    job, dense_layout, worker_bytes = profile.job, profile.layouts[-1], 0
+    parameter_count = dense_layout.row_count * dense_layout.width
     if not profile.has_compiled_model:
         # Only sequences are padded to `max_length`. A pooled feature is one vector.
         sample_bytes = sum(
@@ -70,7 +101,7 @@ def compute_process_bytes(profile: AccessProfile) -> FloatArray:
     lookup_rate = sum(table.lookup_rate for table in profile.statistics.tables)
     has_evaluation = bool(job.data.eval or job.data.eval_fraction)
     return (
-        HOST_BYTES
+        np.array([compute_base_bytes(job, dense_layout, int(n)) for n in profile.worker_counts])
         + COORDINATOR_BYTES * min(profile.host_count, HOSTS_PER_COORDINATOR_HOST)
         + min(READER_BYTES * lookup_rate, MAX_READER_BYTES) * thread_counts
         + LABEL_METRIC_BYTES * (len(job.data.label_names) - 1) * has_evaluation
@@ -81,10 +112,10 @@ def compute_process_bytes(profile: AccessProfile) -> FloatArray:
 
 
 def compute_copy_bytes(
-    profile: AccessProfile, tables: Sequence[TablePlan], relocation_pool_row_count: int
+    layouts: Sequence[TableLayout], tables: Sequence[TablePlan], relocation_pool_row_count: int
 ) -> int:
     """Return the size of the replicas and the relocation pool, which every host holds."""
-    return relocation_pool_row_count * get_pool_bytes(profile, tables) + sum(
+    return relocation_pool_row_count * get_pool_bytes(layouts, tables) + sum(
         4
         * table.column_boundaries[-1]
         * (table.position_boundaries[-1] if table.is_replicated else len(table.hot_rows))
@@ -92,11 +123,11 @@ def compute_copy_bytes(
     )
 
 
-def get_pool_bytes(profile: AccessProfile, tables: Sequence[TablePlan]) -> int:
+def get_pool_bytes(layouts: Sequence[TableLayout], tables: Sequence[TablePlan]) -> int:
     """Return the size of one slot in the pool of each relocation class."""
     row_bytes = {
         get_relocation_class(layout): layout.get_row_bytes(layout.width)
-        for table, layout in zip(tables, profile.layouts, strict=False)
+        for table, layout in zip(tables, layouts, strict=False)
         if table.is_relocated
     }
     return sum(row_bytes.values())
