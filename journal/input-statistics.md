@@ -40,6 +40,11 @@ Mondays. Batches carry the positions of real nulls instead.
 A night with 2% of the rows cannot be told from a normal night after a first run of 50 days, so the
 sample ratio applies only after a warm-started job.
 
+The baseline was first the previous input alone. A short job then hid the next night's missing rows, and a
+backfill withheld the next ordinary night. The maximum of recent inputs would end only the first. Ignoring a
+job that ran with the check off would never accept a lasting change. The upper median of 7 ends both, and a
+lasting drop to under a tenth needs the check off for 4 runs.
+
 ## Sampling error
 
 Binomial simulations, with 1 to 100 expected events and size ratios from 0.02 to 50:

@@ -56,6 +56,29 @@ Without a limit, a year of such nights would take 584 MB of the coordinator's me
 in every manifest either. A commit has its first 256 KiB, so most jobs need no warm start at their end. Larger lists are read from
 it again, which loses the older files, with a warning, if it has been deleted.
 
+## Rewritten files
+
+Compaction changes every hash of a file, so a retry of a night on compacted files trained its rows twice, and published the model.
+
+| Option | Verdict |
+|---|---|
+| A sum of the hashes of all samples | Exact, but one late row, another holdout or a deadline changes it. It also hashes each of 2.4 million bags per `marketplace` step |
+| The overlap of MinHash sketches of samples | Two independent nights of a job with few distinct samples overlap completely |
+| That overlap against the duplicates within each input | Would find an overlap of a few percent, but refuses a log that is deduplicated per day, where some samples recur |
+| A MinHash sketch whose registers also count their sample (chosen) | A sample of one input has the same count in an independent one with a probability of at most 1/e, the maximum of a Poisson distribution, for any frequency and input size. In a retry, nearly all have |
+
+Only the last was built. The model is withheld if over half of the sampled registers match, and the binomial tail at 1/e is
+below 1e-8. That needs 19 of the 512 registers, which limits the ratio of the input sizes to about 25. Equal sketches count at any size.
+
+A hash of the labels, 16 dense features and the last ID of 16 sparse features selects the samples. Only a selected one is hashed
+in full. Comparing the selected columns alone would refuse a log with one row per user and day, if they are all attributes of the user.
+
+The samples are known only after training, so the model is withheld instead of the job refused, and its commit is kept.
+For 256 steps of `marketplace` on a busy AMD EPYC, counting rose from 1.9 to between 2.55 and 2.8 ms per step, of about 270. Most of that
+should be the first steps, in which nearly every register changes: 32 steps took 3.2 to 4.7 ms instead of 2.3 while every sample that
+lowered a register was hashed in full. Now only the lowest one of each call is.
+Each run adds 2 KiB to the lineage, so a commit now has room for about 100 ancestors.
+
 ## Ancestors
 
 The commit of step 0 stores the digests and keys of the warm start and its ancestors, so the check needs no

@@ -110,6 +110,22 @@ def test_missing_rows_are_withheld_after_a_warm_started_night(tmp_path):
     assert "sample count fell from 20,000 to 400 (export.min_sample_ratio = 0.1)" in reason
 
 
+@pytest.mark.parametrize("short_row_counts", [[300], [2500], [300, 300]])
+def test_short_jobs_do_not_hide_missing_rows(tmp_path, short_row_counts):
+    history = InputHistory(tmp_path)
+    row_counts = [ROW_COUNT] * (1 + len(short_row_counts)) + short_row_counts
+    for day, row_count in enumerate(row_counts):
+        night = draw_night(day, row_count)
+        assert history.judge_night(night, export={"min_sample_ratio": "off"}) is None
+    assert "sample count fell from 20,000 to 400" in history.judge_night(draw_night(9, 400))
+
+
+def test_smaller_input_becomes_the_baseline_after_4_nights(tmp_path):
+    history, row_counts = InputHistory(tmp_path), [5000] * 9 + [200] * 5
+    reasons = [history.judge_night(draw_night(*each)) for each in enumerate(row_counts)]
+    assert [day for day, reason in enumerate(reasons) if reason] == [9, 10, 11, 12]
+
+
 def test_renamed_sort_key_is_withheld_after_a_warm_started_night(tmp_path):
     history = InputHistory(tmp_path)
     nights = [night | {"user": np.sort(night["user"])} for night in map(draw_night, range(3))]
@@ -122,10 +138,11 @@ def test_renamed_sort_key_is_withheld_after_a_warm_started_night(tmp_path):
     [
         ([20_000, 20_000, 10_000, 7000, 20_000], 0),
         ([300_000, 5000, 5000, 40_000, 5000], 0),
+        ([5000, 5000, 5000, 200_000, 5000], 0),
         ([20_000] * 4, 0.4),
         ([60, 200, 30, 500, 60, 100, 2000, 300], 0.1),
     ],
-    ids=["weekend", "long first run", "churn", "small jobs"],
+    ids=["weekend", "long first run", "backfill", "churn", "small jobs"],
 )
 def test_ordinary_variation_is_published(tmp_path, row_counts, churn):
     history = InputHistory(tmp_path)

@@ -53,10 +53,12 @@ def test_retry_with_an_incomplete_copy_in_its_output_is_refused(nights):
 
 
 def test_new_rows_under_the_same_name_and_footer_are_trained(nights):
-    path, data_path = nights.write_job(), nights.directory / "night-1-train.parquet"
+    path = nights.write_job(export={"max_log_loss_increase": "off"})
+    data_path = nights.directory / "night-1-train.parquet"
     table, digests, footers = pq.read_table(data_path), set(), set()
     for order in (np.arange(len(table)), np.arange(len(table))[::-1]):
-        pq.write_table(table.take(order), data_path, compression="none", use_dictionary=False)
+        rows = table.set_column(2, "price", table["price"].take(order))
+        pq.write_table(rows, data_path, compression="none", use_dictionary=False)
         footers.add(data_path.read_bytes()[-1000:])
         digests.add(nights.run_job(path)["model_digest"])
     assert (len(footers), len(digests)) == (1, 2)

@@ -35,7 +35,7 @@ def nights(tmp_path, monkeypatch):
 
 @pytest.fixture(params=["parquet", "equal footers", "csv"])
 def any_nights(request, nights):
-    """Uncompressed permutations of one table have equal sizes and footers."""
+    """Uncompressed files with permutations of the same columns have equal sizes and footers."""
     paths = sorted(nights.directory.glob("night-*-train.parquet"))
     first = pq.read_table(paths[0])
     for day, path in enumerate(paths):
@@ -43,7 +43,10 @@ def any_nights(request, nights):
             pyarrow.csv.write_csv(pq.read_table(path), path.with_suffix(".csv"))
             path.unlink()
         elif request.param == "equal footers":
-            rows = first.take(np.random.default_rng(day).permutation(len(first)))
+            rng = np.random.default_rng(day)
+            rows = pyarrow.table(
+                [each.take(rng.permutation(256)) for each in first], first.column_names
+            )
             pq.write_table(rows, path, compression="none", use_dictionary=False)
     if request.param == "equal footers":
         assert len({parquet.ParquetSource(str(path)).footer for path in paths}) == 1

@@ -9,6 +9,12 @@ from shardembed.data.kernels.keys import hash_bags
 from shardembed.data.listing import Listing
 from shardembed.data.page_decoder import MIN_ROW_COUNT
 from shardembed.data.statistics.kernels import count_bags, sketch_bags, sum_labels
+from shardembed.data.statistics.sample_sketches import (
+    ColumnSalts,
+    compute_sample_registers,
+    create_sample_sketch,
+    merge_sample_registers,
+)
 from shardembed.jit.compilation import load_kernel
 
 FEATURES = np.zeros(1, arrow_bags.FEATURE_DTYPE)
@@ -44,6 +50,12 @@ def load_statistics_kernels() -> None:
     load_kernel(sum_labels, np.empty((0, 0), np.float32), weights, np.empty((0, 0, 0), np.int64))
     load_kernel(count_bags, offsets, 0, 0, np.empty((0, 0), np.int64))
     load_kernel(sketch_bags, offsets, ids, 0, 0, np.empty((0, 0, 0), np.uint16), 0)
+    matrix, salts, sketch = weights.reshape(0, 0), np.empty(0, np.uint64), create_sample_sketch()
+    arguments = (matrix, weights, matrix, offsets, ids, 0, 0)
+    load_kernel(
+        compute_sample_registers, *arguments, ColumnSalts(salts, salts, salts, ids, ids), sketch
+    )
+    load_kernel(merge_sample_registers, sketch, sketch)
     load_kernel(hash_bags, offsets, ids, 0, 0, ids)
     load_kernel(slice_bags, offsets, ids, weights, 0, 0, 0)
     load_kernel(gather_bags, offsets, ids, weights, ids, offsets, ids, weights)

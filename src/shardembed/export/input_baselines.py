@@ -13,6 +13,9 @@ from shardembed.data.statistics.sketches import (
 )
 from shardembed.export.index import ExportIndex
 
+# A week of nights, whose median no single short or long job moves.
+MAX_PREVIOUS_INPUT_COUNT = 7
+
 
 def build_feature_baseline(stored: InputStatistics, feature: FeatureStatistics) -> FeatureBaseline:
     coverage = stored.get_coverage(feature)
@@ -43,14 +46,17 @@ def add_export_baselines(
     if not stored:
         return statistics
     baselines: list[FeatureBaseline | None]
+    row_counts = stored.previous_row_counts
     if stored.size.sample_count:
         rates = {each.name: each.compute_rate() for each in stored.labels}
         baselines = [build_feature_baseline(stored, each) for each in stored.features]
-        sizes, is_warm_started = (stored.size, *stored.baseline_sizes[:1]), stored.is_warm_started
+        sizes = (stored.size, *stored.baseline_sizes[:1])
+        if stored.is_warm_started:  # A first run often covers many days.
+            row_counts = (stored.size.row_count, *row_counts)
     else:
         rates = {each.name: each.baseline for each in stored.labels}
         baselines = [each.baseline for each in stored.features]
-        sizes, is_warm_started = stored.baseline_sizes, stored.is_baseline_warm_started
+        sizes = stored.baseline_sizes
     if job.data.sample_weight != stored_job.data.sample_weight:
         rates = {}
     paddings, stored_paddings = (
@@ -69,5 +75,5 @@ def add_export_baselines(
             for each in statistics.features
         ),
         baseline_sizes=sizes,
-        is_baseline_warm_started=is_warm_started,
+        previous_row_counts=row_counts[:MAX_PREVIOUS_INPUT_COUNT],
     )

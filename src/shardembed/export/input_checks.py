@@ -4,6 +4,7 @@ Each `find_*` function is pure, and returns the reason to withhold the model, or
 """
 
 import math
+from statistics import median_high
 
 import msgspec
 
@@ -47,10 +48,9 @@ def has_dropped(new: Proportion, old: Proportion, min_ratio: float) -> bool:
 
 
 def find_missing_rows(statistics: InputStatistics, min_ratio: float) -> str | None:
-    """A first run is no baseline, because it often covers many days."""
-    if not (statistics.baseline_sizes and statistics.is_baseline_warm_started):
+    if not statistics.previous_row_counts:
         return None
-    row_count, old_count = statistics.size.row_count, statistics.baseline_sizes[0].row_count
+    row_count, old_count = statistics.size.row_count, median_high(statistics.previous_row_counts)
     if row_count >= min_ratio * old_count:
         return None
     return (
@@ -167,7 +167,7 @@ def find_input_change(config: ExportConfig, statistics: InputStatistics | None) 
     reason = "; ".join(texts[:MAX_REPORTED_FINDING_COUNT])
     if len(texts) > MAX_REPORTED_FINDING_COUNT:
         reason += f"; and {len(texts) - MAX_REPORTED_FINDING_COUNT} more columns have changed"
-    remedy = 'add `min_sample_ratio = "off"` to [export]'
+    remedy = 'add `min_sample_ratio = "off"` to [export] until most recent inputs are as small'
     if name := findings[texts[0]]:
         names = msgspec.json.encode([*config.unchecked_columns, name]).decode()
         remedy = f'set that limit to "off", or add `unchecked_columns = {names}` to [export]'

@@ -34,6 +34,7 @@ class TrainedFiles(Struct, frozen=True):
     content_hashes: bytes = msgspec.field(default=b"", name="file_hashes")
     run_name: str | None = None
     table_selections: tuple[TableSelection, ...] = ()  # A compaction does not change them.
+    sample_sketch: bytes = b""  # See `compress_sample_sketch`. Set when the run is exported.
 
 
 class OutputRecord(Struct, frozen=True):

@@ -10,6 +10,7 @@ import safetensors.numpy
 from msgspec.structs import replace
 
 from shardembed.config.job import Job
+from shardembed.data.statistics.sample_sketches import compress_sample_sketch
 from shardembed.export.ancestry import get_result_key
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.history import read_index_copies
@@ -28,7 +29,10 @@ logger = logging.getLogger(__name__)
 
 
 def select_latest_runs(runs: tuple[TrainedFiles, ...], max_bytes: int) -> tuple[TrainedFiles, ...]:
-    sizes = (2 * len(run.content_hashes) + sum(map(len, run.column_names)) for run in runs)
+    sizes = (
+        2 * len(run.content_hashes) + len(run.sample_sketch) + sum(map(len, run.column_names))
+        for run in runs
+    )
     return runs[: bisect.bisect_right(list(itertools.accumulate(sizes)), max_bytes)]
 
 
@@ -80,7 +84,11 @@ def load_inherited_files(job: Job, provenance: Provenance, waits: bool) -> Prove
 def encode_trained_files(job: Job, provenance: Provenance) -> tuple[Provenance, bytes]:
     """Return the provenance for the index of an export, and the content of its lineage file."""
     provenance = migrate_provenance(job, provenance)
-    runs = (*filter(None, [provenance.own_files]), *provenance.inherited_files)
+    own_files, statistics = provenance.own_files, provenance.input_statistics
+    if own_files and statistics:
+        sketch = compress_sample_sketch(statistics.sample_sketch)
+        own_files = replace(own_files, sample_sketch=sketch)
+    runs = (*filter(None, [own_files]), *provenance.inherited_files)
     content = msgspec.msgpack.encode(select_latest_runs(runs, MAX_LINEAGE_BYTES) or runs[:1])
     tensors = {TENSOR_NAME: np.frombuffer(content, np.uint8)}
     return replace(provenance, own_files=None, inherited_files=()), safetensors.numpy.save(tensors)

@@ -21,8 +21,10 @@ from shardembed.data.statistics.records import InputStatistics
 from shardembed.data.statistics.summary import describe_feature, summarize_input
 from shardembed.export.input_baselines import add_export_baselines
 from shardembed.export.input_checks import find_input_change
+from shardembed.export.lineage.repeated_samples import find_repeated_samples
 from shardembed.export.quality_gate import describe_inactive_gate
 from shardembed.export.rows import get_table_region
+from shardembed.export.trained_files import read_trained_files
 from shardembed.export.warm_start import WarmStart, read_warm_start_index
 from shardembed.export.writer import check_output, check_writable
 from shardembed.models.environment import get_worker_environment
@@ -115,6 +117,7 @@ def run_checks(
         f"{len(job.tables):,} with {len(job.features):,} features, "
         f"{table_mebibytes:,.1f} MiB including optimizer state and the dense model",
     )
+    repetition = None
     if job.warm_start is not None:
         index = read_warm_start_index(job)
         warm_start = WarmStart(job, layouts, dense_layout, index)
@@ -123,11 +126,14 @@ def run_checks(
                 pass  # Reading verifies the checksums and the range of the weights.
         yield Check("warm start", "\n".join(warm_start.report.format_lines()))
         statistics = statistics and add_export_baselines(job, statistics, index)
+        if is_full and step_count:
+            runs = read_trained_files(job.warm_start.path, index)
+            repetition = find_repeated_samples(job, statistics, runs)
     if is_full and (summary := summarize_input(statistics)):
         yield Check("input statistics", format_statistics(summary))
         if names := [describe_feature(each) for each in summary.features if each.null_rate == 1]:
             yield Check("null columns", f"no sample has {', '.join(names)}", is_warning=True)
-        if reason := find_input_change(job.export, statistics):
+        if reason := find_input_change(job.export, statistics) or repetition:
             yield Check("quality gate", f"the model will be withheld: {reason}", is_warning=True)
 
     micro_batch = slice_batch(samples, 0, job.training.micro_batch_size)

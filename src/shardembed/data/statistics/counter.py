@@ -1,7 +1,5 @@
 """Counts the decoded samples of a training listing."""
 
-import math
-
 import numpy as np
 from numpy.typing import NDArray
 
@@ -10,9 +8,9 @@ from shardembed.data.batch import SampleBatch, find_placeholders, permute_batch,
 from shardembed.data.extents import Extents
 from shardembed.data.listing import Listing
 from shardembed.data.schedule import draw_permutation
-from shardembed.data.statistics.counts import CountLayout, SampleCounts
+from shardembed.data.statistics.counts import CountLayout, SampleCounts, Sketches
 from shardembed.data.statistics.kernels import count_bags, sketch_bags, sum_labels
-from shardembed.data.statistics.sketches import Sketch
+from shardembed.data.statistics.sample_sketches import build_column_salts, sketch_samples
 
 # Limits the extents whose IDs are sketched, and so the registers that any number of hosts send to
 # the coordinator.
@@ -24,16 +22,17 @@ class SampleCounter:
     """Any thread may use it. Updates that would not lower `known_sketches` are omitted."""
 
     def __init__(
-        self, job: Job, listing: Listing, extents: Extents, known_sketches: Sketch
+        self, job: Job, listing: Listing, extents: Extents, known_sketches: Sketches
     ) -> None:
         self._layout, self._known_sketches = CountLayout(job), known_sketches
+        self._salts = build_column_salts(job)
         self._feature_count, row_counts = len(job.features), extents.row_counts
         # Per extent, the index of its row with which the second half of the input begins.
         self._middle_rows = listing.sample_count // 2 - (np.cumsum(row_counts) - row_counts)
         # A fixed seed would select the same partitions of users on some nights, but not on others.
         seed = sum(file.size for file in listing.files if file.extent_runs)
         order = draw_permutation(len(row_counts), seed)
-        self._is_sketched = order < MAX_SENT_REGISTER_COUNT // math.prod(known_sketches.shape[1:])
+        self._is_sketched = order < MAX_SENT_REGISTER_COUNT // known_sketches.ids[0].size
 
     def count_samples(
         self, batch: SampleBatch, start: int, extent_index: int, rows: NDArray[np.int64]
@@ -67,7 +66,8 @@ class SampleCounter:
         count_bags(batch.offsets, start, stop, feature_counts[: self._feature_count])
         null_counts = 0 if batch.dense_nulls is None else batch.dense_nulls[start:stop].sum(axis=0)
         feature_counts[self._feature_count :, 0] = sample_count - null_counts
-        if not is_sketched:
-            return SampleCounts(values, NO_UPDATES)
-        updates = sketch_bags(batch.offsets, batch.ids, start, stop, self._known_sketches, half)
-        return SampleCounts(values, updates)
+        known, updates = self._known_sketches, NO_UPDATES
+        if is_sketched:
+            updates = sketch_bags(batch.offsets, batch.ids, start, stop, known.ids, half)
+        registers = sketch_samples(batch, start, stop, self._salts, known.samples)
+        return SampleCounts(values, updates, registers)

@@ -23,6 +23,12 @@ from shardembed.data.statistics.records import (
     InputStatistics,
     LabelStatistics,
 )
+from shardembed.data.statistics.sample_sketches import (
+    SampleSketch,
+    create_sample_sketch,
+    decode_sample_sketch,
+    merge_sample_registers,
+)
 from shardembed.data.statistics.sketches import EMPTY_REGISTER, Sketch, choose_register_count
 
 
@@ -32,6 +38,11 @@ class CountArrays(NamedTuple):
     samples: NDArray[np.int64]  # `sample_count` and `sketched_count`
     labels: NDArray[np.int64]  # See `sum_labels`.
     features: NDArray[np.int64]  # Per sparse and dense feature, `non_null_count` and `id_count`
+
+
+class Sketches(NamedTuple):
+    ids: Sketch  # See `CountLayout.sketch_shape`.
+    samples: SampleSketch
 
 
 class CountLayout:
@@ -45,8 +56,9 @@ class CountLayout:
         labels = values[2 : self._label_stop].reshape(-1, SUMS_PER_LABEL, EXPONENT_COUNT)
         return CountArrays(values[:2], labels, values[self._label_stop :].reshape(-1, 2))
 
-    def create_sketches(self) -> Sketch:
-        return np.full(self.sketch_shape, EMPTY_REGISTER, np.uint16)
+    def create_sketches(self) -> Sketches:
+        ids = np.full(self.sketch_shape, EMPTY_REGISTER, np.uint16)
+        return Sketches(ids, create_sample_sketch())
 
 
 class SampleCounts(NamedTuple):
@@ -54,11 +66,13 @@ class SampleCounts(NamedTuple):
 
     values: NDArray[np.int64]
     updates: NDArray[np.int64]  # See `sketch_bags`.
+    sample_registers: SampleSketch  # See `sketch_samples`.
 
-    def update_sketches(self, sketches: Sketch) -> None:
+    def update_sketches(self, sketches: Sketches) -> None:
+        merge_sample_registers(self.sample_registers, sketches.samples)
         if len(self.updates):
             indices = self.updates >> REGISTER_BIT_COUNT
-            np.minimum.at(sketches.reshape(-1), indices, self.updates.astype(np.uint16))
+            np.minimum.at(sketches.ids.reshape(-1), indices, self.updates.astype(np.uint16))
 
 
 class EncodedCounts(Struct, frozen=True, array_like=True):
@@ -80,13 +94,16 @@ class CountTotals:
             part.update_sketches(self.sketches)
 
     def encode_totals(self) -> bytes:
-        return pa.compress(self._values.tobytes() + self.sketches.tobytes(), "zstd", asbytes=True)
+        content = b"".join(array.tobytes() for array in (self._values, *self.sketches))
+        return pa.compress(content, "zstd", asbytes=True)
 
     def add_encoded(self, content: bytes) -> None:
-        arrays = pa.decompress(content, self._values.nbytes + self.sketches.nbytes, "zstd")
+        ids, samples = self.sketches
+        arrays = pa.decompress(content, self._values.nbytes + ids.nbytes + samples.nbytes, "zstd")
         self._values += np.frombuffer(arrays, np.int64, len(self._values))
-        sketches = np.frombuffer(arrays, np.uint16, offset=self._values.nbytes)
-        np.minimum(self.sketches, sketches.reshape(self.sketches.shape), out=self.sketches)
+        added_ids = np.frombuffer(arrays, np.uint16, ids.size, self._values.nbytes)
+        np.minimum(ids, added_ids.reshape(ids.shape), out=ids)
+        merge_sample_registers(decode_sample_sketch(arrays[-samples.nbytes :]), samples)
 
     def extend_statistics(self, statistics: InputStatistics) -> InputStatistics:
         """Return `statistics` with the samples of these totals added."""
@@ -100,7 +117,7 @@ class CountTotals:
             replace(label, sums=tuple(map(add_significands, label.sums, sums)))
             for label, sums in zip(statistics.labels, label_sums, strict=True)
         )
-        added = self.sketches.swapaxes(0, 1)
+        added = self.sketches.ids.swapaxes(0, 1)
         stored = np.frombuffer(b"".join(each.sketches for each in statistics.features), np.uint16)
         sketches = iter(np.minimum(added, stored.reshape(added.shape), order="C"))
         features = tuple(
@@ -112,7 +129,15 @@ class CountTotals:
             )
             for feature, counts in zip(statistics.features, feature_counts.tolist(), strict=True)
         )
-        return replace(statistics, size=size, labels=labels, features=features)
+        sample_sketch = decode_sample_sketch(statistics.sample_sketch)
+        merge_sample_registers(self.sketches.samples, sample_sketch)
+        return replace(
+            statistics,
+            size=size,
+            labels=labels,
+            features=features,
+            sample_sketch=sample_sketch.tobytes(),
+        )
 
 
 def add_significands(fraction: str, significand_sums: NDArray[np.int64]) -> str:
@@ -122,7 +147,7 @@ def add_significands(fraction: str, significand_sums: NDArray[np.int64]) -> str:
 
 def create_statistics(job: Job, row_count: int) -> InputStatistics:
     """Return the statistics of step 0, without baselines."""
-    empty_sketches = CountLayout(job).create_sketches()[:, 0].tobytes()
+    empty_sketches = CountLayout(job).create_sketches().ids[:, 0].tobytes()
     features = [
         FeatureStatistics(each.name, job.tables[each.table_index].name, sketches=empty_sketches)
         for each in job.features
@@ -132,6 +157,7 @@ def create_statistics(job: Job, row_count: int) -> InputStatistics:
         job.warm_start is not None,
         tuple(LabelStatistics(name, ("0",) * SUMS_PER_LABEL) for name in job.data.label_names),
         (*features, *(FeatureStatistics(name, None) for name in job.data.dense_features)),
+        create_sample_sketch().tobytes(),
     )
 
 

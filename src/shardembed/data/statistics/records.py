@@ -73,9 +73,11 @@ class InputStatistics(Struct, frozen=True):
     is_warm_started: bool
     labels: tuple[LabelStatistics, ...]
     features: tuple[FeatureStatistics, ...]  # Those of `job.features`, then the dense ones.
+    sample_sketch: bytes  # See `sample_sketches`.
     # Of the input of the warm start's job, and then of the input that preceded it, if known.
     baseline_sizes: tuple[InputSize, ...] = ()
-    is_baseline_warm_started: bool = False
+    # Of the inputs of the latest ancestors that had steps and a warm start, the latest first.
+    previous_row_counts: tuple[int, ...] = ()
 
     def get_coverage(self, feature: FeatureStatistics) -> Proportion:
         return Proportion(feature.non_null_count, self.size.sample_count)

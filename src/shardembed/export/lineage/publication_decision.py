@@ -12,6 +12,7 @@ from shardembed.export.directory import ExportDirectory
 from shardembed.export.history import OutputState, read_output_state
 from shardembed.export.index import ExportIndex, InvalidExportError
 from shardembed.export.input_checks import find_input_change
+from shardembed.export.lineage.repeated_samples import find_repeated_samples
 from shardembed.export.lineage.run import read_optional
 from shardembed.export.lineage.start_decision import NAME_REMEDY, is_run_withdrawn
 from shardembed.export.location import check_output_location, raise_unavailable
@@ -278,5 +279,9 @@ def publish_candidate(
     if output_url and decision.is_publishable:
         job, provenance = candidate.job, candidate.provenance
         waits = job.warm_start is not None and job.warm_start.check_rollback
-        export_model(output_url, load_inherited_files(job, provenance, waits), is_publishable)
+        provenance = load_inherited_files(job, provenance, waits)
+        runs = provenance.inherited_files
+        if reason := find_repeated_samples(job, provenance.input_statistics, runs):
+            return withhold_model(reason, is_final=False)
+        export_model(output_url, provenance, is_publishable)
     return decision

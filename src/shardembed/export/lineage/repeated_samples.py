@@ -1,0 +1,51 @@
+"""Finds an ancestor that has trained on a run's samples in other files. See docs/warm-start.md."""
+
+import math
+from collections.abc import Iterable
+
+from shardembed.config.job import Job
+from shardembed.data.statistics.records import InputStatistics, Proportion
+from shardembed.data.statistics.sample_sketches import compress_sample_sketch, estimate_repetition
+from shardembed.export.lineage.start_decision import REPEAT_REMEDY
+from shardembed.export.provenance import TrainedFiles
+
+# Whatever its frequency, a sample occurs equally often in an independent input with at most this
+# probability: the maximum of a Poisson distribution at any positive count.
+CHANCE_REPETITION = 1 / math.e
+MAX_FALSE_ALARM_PROBABILITY = 1e-8
+
+
+def is_repetition(repetition: Proportion) -> bool:
+    """Return whether most samples repeat, and independent inputs cannot explain it."""
+    count, total = repetition.count, repetition.total
+    return (
+        2 * count > total
+        and math.fsum(
+            math.comb(total, each)
+            * CHANCE_REPETITION**each
+            * (1 - CHANCE_REPETITION) ** (total - each)
+            for each in range(count, total + 1)
+        )
+        < MAX_FALSE_ALARM_PROBABILITY
+    )
+
+
+def find_repeated_samples(
+    job: Job, statistics: InputStatistics | None, runs: Iterable[TrainedFiles]
+) -> str | None:
+    """Return the reason to withhold the model, or None. `runs` are its ancestors, latest first."""
+    if job.data.allow_repeated_files or statistics is None or not statistics.size.sample_count:
+        return None
+    sketch = compress_sample_sketch(statistics.sample_sketch)
+    for index, run in enumerate(runs):
+        if not run.sample_sketch:
+            continue
+        repetition = estimate_repetition(sketch, run.sample_sketch)
+        if sketch == run.sample_sketch or is_repetition(repetition):
+            ancestor = f"its ancestor {index + 1} runs back" if index else "the previous run"
+            return (
+                f"it has trained twice on the same samples: about {repetition.value:.0%} of the "
+                f"smaller input are both in data.train and in that of {ancestor}, as when files "
+                f"are rewritten or compacted. If this is intended, {REPEAT_REMEDY}"
+            )
+    return None

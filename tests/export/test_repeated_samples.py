@@ -1,0 +1,107 @@
+"""Samples that an ancestor has trained on are recognized in any files."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet as pq
+import pytest
+
+import shardembed
+from shardembed.config.loader import load_job
+from shardembed.data.invalid_rows import SkippedRows
+from shardembed.data.listing import list_dataset
+from shardembed.data.statistics.sample_sketches import compress_sample_sketch
+from shardembed.errors import QualityGateError
+from shardembed.export.lineage.repeated_samples import find_repeated_samples
+from shardembed.export.provenance import TrainedFiles
+from shardembed.reference.input_validation import decode_all_rows
+from shardembed.reference.preflight import run_checks
+from tests.support.jobs import create_job
+from tests.support.nights import JobSequence, draw_columns
+
+REPEAT_OVERRIDES = ("data.allow_repeated_files=true", "training.run_name=second")
+
+
+def rewrite_night(nights, night, rewrite):
+    """Return a job on other files, with the rows that `rewrite` makes from those of `night`."""
+    table = rewrite(pq.read_table(nights.directory / f"night-{night}-train.parquet"))
+    path = nights.write_job()
+    pq.write_table(table, path.with_name(f"{path.stem}-train.parquet"), 1000, compression="zstd")
+    return path
+
+
+def add_late_rows(table):
+    return pa.concat_tables([table, pa.table(draw_columns(np.random.default_rng(7), 900))])
+
+
+@pytest.mark.parametrize(
+    ("rewrite", "data"),
+    [
+        (lambda table: table, {}),
+        (lambda table: table.sort_by("price"), {}),
+        (add_late_rows, {}),
+        (lambda table: table.slice(1000, 2000), {}),
+        (lambda table: table[::-1], {"eval": None, "eval_fraction": 0.1}),
+    ],
+    ids=["compacted", "sorted", "late rows", "subset", "other holdout"],
+)
+def test_retry_on_rewritten_files_is_withheld(tmp_path, rewrite, data):
+    nights = JobSequence(tmp_path, data=data)
+    for _ in range(3):
+        nights.run_night()
+    digest = nights.read_published_digest()
+    for night, ancestor in (2, "the previous run"), (0, "its ancestor 3 runs back"):
+        path = rewrite_night(nights, night, rewrite)
+        with pytest.raises(QualityGateError, match=f"twice on the same samples.*{ancestor}"):
+            nights.run_job(path)
+        assert nights.read_published_digest() == digest
+    summary = nights.run_job(path, *REPEAT_OVERRIDES)
+    assert summary["model_digest"] == nights.read_published_digest() != digest
+
+
+def test_validate_and_a_cluster_recognize_parquet_rows_in_a_csv_file(tmp_path):
+    nights = JobSequence(tmp_path, data={"eval": None})
+    digest = nights.run_night()["model_digest"]
+    pa.csv.write_csv(pq.read_table(tmp_path / "night-0-train.parquet"), tmp_path / "rows.csv")
+    path = nights.write_job(data={"train": "rows.csv"}, commit={"interval_steps": 10})
+    checks = {each.name: each for each in run_checks(load_job(path), None, is_full=True)}
+    assert "twice on the same samples: about 100%" in checks["quality gate"].result
+    options = {"hosts": 2, "state_dir": tmp_path / "state", "output": nights.output_directory}
+    with pytest.raises(QualityGateError, match="twice on the same samples: about 100%"):
+        shardembed.train(load_job(path), **options)
+    assert nights.read_published_digest() == digest
+    summary = shardembed.train(load_job(path, REPEAT_OVERRIDES), **options)
+    assert summary["model_digest"] == nights.read_published_digest() != digest
+
+
+def compare_inputs(directory, first, second):
+    tables = [{"name": list(first), "num_embeddings": 16, "embedding_dim": 4, "hash": True}]
+    statistics = []
+    for columns in first, second:
+        labels = np.zeros(len(columns["id_0"]))
+        job = create_job(
+            directory,
+            tables=tables,
+            train_data=[columns | {"label": labels}],
+            dense_feature_count=0,
+            eval_sample_count=0,
+            row_group_size=8192,
+        )
+        statistics.append(decode_all_rows(job, list_dataset(job, "train"), SkippedRows())[1])
+    run = TrainedFiles(sample_sketch=compress_sample_sketch(statistics[0].sample_sketch))
+    return find_repeated_samples(job, statistics[1], [run])
+
+
+@pytest.mark.parametrize("value_count", [3, 40, 1000, 20_000, 100_000])
+def test_independent_inputs_with_recurring_samples_are_distinct(tmp_path, value_count):
+    rng = np.random.default_rng(value_count)
+    for row_count in 2000, 20_000, 20_000, 60_000:
+        first, second = (rng.integers(0, value_count, count) for count in (20_000, row_count))
+        assert compare_inputs(tmp_path, {"id_0": first}, {"id_0": second}) is None
+    assert compare_inputs(tmp_path, {"id_0": first}, {"id_0": first[::-1]})
+
+
+def test_each_column_distinguishes_samples(tmp_path):
+    first = {f"id_{index}": np.arange(300) for index in range(24)}
+    for name in first:
+        assert compare_inputs(tmp_path, first, first | {name: np.arange(300) + 1}) is None
