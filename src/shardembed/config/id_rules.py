@@ -31,7 +31,7 @@ def list_unrecorded_settings(stored_job: Job) -> UnrecordedSettings:
 def inherit_id_notations(job: Job, warm_start_job: Job) -> Job:
     """Take over `data.id_notations` if `job` loads a hashed table, whose rows depend on it."""
     stored_names = {table.name for table in warm_start_job.tables}
-    if not any(table.hash and table.name in stored_names for table in job.tables):
+    if not any(table.has_keys and table.name in stored_names for table in job.tables):
         return job
     return replace(job, data=replace(job.data, id_notations=warm_start_job.data.id_notations))
 

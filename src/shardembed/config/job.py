@@ -23,6 +23,8 @@ SequenceNulls = Literal["keep", "drop", "unrecorded"]
 MAX_BAG_LENGTH = 2**20
 MAX_ROW_COUNT = 2**40
 MAX_EMBEDDING_DIM = 2**14
+# A key of a dynamic table has one of the consecutive rows of its bucket.
+BUCKET_ROW_COUNT = 128
 # The keys of [data] that describe files. The others are part of the model.
 FORMAT_KEYS = (
     "format",
@@ -291,6 +293,15 @@ class TableConfig(Section, frozen=True, kw_only=True):
     pooling: Pooling = "sum"
     max_length: BagLength | None = None
     hash: bool = False
+    # Gives each ID a row of its own, and makes `num_embeddings` a capacity. Off because bounded
+    # integer IDs need no directory. Turn it on instead of `hash`. See journal/dynamic-tables.md.
+    dynamic: bool = False
+    # The occurrences after which an ID gets a row. Raise it if IDs that occur once fill the table.
+    admission_threshold: Annotated[int, Meta(ge=1, le=16)] = 1
+    eviction_policy: Literal["lru", "none"] = "lru"
+    # An unused ID loses its row after this many steps, across warm starts. 0 disables it, because
+    # LRU frees rows as they are needed. Set it if an old vector is worse than none.
+    ttl_steps: Annotated[int, Meta(ge=0, le=2**30)] = 0
     # An ID, before hashing, that means no lookup. A negative value is not counted from the end.
     padding_idx: Annotated[int, Meta(ge=-(2**63), le=2**63 - 1)] | str | None = None
     # Makes `None`, `true`, `7.00` and `[1, 2]` ordinary string IDs. Off because one value then
@@ -307,6 +318,16 @@ class TableConfig(Section, frozen=True, kw_only=True):
     scheme: Literal[Auto, Scheme] | None = None
     route: Literal[Auto, Route] | None = None
     hot_rows: Auto | NonNegativeInt | None = None
+
+    @property
+    def has_keys(self) -> bool:
+        """Whether an ID is any string or 64-bit integer, instead of a row index."""
+        return self.hash or self.dynamic
+
+    @property
+    def row_count(self) -> int:
+        """`num_embeddings`, which for a dynamic table is rounded up to whole buckets."""
+        return self.num_embeddings + -self.num_embeddings % BUCKET_ROW_COUNT * self.dynamic
 
 
 class Feature(Struct, frozen=True):
@@ -358,6 +379,10 @@ class Job(Section, frozen=True, kw_only=True, dict=True):
             for name in table.feature_names or (table.name,)
             for override in [table.features.get(name, FeatureConfig())]
         )
+
+    @cached_property
+    def dynamic_table_indices(self) -> list[int]:
+        return [index for index, table in enumerate(self.tables) if table.dynamic]
 
     @cached_property
     def masked_feature_indices(self) -> list[int]:

@@ -24,6 +24,8 @@ class TrainingProgress(Struct, frozen=True):
     # A fault interrupted the evaluation that follows `step`, so it precedes the next step.
     is_evaluation_due: bool = False
     exponent_limits: tuple[int, ...] = ()
+    # The steps of all ancestors. The clock of a dynamic table is `clock_offset + step`.
+    clock_offset: int = 0
 
 
 def migrate_progress(record: dict[str, Any]) -> None:

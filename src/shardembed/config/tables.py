@@ -94,7 +94,7 @@ def compute_weight_quantization_step(initializer_scale: float) -> float:
 def build_embedding_layout(job: Job, table: TableConfig) -> TableLayout:
     return TableLayout(
         name=table.name,
-        row_count=table.num_embeddings,
+        row_count=table.row_count,
         width=table.embedding_dim,
         optimizer=job.optimizer.sparse,
         learning_rate=job.optimizer.sparse.lr if table.lr is None else table.lr,

@@ -191,6 +191,17 @@ def validate_table(table: TableConfig) -> None:
         table.initializer == "constant" or table.initializer_scale >= 0,
         f"{path}.initializer_scale = {table.initializer_scale} must not be negative.",
     )
+    require(
+        not (table.dynamic and table.hash),
+        f"{path} has both dynamic = true and hash = true. A dynamic table accepts the same IDs: "
+        "add `hash = false` to the table.",
+    )
+    defaults = TableConfig(name="", num_embeddings=1, embedding_dim=1)
+    for key in ("admission_threshold", "eviction_policy", "ttl_steps"):
+        require(
+            table.dynamic or getattr(table, key) == getattr(defaults, key),
+            f"{path}.{key} applies only to a dynamic table. Add `dynamic = true` to the table.",
+        )
 
 
 def validate_columns(job: Job) -> None:

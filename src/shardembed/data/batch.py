@@ -8,7 +8,13 @@ import pyarrow as pa
 from numpy.typing import DTypeLike, NDArray
 
 from shardembed.config.job import Job
-from shardembed.data.kernels.bags import Bags, append_bags, gather_bags, slice_bags
+from shardembed.data.kernels.bags import (
+    Bags,
+    append_bags,
+    gather_bags,
+    remove_negative_ids,
+    slice_bags,
+)
 from shardembed.errors import InvalidInputError
 
 MAX_IDS_PER_BATCH = 2**31 - 1
@@ -21,7 +27,8 @@ class SampleBatch(NamedTuple):
 
     The bag of feature `f` (an index into `job.features`) and sample `s` is
     `ids[offsets[f * sample_count + s] : offsets[f * sample_count + s + 1]]`. IDs are valid row
-    indices: hashing, truncation and the removal of nulls have been applied.
+    indices: hashing, truncation and the removal of nulls have been applied. Those of a dynamic
+    table are keys, until they are replaced by rows and `remove_missing_rows` is called.
 
     `sequence_masks` has the same layout, with one bag per sample for each of
     `job.masked_feature_indices`. That bag has 1 for each element of the sequence that is an ID, and
@@ -131,6 +138,15 @@ def permute_batch(
         batch.sequence_masks and permute_bags(batch.sequence_masks),
         None if batch.dense_nulls is None else batch.dense_nulls[order],
     )
+
+
+def remove_missing_rows(job: Job, batch: SampleBatch) -> SampleBatch:
+    """Make each negative row index null. This overwrites the arrays of `batch`."""
+    mask_offsets, masks, _ = batch.sequence_masks or create_empty_bags(0)
+    masked_features = np.array(job.masked_feature_indices if len(masks) else (), np.int64)
+    arguments = (batch.sample_count, masked_features, mask_offsets, masks)
+    id_count = remove_negative_ids(*batch.bags, *arguments)
+    return batch._replace(ids=batch.ids[:id_count], id_weights=batch.id_weights[:id_count])
 
 
 def concatenate_bags(parts: Sequence[Bags], sample_counts: Sequence[int]) -> Bags:

@@ -287,18 +287,18 @@ class SampleDecoder:
                     get_integer_format(data_type) if columns.is_list(data_type) else 0,
                     get_integer_format(element_type),
                     not pa.types.is_integer(element_type),
-                    table.hash and bool(table.verbatim_ids),
+                    table.has_keys and bool(table.verbatim_ids),
                     False,
-                    table.hash,
+                    table.has_keys,
                     feature.weight_column is not None,
                     padding_key is not None,
                     padding_key or 0,
-                    self.skips_unseen_ids and not table.hash,
+                    self.skips_unseen_ids and not table.has_keys,
                     table.num_embeddings,
                     feature.max_length or 0,
                     self.job.has_mask(feature),
                     self.job.data.sequence_nulls is None,
-                    self.defers_hashing,
+                    self.defers_hashing or table.dynamic,
                 )
             )
         return np.array(descriptors, arrow_bags.FEATURE_DTYPE)

@@ -22,9 +22,9 @@ class GroupDecoder:
             embedding_dim=1,
             hash=True,
             max_length=1,
-            verbatim_ids=any(each.hash and each.verbatim_ids for each in tables),
+            verbatim_ids=any(each.has_keys and each.verbatim_ids for each in tables),
         )
-        na_is_null = job.data.na_is_null or any(not each.hash for each in tables)
+        na_is_null = job.data.na_is_null or any(not each.has_keys for each in tables)
         data = DataConfig(train=(), na_is_null=na_is_null, id_notations=job.data.id_notations)
         self._decoder = SampleDecoder(Job(data=data, tables=(table,)), False)
 

@@ -35,7 +35,7 @@ NON_INTEGER_REMEDIES = {
     r"[-+]?(\d+|\d*\.\d*([eE][-+]?\d+)?|inf)": "Write IDs as whole numbers without a plus sign",
     r"\W+": "Write a missing ID as an empty field",
     r".*[,;|].*|-?\d+([\s:^\x02]+-?\d+)+": "If it is a list, set data.list_separator",
-    r".*": "Set hash = true if the IDs are strings",
+    r".*": "Set hash = true if the IDs are strings, or dynamic = true",
 }
 
 
@@ -60,15 +60,15 @@ def convert_ids(
         values = format_uuids(values)
     elif columns.is_binary(values.type):
         values = values.cast(pa.large_binary())
-        return parse_strings(values, pc.equal(pc.binary_length(values), 0), table.hash, True)
+        return parse_strings(values, pc.equal(pc.binary_length(values), 0), table.has_keys, True)
     text = columns.trim_text(columns.convert_text(values))
-    is_verbatim = table.hash and bool(table.verbatim_ids)
-    markers = HASHED_NULL_MARKERS if table.hash and not na_is_null else columns.NULL_MARKERS
+    is_verbatim = table.has_keys and bool(table.verbatim_ids)
+    markers = HASHED_NULL_MARKERS if table.has_keys and not na_is_null else columns.NULL_MARKERS
     is_null = pc.equal(text, "") if is_verbatim else pc.is_in(text, markers)
     if uses_current_notations and not is_verbatim:
         text = normalize_zeros(text)
     list_pattern = CURRENT_LIST_PATTERN if uses_current_notations else LIST_PATTERN
-    return parse_strings(text, is_null, table.hash, is_verbatim, list_pattern)
+    return parse_strings(text, is_null, table.has_keys, is_verbatim, list_pattern)
 
 
 def normalize_zeros(text: pa.Array) -> pa.Array:
@@ -83,7 +83,7 @@ def has_current_notations(data: DataConfig) -> bool:
 
 def has_unrecorded_rules(table: TableConfig) -> bool:
     """Whether the table was trained before 0.3.0. Without `hash`, the same IDs are valid today."""
-    return table.hash and table.verbatim_ids == "unrecorded"
+    return table.has_keys and table.verbatim_ids == "unrecorded"
 
 
 def convert_unrecorded_ids(values: pa.Array, table: TableConfig, is_text: bool) -> pa.Array:
@@ -205,7 +205,7 @@ def log_unseen_ids(unseen_id_count: int) -> None:
 def describe_out_of_range_id(value: int, table: TableConfig) -> str:
     remedy = f"If it is padding or marks a missing ID, set padding_idx = {value}"
     if value >= 0:
-        remedy += ". Otherwise raise num_embeddings or set hash = true"
+        remedy += ". Otherwise raise num_embeddings or set hash = true or dynamic = true"
     return (
         f"ID {value} is outside the range [0, {table.num_embeddings}) of table {table.name!r}. "
         + remedy

@@ -16,7 +16,13 @@ from numpy.typing import NDArray
 from shardembed.config.job import MAX_BAG_LENGTH, Job
 from shardembed.data.batch import Allocator, SampleBatch, allocate_array, allocate_bags
 from shardembed.data.kernels.bags import Bags
-from shardembed.data.kernels.bit_packing import PADDING_BYTES, measure_bags, pack_bags, unpack_bags
+from shardembed.data.kernels.bit_packing import (
+    KEY_WIDTH,
+    PADDING_BYTES,
+    measure_bags,
+    pack_bags,
+    unpack_bags,
+)
 from shardembed.errors import PeerError
 
 Buffer = bytes | bytearray | memoryview | NDArray[np.uint8]
@@ -35,10 +41,12 @@ class EncodedSampleRange(NamedTuple):
 
 class SampleCodec:
     def __init__(self, job: Job) -> None:
-        tables, features = job.tables, job.features
-        row_counts = [tables[feature.table_index].num_embeddings for feature in features]
-        self.row_counts = np.array(row_counts)
-        self.id_widths = np.array([(row_count - 1).bit_length() for row_count in row_counts])
+        features = job.features
+        tables = [job.tables[feature.table_index] for feature in features]
+        self.row_counts = np.array([table.row_count for table in tables])
+        self.id_widths = np.array(
+            [KEY_WIDTH if each.dynamic else (each.row_count - 1).bit_length() for each in tables]
+        )
         self.max_lengths = np.array([feature.max_length or MAX_BAG_LENGTH for feature in features])
         # The IDs of a table with one row take no bits.
         self.max_zero_width_ids_per_sample = int(self.max_lengths[self.id_widths == 0].sum())

@@ -139,10 +139,11 @@ def match_tables(
             entries.append(WarmStartEntry("table", table.name, "initialized", "not in the source"))
             continue
         shape = (layout.row_count, layout.width)
-        if table.hash:
+        if table.has_keys:
+            key = "hash" if table.hash else "dynamic"
             raise InvalidJobError(
-                f"table {table.name!r} has hash = true, so its IDs would select other rows than in "
-                "TorchRec; keep hashing in the input pipeline and set hash = false"
+                f"table {table.name!r} has {key} = true, so its IDs would select other rows than "
+                f"in TorchRec; keep hashing in the input pipeline and set {key} = false"
             )
         if len(keys) > 1 or checkpoint.shapes[keys[0]] != shape:
             found = ", ".join(f"{key} {list(checkpoint.shapes[key])}" for key in keys)

@@ -35,7 +35,7 @@ from shardembed.data.row_limits import limit_row_counts
 from shardembed.data.sample_loader import SampleLoader
 from shardembed.data.schedule import StepSchedule
 from shardembed.data.statistics.collector import CountCollector
-from shardembed.errors import QualityGateError
+from shardembed.errors import InvalidJobError, QualityGateError
 from shardembed.export.baseline import build_baseline, get_row_counts
 from shardembed.export.baseline_scoring import ScoringShare, merge_shares, run_share
 from shardembed.export.index import ExportIndex, InvalidExportError
@@ -98,6 +98,8 @@ class Lookups(NamedTuple):
 class ReferenceTrainer:
     def __init__(self, job: Job, step_count: int | None = None) -> None:
         """`step_count`, of the whole job, is required only by `training.lr_schedule`."""
+        if names := [table.name for table in job.tables if table.dynamic]:
+            raise InvalidJobError(f"tables.{names[0]}.dynamic is not supported yet.")
         apply_arithmetic_environment(job)
         # These import torch, which reads the above.
         from shardembed.models.description import describe_model

@@ -45,7 +45,7 @@ from shardembed.data.groups import check_group_column
 from shardembed.data.kernel_loading import load_input_kernels
 from shardembed.data.listing import Listing, sort_listing
 from shardembed.data.schedule import StepSchedule
-from shardembed.errors import AbortedError, PeerError
+from shardembed.errors import AbortedError, InvalidJobError, PeerError
 from shardembed.export.writer import check_output
 from shardembed.faults import reach_fault_point
 from shardembed.jit.cache_locks import is_compiling
@@ -156,6 +156,8 @@ class Host:
     def prepare_job(self, workers: Workers) -> PreparedJob:
         """Check the input and the output while the workers start."""
         job, settings = self.job, self.settings
+        if names := [table.name for table in job.tables if table.dynamic]:
+            raise InvalidJobError(f"tables.{names[0]}.dynamic is not supported by a cluster yet.")
         kernels = start_thread("kernels", load_kernels)
         if output := settings.output:
             self.retry_storage(lambda: check_output(output))

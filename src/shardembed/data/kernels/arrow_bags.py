@@ -25,7 +25,7 @@ FEATURE_DTYPE = np.dtype(
         ("is_string", np.int64),
         ("is_verbatim", np.int64),
         ("needs_conversion", np.int64),  # Set by `convert_bags`
-        ("is_hashed", np.int64),
+        ("is_hashed", np.int64),  # Also set for a dynamic table, with `defers_hashing`
         ("has_weights", np.int64),
         ("has_padding", np.int64),
         ("padding_key", np.int64),
@@ -34,7 +34,7 @@ FEATURE_DTYPE = np.dtype(
         ("max_length", np.int64),  # 0 for no truncation
         ("has_mask", np.int64),  # Whether it is one of `Job.masked_feature_indices`
         ("checks_padding", np.int64),  # Whether trailing padding must not displace an ID
-        ("defers_hashing", np.int64),  # Whether the caller hashes the keys
+        ("defers_hashing", np.int64),  # Whether the caller finds the rows of the keys
     ]
 )
 

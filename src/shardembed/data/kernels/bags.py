@@ -109,3 +109,48 @@ def append_bags(
         if len(id_weights):
             copy_values(id_weights[first:last], new_weights[cursor:])
         cursors[feature] += last - first
+
+
+@kernel
+def remove_negative_ids(
+    offsets: NDArray[np.int32],
+    ids: NDArray[np.int64],
+    id_weights: NDArray[np.float32],
+    sample_count: int,
+    masked_features: NDArray[np.int64],
+    mask_offsets: NDArray[np.int32],
+    masks: NDArray[np.int64],
+) -> int:
+    """Compact the bags in place, clear the masks of removed IDs, and return the new ID count."""
+    for sequence, feature in enumerate(masked_features):
+        index, first_bag = offsets[feature * sample_count], sequence * sample_count
+        for element in range(mask_offsets[first_bag], mask_offsets[first_bag + sample_count]):
+            if masks[element]:
+                masks[element] = ids[index] >= 0
+                index += 1
+    removed_count, start = 0, np.int32(0)
+    for first_bag in range(0, len(offsets) - 1, max(sample_count, 1)):
+        stops = offsets[first_bag + 1 : first_bag + 1 + sample_count]
+        stop, sign_bits = stops[-1], 0
+        feature_ids, feature_weights = ids[start:stop], id_weights[start:stop]
+        for index in range(len(feature_ids)):
+            sign_bits |= feature_ids[index]
+        if sign_bits < 0:
+            # The kept IDs before each index, which turn a bag's old end into its new one.
+            cursors, cursor = np.empty(stop - start + 1, np.int32), start - removed_count
+            for index in range(len(feature_ids)):
+                cursors[index], row = cursor, feature_ids[index]
+                ids[np.uint64(cursor)] = row
+                if len(id_weights):
+                    id_weights[cursor] = feature_weights[index]
+                cursor += row >= 0
+            cursors[-1], removed_count = cursor, stop - cursor
+            for sample in range(len(stops)):
+                stops[sample] = cursors[np.uint64(stops[sample] - start)]
+        elif removed_count:
+            copy_values(feature_ids, ids[start - removed_count :])
+            copy_values(feature_weights, id_weights[start - removed_count :])
+            for sample in range(len(stops)):
+                stops[sample] -= np.int32(removed_count)
+        start = stop
+    return len(ids) - removed_count

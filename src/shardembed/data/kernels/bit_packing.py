@@ -17,6 +17,8 @@ from shardembed.system.addresses import Address
 FEATURE_HEADER_BYTES = 3
 MAX_SHORTEST_LENGTH = 2**16 - 1
 MAX_LENGTH_WIDTH = 31
+# Of the keys of a dynamic table, which may have any value.
+KEY_WIDTH = 64
 # Sections are read and written in 8-byte words, which may extend past their end.
 PADDING_BYTES = 8
 # Row `b` has the running counts of the set bits of the byte `b`. The last row is padding.
@@ -31,6 +33,9 @@ def count_bytes(count: int, width: int) -> int:
 @inline_kernel
 def pack_values(values: NDArray[np.int64], width: int, address: Address) -> int:
     """Write `values` at `width` bits each, and return the address after them."""
+    if width == KEY_WIDTH:
+        copy_values(values.view(np.uint8), view_memory(address, 8 * len(values), np.uint8))
+        return address + 8 * len(values)
     word = bit_count = 0
     cursor = address
     for index in range(len(values) if width else 0):
@@ -195,9 +200,12 @@ def unpack_bags(
             if longest > max_lengths[feature] or stop > len(ids) or address + byte_count > end:
                 return False
             output, largest_id = ids[cursor:stop], 0
-            for index in range(len(output)):
-                output[index] = row_id = unpack_value(address, index, id_width)
-                largest_id = max(largest_id, row_id)
+            if id_width == KEY_WIDTH:
+                copy_values(view_memory(address, 8 * len(output), np.uint8), output.view(np.uint8))
+            else:
+                for index in range(len(output)):
+                    output[index] = row_id = unpack_value(address, index, id_width)
+                    largest_id = max(largest_id, row_id)
             if largest_id >= row_counts[feature]:
                 return False
             address += count_bytes(len(output), id_width)
