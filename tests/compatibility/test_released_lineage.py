@@ -167,7 +167,8 @@ def test_runs_of_an_earlier_release_are_recognized_before_training(
         run_night(5)
     rows = pq.read_table(tmp_path / "train")
     for day in range(2):
-        pq.write_table(rows.slice(day * len(rows) // 2, len(rows) // 2), tmp_path / f"{day}.parquet")
+        half = rows.slice(day * len(rows) // 2, len(rows) // 2)
+        pq.write_table(half, tmp_path / f"{day}.parquet")
     declarations = allow_repeats() if version == "0.4.0" else ()
     run_night(5, "data.train=0.parquet", *declarations)
     assert run_night(5, "data.train=1.parquet") == read_index(output).model_digest
