@@ -145,7 +145,7 @@ def remove_missing_rows(job: Job, batch: SampleBatch) -> SampleBatch:
     mask_offsets, masks, _ = batch.sequence_masks or create_empty_bags(0)
     masked_features = np.array(job.masked_feature_indices if len(masks) else (), np.int64)
     arguments = (batch.sample_count, masked_features, mask_offsets, masks)
-    id_count = remove_negative_ids(*batch.bags, *arguments)
+    id_count = remove_negative_ids(batch.offsets, batch.ids, batch.id_weights, *arguments)
     return batch._replace(ids=batch.ids[:id_count], id_weights=batch.id_weights[:id_count])
 
 
