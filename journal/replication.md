@@ -43,7 +43,8 @@ urgent copies run: a slow copy is abandoned, and an error expires after the time
 | Question | Options | Choice |
 |---|---|---|
 | Who detects a slow copy | The coordinator, by a timeout: it sees no bytes, so it would also cancel one receiver that needs N transfer times at its full rate. A second request beside the first: halves the rate if the receiver is the limit. The receiver | The receiver. It abandons a request once its link has been idle for 1 s plus three times what the unfinished pieces would cost again |
-| Which end is slow | Neither can tell | The next plan avoids both. After three abandonments the receiver is the slow one: it finishes its requests, and its marks on sources are dropped |
+| Which end is slow | Neither can tell | The next plan avoids both. After three abandonments by one receiver, it is the slow one, and its marks on sources are dropped |
+| The limit | Three attempts per receiver: with two slow sources and three receivers, nine attempts took 18 s. Three in all | Three consecutive ones in all |
 | The link's rate before any generation has measured it | Abandon nothing, or assume one | 100 Mbit/s |
 | All three attempts have failed | Wait for the end of the generation, or retry | Retry every half host timeout, unless the last commit needs the links for its repair |
 
@@ -51,8 +52,8 @@ Abandoning for another source alone left 1 of the 3 known seeds failing, which h
 receiver's marks moved it from three stripes to a full copy of 1.7 times the bytes. Suspending the last commit only in
 the first attempt let one lost reply return the links to it.
 
-The price is up to three lost seconds and their bytes if the only receiver is itself slow. If it recovers after those, it
-stays with its sources, even slow ones: only a further attempt could show that, at the cost of more received bytes.
+The price is up to three lost seconds and their bytes if every choice is slow. After those, a copy
+stays with its source, even a slow one: only a further attempt could show that, at the cost of more received bytes.
 
 ## Resignation
 

@@ -171,7 +171,7 @@ def reset_findings(state: ReplicationState, failure_count: int = 0) -> None:
 
 def enter_scope(state: ReplicationState, *scope: object) -> None:
     if scope != state.scope:
-        state.scope = scope
+        state.scope, state.abandonment_count = scope, 0
         state.manifests = {h: reply for h, reply in state.manifests.items() if h == state.head}
         reset_findings(state)
 

@@ -12,10 +12,8 @@ from shardembed.checkpoint.format.ancestry import is_conflicting
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, Inventory, StoredFile
 from shardembed.checkpoint.redundancy.copy_planning import CopyPlanner, get_piece_key
 from shardembed.checkpoint.redundancy.piece_copier import CopyRequest, PieceCopy
-from shardembed.replication.state import Goal, HostRecord, ReplicationState
+from shardembed.replication.state import MAX_ABANDONMENT_COUNT, Goal, ReplicationState
 
-# A host that is in this many abandoned requests is the slow one, whichever its peer.
-MAX_ABANDONMENT_COUNT = 3
 # Assumed until a generation has measured the links. A lower rate abandons fewer sources.
 DEFAULT_LINK_BYTES_PER_SECOND = 12.5e6
 
@@ -62,7 +60,9 @@ class PieceLocations:
     def __init__(self, state: ReplicationState, goal: Goal) -> None:
         hosts, records = state.cluster.hosts_by_address, state.records
         addresses, avoided = set(goal.addresses), select_avoided_addresses(state, goal)
-        self._slow_counts = count_abandonments(filter(can_abandon, records.values()))
+        self._slow_counts = Counter(
+            a for record in records.values() for each in record.abandoned_sources for a in each
+        )
         self.inventories = {
             address: inventory
             for address, inventory in list_inventories(state).items()
@@ -128,7 +128,7 @@ def plan_copies(state: ReplicationState, goal: Goal, files: Sequence[StoredFile]
     """Return the next round of requests for `goal`. Plan again after their replies.
 
     Each reply adds a piece, or removes a piece, a source or a receiver, so the rounds end.
-    Abandoned requests and expired errors are limited per host.
+    Abandoned requests and expired errors are limited in number.
     """
     locations = PieceLocations(state, goal)
     planner = locations.create_planner(select_receivers(state, goal, locations))
@@ -236,18 +236,9 @@ def build_copy_requests(
                 sequence,
                 includes_leaving=goal.kind == "repaired",
             )
-    if goal.is_urgent:
+    if goal.is_urgent and state.abandonment_count < MAX_ABANDONMENT_COUNT:
         requests |= allow_abandonment(state, locations, planner, {a: requests[a] for a in copies})
     return requests
-
-
-def count_abandonments(records: Iterable[HostRecord]) -> Counter[str]:
-    """Return for each source the number of requests in which `records` have found it slow."""
-    return Counter(a for record in records for each in record.abandoned_sources for a in each)
-
-
-def can_abandon(record: HostRecord) -> bool:
-    return len(record.abandoned_sources) < MAX_ABANDONMENT_COUNT
 
 
 def allow_abandonment(
@@ -263,20 +254,14 @@ def allow_abandonment(
     records, results = state.records, {}
     link_rate = state.cluster.link_bytes_per_second or DEFAULT_LINK_BYTES_PER_SECOND
     seconds = max(1, planner.max_link_bytes) / link_rate
-    source_counts = count_abandonments(records.values())
     counts = {address: records[address].slow_request_count for address in locations.receivers}
     best_receivers = heapq.nsmallest(2, counts, key=counts.__getitem__)
     for address, request in requests.items():
         has_substitute = any(a != address and counts[a] <= counts[address] for a in best_receivers)
-        names = frozenset(
-            copy.name
-            for copy in request.copies
-            if copy.name in planner.replaceable_names
-            or (has_substitute and source_counts[copy.source_address] < MAX_ABANDONMENT_COUNT)
+        names = frozenset(copy.name for copy in request.copies)
+        results[address] = replace(
+            request,
+            replaceable_names=names if has_substitute else names & planner.replaceable_names,
+            expected_bytes_per_second=sum(copy.size for copy in request.copies) / seconds,
         )
-        if can_abandon(records[address]):
-            rate = sum(copy.size for copy in request.copies) / seconds
-            results[address] = replace(
-                request, replaceable_names=names, expected_bytes_per_second=rate
-            )
     return results

@@ -2,7 +2,12 @@
 
 from shardembed.checkpoint.redundancy.piece_copier import CopyRequest, CopyResult, PieceCopy
 from shardembed.replication.events import CopyFinished, InventoryReceived
-from shardembed.replication.state import HostRecord, ReplicationState, RunningRequest
+from shardembed.replication.state import (
+    MAX_ABANDONMENT_COUNT,
+    HostRecord,
+    ReplicationState,
+    RunningRequest,
+)
 
 
 def invalidate_inventory(record: HostRecord) -> None:
@@ -67,7 +72,7 @@ def record_copy_result(state: ReplicationState, event: CopyFinished, now: float)
     if result.is_canceled:  # By a delayed request. The next plan repeats what is missing.
         return
     if result.slow_sources:
-        record_abandonment(state, event, running)
+        record_abandonment(state, event, running, now)
         return
     if result.error_message or result.source_errors:
         record.failed_request_count, record.failure_time = record.failed_request_count + 1, now
@@ -90,11 +95,15 @@ def record_copy_result(state: ReplicationState, event: CopyFinished, now: float)
 
 
 def record_abandonment(
-    state: ReplicationState, event: CopyFinished, running: RunningRequest
+    state: ReplicationState, event: CopyFinished, running: RunningRequest, now: float
 ) -> None:
     """Either end of the copies may be the slow one, so the next plan avoids both."""
     record, state.has_new_copies = state.records[event.address], True
+    if running.start_time >= state.abandonment_time:
+        state.abandonment_count, state.abandonment_time = state.abandonment_count + 1, now
     record.abandoned_sources += (event.result.slow_sources,)
+    if len(record.abandoned_sources) == MAX_ABANDONMENT_COUNT:  # The receiver is the slow end.
+        record.abandoned_sources = ()
     record.slow_request_count += not running.is_overdue
     if copy_round := state.copy_round:  # It can hedge for the other receivers.
         addresses = copy_round.measured_addresses - {event.address}

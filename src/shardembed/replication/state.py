@@ -15,6 +15,9 @@ from shardembed.replication.events import (
     RepairRequested,
 )
 
+# Consecutive abandoned requests, of a second or more each. Then all choices may be equally slow.
+MAX_ABANDONMENT_COUNT = 3
+
 
 class Goal(NamedTuple):
     """A condition on the files of `head`, which `plan_copies` establishes.
@@ -128,6 +131,8 @@ class ReplicationState:
     published_head: CommitHead | None = None
     scope: tuple[object, ...] = ()  # Inventories, errors and checksums expire when it changes.
     failure_count: int = 0
+    abandonment_count: int = 0  # In this scope. Concurrent requests count once.
+    abandonment_time: float = -math.inf
     retry_time: float = math.inf
     decommission_time: float = 0.0  # Of the start of the running attempt, or else of its end.
     copied_bytes: int = 0  # From leaving hosts, since the last `LogDecommission`.

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.replication.simulator.schedules import Fault, Schedule
+from tests.replication.simulator.schedules import Fault, Schedule, generate_schedule
 from tests.replication.simulator.simulation import run_schedule
 
 
@@ -51,6 +51,7 @@ SCHEDULES = {
     "slow leaving source": Schedule(
         8591, 4, faults=(Fault("slow_outbound_links", (1,), 120), revoke_hosts(0, 1, 2))
     ),
+    "all sources are slow": generate_schedule(2013280),
     "three slow receivers": Schedule(
         296912,
         5,
