@@ -38,6 +38,22 @@ All of them follow from one decision: agents began a job whenever etcd was empty
 - **Heads without an ID match only themselves.** 0.4.1 compared their start times, which only manifests have, and otherwise
   clocks. Only `train`, whose directory holds one job, and `resume --from-commit` declare earlier ones to be ancestors.
 
+## While etcd has no run
+
+Only a generation stores the run again, and none may start for a long time. The [simulator](replication-simulator.md)
+found two consequences, in 11 of 1.1 million schedules. A coordinator that had not known the run did not learn it, so a
+rolling restart lost it, and a mistaken `commit.url` then gave the job another run. And only a generation refused a
+disk, so a `stop` waited forever for a leaving host of another run.
+
+| Option | Result |
+|---|---|
+| Any agent that knows the run writes it to etcd | After all agents have exited, the job would resume by itself from disks that may be stale. It would also need a head and a fence |
+| An agent checks its disk when a heartbeat names the run | After `resume --from-commit`, only the head shows which older disks belong to the run, and no coordinator may know it |
+| **Heartbeats carry the run in both directions, and a hand-over refuses disks as a generation does** | Chosen. The highest reported step travels with the run, or a newcomer would permit a stale commit |
+
+A hand-over refuses only after its fence, which reads the stored head. If no disk has a head of the run, it copies no
+other run instead, unless the run began with `resume --from-commit`: the leaving disk may then have pieces of that commit.
+
 ## What the record omits
 
 The first design copied the record to each disk and to `commit.url`, and included the warm start's export ID. Heads

@@ -2,13 +2,15 @@
 
 import contextlib
 import shutil
+import signal
 
 import pytest
 
 from shardembed.cluster.common.job_metadata import JobMetadata
 from shardembed.metadata.etcd import EtcdStore
+from shardembed.telemetry.status import read_latest_status
 from tests.support.checkpoints import read_files, read_latest_head
-from tests.support.clusters import JOB_ID
+from tests.support.clusters import JOB_ID, wait_until
 from tests.support.job_control import (
     delete_records,
     fetch_job_status,
@@ -91,3 +93,37 @@ def test_backup_of_the_run_before_a_resume_loses_no_commit(harness, etcd):
     resume_latest_commit()
     harness.check_result(harness.start_agent("a", etcd, 1))
     assert harness.read_events("training_started")[-1]["step"] == 12
+
+
+def test_new_coordinator_learns_the_run_and_refuses_a_leaving_host_of_another(harness, etcd):
+    """No generation starts while etcd is empty, since the job waits for 4 hosts."""
+
+    def wait_for_status(name, **fields):
+        def has_fields():
+            status = read_latest_status([harness.state_directory / name])
+            return status and all(getattr(status, key) == fields[key] for key in fields)
+
+        wait_until(has_fields, f"{fields} at {name}")
+
+    harness.write_job(8)
+    for name in ("stale", "member"):
+        delete_records(etcd)
+        options = ("--set=training.max_steps=4", "--output", harness.directory / f"{name}-output")
+        harness.start_agent(name, etcd, 1, *options).wait_for_exit()
+    expected_files = read_files(harness.state_directory / "stale" / "commits")
+    run_id = read_latest_head(harness.state_directory / "member").run_id
+    member = harness.start_agent("member", etcd, 4)
+    wait_for_status("member", phase="waiting", coordinator="member")
+    member.process.send_signal(signal.SIGSTOP)
+    delete_records(etcd)
+    harness.start_agent("new", etcd, 4)
+    wait_for_status("new", coordinator="new", run_id="")
+    member.process.send_signal(signal.SIGCONT)
+    wait_for_status("new", run_id=run_id)
+    member.kill()
+    stale = harness.start_agent("stale", etcd, 4)
+    wait_for_status("stale", coordinator="new")
+    stale.process.terminate()
+    assert "of step 4 of another run" in " ".join(stale.wait_for_exit(2).stderr.split())
+    assert read_files(harness.state_directory / "stale" / "commits") == expected_files
+    assert not read_files(harness.state_directory / "new" / "commits")

@@ -235,11 +235,11 @@ class HostCheckpointer:
             run=self.run,
         )
 
-    def join_run(self, run: RunRecord) -> None:
+    def join_run(self, run: RunRecord, reported_step: int = -1) -> None:
         """The reported steps of another run are no lower bound for `run`."""
         if run.run_id != self.reported_run_id:
             self.reported_step, self.reported_run_id = -1, run.run_id
-        self.run = run
+        self.run, self.reported_step = run, max(self.reported_step, reported_step)
 
     def replace_shared_store(self, store: ManagedFileStore) -> "HostCheckpointer":
         """Return a copy for reads of commits, which reads `commit.url` through `store`."""

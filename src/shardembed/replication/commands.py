@@ -45,6 +45,14 @@ class StopCopies:
 
 
 @dataclass(frozen=True)
+class RefuseDisk:
+    """Make the agent at `address` exit, because its disk has the commits of another run."""
+
+    address: str
+    message: str
+
+
+@dataclass(frozen=True)
 class PublishHead:
     """Compare and swap the pending head, report it, and then delete its predecessor's files."""
 
@@ -80,6 +88,7 @@ Command = (
     | ReadManifest
     | CopyPieces
     | StopCopies
+    | RefuseDisk
     | PublishHead
     | CompleteRepair
     | RecordLocations

@@ -2,14 +2,20 @@
 
 import dataclasses
 
-from shardembed.checkpoint.format.ancestry import is_conflicting
+from shardembed.checkpoint.format.ancestry import is_conflicting, is_head_of_run
 from shardembed.checkpoint.format.names import parse_file_name
 from shardembed.checkpoint.format.records import get_next_sequence
 from shardembed.checkpoint.redundancy.retention import get_proven_sequence
-from shardembed.replication.commands import FenceGeneration, LogDecommission
+from shardembed.replication.commands import FenceGeneration, LogDecommission, RefuseDisk
 from shardembed.replication.events import GenerationFenced
 from shardembed.replication.planning import list_inventories
-from shardembed.replication.scheduling import advance_goal, collect_inventories, describe_errors
+from shardembed.replication.runs import find_disk_refusal, find_unique_run
+from shardembed.replication.scheduling import (
+    advance_goal,
+    collect_inventories,
+    describe_errors,
+    find_exclusive_run,
+)
 from shardembed.replication.state import DecommissionState, Goal, ReplicationState
 
 RETRY_SECONDS = 1.0
@@ -96,10 +102,35 @@ def find_head_error(state: ReplicationState) -> str | None:
     return None
 
 
+def refuse_other_runs(state: ReplicationState) -> bool:
+    """Refuse disks as a generation would, since none may follow. Return whether there is one."""
+    inventories, head = list_inventories(state), state.head
+    run = find_unique_run(each.run for each in inventories.values())
+    if not (run and (is_head_of_run(head, run) if head else find_exclusive_run(state))):
+        return False
+    messages = {
+        address: message
+        for address, each in inventories.items()
+        if address in state.cluster.hosts_by_address
+        if head is None or is_conflicting(each.head, head)
+        if (message := find_disk_refusal(each, run, head))
+    }
+    for address, message in messages.items():
+        if state.records[address].refusal_request_id != state.fence_request_id:
+            state.records[address].refusal_request_id = state.fence_request_id
+            state.commands.append(RefuseDisk(address, message))
+    return bool(messages)
+
+
 def advance_decommission(state: ReplicationState, fence: GenerationFenced, now: float) -> bool:
     """Return whether the attempt has ended."""
     if not collect_inventories(state, now):
         return False
+    # Only a successful fence gives the stored head, which decides between diverged heads.
+    is_fenced = state.cluster.is_coordinator and not fence.error_message
+    if is_fenced and refuse_other_runs(state) and state.head is None:
+        finish_decommission(state, now, "a host has the commits of another run")
+        return True
     error_message = None
     for goal in list_goals(state, fence):
         if (result := advance_goal(state, goal, now)) is None:

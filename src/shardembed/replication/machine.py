@@ -13,7 +13,7 @@ Events (events.py)
                            Replies. Each request needs one, if only an error after a timeout.
 
 Commands (commands.py)
-    FenceGeneration, FetchInventory, ReadManifest, CopyPieces, StopCopies, PublishHead,
+    FenceGeneration, FetchInventory, ReadManifest, CopyPieces, StopCopies, RefuseDisk, PublishHead,
     CompleteRepair, RecordLocations, LogDecommission
 
 Outputs that the caller reads after each event

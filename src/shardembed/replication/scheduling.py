@@ -12,6 +12,7 @@ from shardembed.checkpoint.format.records import (
     StoredFile,
     collect_reported_steps,
 )
+from shardembed.config.run_record import RunRecord
 from shardembed.replication.commands import (
     CopyPieces,
     FetchInventory,
@@ -30,6 +31,7 @@ from shardembed.replication.planning import (
     select_avoided_addresses,
 )
 from shardembed.replication.replies import has_disk_work, invalidate_inventory
+from shardembed.replication.runs import find_unique_run
 from shardembed.replication.state import (
     CopyRound,
     Goal,
@@ -63,16 +65,23 @@ def collect_inventories(
         inventories = list_inventories(state)
         stored_heads = [state.cluster.head, state.fence.stored_head if state.fence else None]
         leaving = (inventories.get(h.address) for h in state.cluster.hosts if h.is_leaving)
-        run_heads = (
-            each.head
-            for each in inventories.values()
-            if each.head and each.run and is_head_of_run(each.head, each.run)
-        )
+        runs = {each.run.run_id: each.run for each in inventories.values() if each.run}
+        heads = (each.head for each in inventories.values() if each.head)
+        run_heads = (h for h in heads if any(is_head_of_run(h, run) for run in runs.values()))
         job_head = select_latest_head(stored_heads) or select_latest_head(run_heads)
-        job_head = job_head or select_latest_head(each.head for each in leaving if each)
         steps = collect_reported_steps(inventories.values(), None)
+        if job_head is None and find_exclusive_run(state):
+            steps = {}
+        elif job_head is None:
+            job_head = select_latest_head(each.head for each in leaving if each)
         state.head = select_protected_head(job_head, steps)
     return is_complete
+
+
+def find_exclusive_run(state: ReplicationState) -> RunRecord | None:
+    """Return the agents' run, if no head with another run ID can precede or replace it."""
+    run = find_unique_run(each.run for each in list_inventories(state).values())
+    return None if not run or run.base_commit_id or state.cluster.has_shared_storage else run
 
 
 def load_files(state: ReplicationState, goal: Goal) -> tuple[StoredFile, ...] | str | None:

@@ -85,6 +85,7 @@ class HostRecord:
     abandoned_sources: tuple[frozenset[str], ...] = ()  # One entry per abandoned request.
     failed_request_count: int = 0
     failure_time: float = 0.0  # Of its latest error, or of that error's expiry.
+    refusal_request_id: int | None = None  # Of the fence of the attempt that refused the disk.
 
 
 @dataclass(frozen=True)

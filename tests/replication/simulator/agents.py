@@ -8,6 +8,7 @@ from shardembed.checkpoint.format.records import Inventory, get_next_sequence
 from shardembed.checkpoint.redundancy.piece_copier import STALL_SECONDS, CopyResult
 from shardembed.checkpoint.redundancy.retention import get_head_name
 from shardembed.errors import PeerError
+from shardembed.replication.runs import KnownRun
 from tests.replication.simulator.network import (
     BYTES_PER_SECOND,
     POLL_SECONDS,
@@ -54,6 +55,7 @@ class Agent:
         self.fault_end_times = {}
         self.send_count = self.receive_count = 0
         self.run = self.confirmed_head = None
+        self._reported_step = -1  # Of `run`, from the coordinator.
         self.corrupt_names, self._referenced_names, self._deletions = set(), set(), []
         self._generation = self._view_sequence = self._retained_sequence = -1
         self.deletion_end_time, self._request_count = 0.0, 0
@@ -97,11 +99,23 @@ class Agent:
             files=self.list_kept_files(),
             corrupt_files=frozenset(self.corrupt_names),
             failure_domain=disk.rack,
-            reported_step=disk.logged_step,
+            reported_step=self.get_known_run().reported_step if self.run else disk.logged_step,
             logged_step=disk.logged_step,
-            reported_run_id=head.run_id if head else "",
+            reported_run_id=self.run.run_id if self.run else head.run_id if head else "",
             run=self.run,
         )
+
+    def get_known_run(self):
+        if self.run is None:
+            return None
+        head = self.disk.get_head()
+        step = self.disk.logged_step if head and ancestry.is_head_of_run(head, self.run) else -1
+        return KnownRun(self.run, max(step, self._reported_step))
+
+    def join_run(self, run, reported_step):
+        is_same = self.run and self.run.run_id == run.run_id
+        self._reported_step = max(reported_step, self._reported_step if is_same else -1)
+        self.run = run
 
     def list_kept_files(self):
         deleted_names = set().union(*self._deletions)

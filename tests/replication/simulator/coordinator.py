@@ -18,16 +18,17 @@ from shardembed.cluster.coordinator.observation import (
     select_ready,
 )
 from shardembed.cluster.coordinator.rules import action, copies, leaving
-from shardembed.replication.commands import LogDecommission, PublishHead
+from shardembed.replication.commands import LogDecommission, PublishHead, RefuseDisk
 from shardembed.replication.events import (
     STORAGE_TIMEOUT_COUNT,
     ClusterObserved,
     DecommissionRequested,
     HostStatus,
 )
+from shardembed.replication.runs import KnownRun, merge_known_runs
 from tests.replication.simulator.executor import Executor
 from tests.replication.simulator.generation import Generation
-from tests.replication.simulator.network import POLL_SECONDS
+from tests.replication.simulator.network import LATENCY_SECONDS, POLL_SECONDS
 
 HOST_SECONDS = Policy().timeouts.host_seconds
 PASS_SECONDS = 0.001
@@ -99,13 +100,21 @@ class Coordinator:
         )
         return math.inf if is_stable else IDLE_POLL_SECONDS
 
+    def _distribute_run(self):
+        agents = [agent for agent in self._cluster.agents.values() if agent.is_reachable]
+        if run := self._cluster.store.state.run:
+            known_run = KnownRun(run, -1)
+        else:
+            others = (agent.get_known_run() for agent in agents)
+            known_run = merge_known_runs(self.agent.get_known_run(), others)
+        for agent in agents if known_run else ():
+            agent.join_run(*known_run)
+
     def _observe_agents(self):
         now, views = self._loop.now, []
-        run = self._cluster.store.state.run or self.agent.run
+        self._distribute_run()
         for agent in self._cluster.agents.values():
             is_changed = agent.agent_id not in self._views or agent.is_leaving
-            if agent.is_reachable and agent.disk not in self._cluster.oracle.other_run_files:
-                agent.run = run or agent.run
             if (is_changed or agent.fault_end_times) and agent.is_reachable:
                 blocked_seconds = agent.get_blocked_seconds()
                 self._agents[agent.agent_id] = agent
@@ -188,6 +197,9 @@ class Coordinator:
                         [disk for disk, is_leaving in disks.items() if is_leaving],
                     )
                     self._loop.call_later(0, self.generation.publication.set_result)
+                case RefuseDisk(address):
+                    agent_id = self.executor.state.records[address].agent_id
+                    self._loop.call_later(LATENCY_SECONDS, self._cluster.refuse_agent, agent_id)
                 case LogDecommission():
                     self._cluster.reach_fault_point("decommissioned")
 

@@ -2,8 +2,8 @@
 
 import math
 
-from shardembed.cluster.common.runs import find_disk_refusal
 from shardembed.redundancy.groups import RedundancyGroup
+from shardembed.replication.runs import find_disk_refusal
 from tests.replication.simulator.agents import Disk
 from tests.replication.simulator.cluster import get_address
 from tests.replication.simulator.coordinator import HOST_SECONDS

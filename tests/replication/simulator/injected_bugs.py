@@ -6,13 +6,13 @@ import textwrap
 from typing import NamedTuple
 
 from shardembed.checkpoint.format import ancestry
-from shardembed.cluster.common import runs
 from shardembed.cluster.coordinator.rules import leaving
 from shardembed.replication import (
     commit_point,
     decommission,
     heads,
     planning,
+    runs,
     scheduling,
     state,
 )

@@ -167,6 +167,7 @@ class HeartbeatClient:
             has_head=self._has_head,
             has_commit=self._membership.has_head,
             reported_commit=self._find_reported_commit(),
+            known_run=host.get_known_run(),
             disk_blocked_seconds=max(0.0, host.clock.get_time() - host.status_write_time),
             can_read_store=self._membership.can_read_store,
             location=self.location_watcher.view,
@@ -295,7 +296,7 @@ class HeartbeatClient:
         self._host.checkpointer.suspension.set_duration(seconds)
         checkpointer, step = self._host.checkpointer, heartbeat_response.status.committed_step
         if heartbeat_response.run:
-            checkpointer.join_run(heartbeat_response.run)
+            checkpointer.join_run(*heartbeat_response.run)
         checkpointer.reported_step = max(checkpointer.reported_step, -1 if step is None else step)
         self._membership.report_heartbeat(is_answered=True, has_lease=heartbeat_response.has_lease)
         standby_ids, agent_id = heartbeat_response.standby_ids, self._host.member.agent_id

@@ -44,7 +44,6 @@ from shardembed.cluster.common.messages import (
     ResultHeader,
 )
 from shardembed.cluster.common.resume import hash_warm_start
-from shardembed.cluster.common.runs import REFUSAL_METHOD, find_disk_refusal
 from shardembed.cluster.common.summary import (
     ReportedCommit,
     apply_latest_commit,
@@ -56,6 +55,7 @@ from shardembed.cluster.coordinator.planning import Planning
 from shardembed.errors import RESUMABLE_EXIT_STATUS, InvalidJobError, PeerError
 from shardembed.faults import reach_fault_point
 from shardembed.metadata.store import MetadataUnavailableError
+from shardembed.replication.runs import REFUSAL_METHOD, find_disk_refusal
 from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import ProgressEvent
 from shardembed.telemetry.outcome import Outcome, build_error_outcome

@@ -6,7 +6,7 @@ import math
 import secrets
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Future, wait
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -52,6 +52,7 @@ from shardembed.jit.cache_locks import is_compiling
 from shardembed.models.layout import DenseLayout
 from shardembed.outages import Result, retry_during_outage
 from shardembed.planner.cluster import HostDescription
+from shardembed.replication.runs import REFUSAL_METHOD, KnownRun
 from shardembed.storage.plan import Plan
 from shardembed.storage.shards import ShardStore
 from shardembed.system.cancellation import Cancellation
@@ -216,6 +217,15 @@ class Host:
 
     def report_location(self, setting: LocationSetting) -> LocationReport:
         return report_location(setting, self.job, self.settings.output, self.checkpointer)
+
+    def get_known_run(self) -> KnownRun | None:
+        run = self.checkpointer.run
+        return KnownRun(run, self.checkpointer.reported_step) if run else None
+
+    def refuse_disks(self, messages: Mapping[str, str]) -> Future[dict[str, object]]:
+        """Make the agents at the addresses of `messages` exit. Their disks have another run."""
+        timeout = self.timeouts.probe_seconds
+        return self.control_rpc.start_calls(REFUSAL_METHOD, messages, type(None), timeout)
 
     def get_prepared_job(self) -> PreparedJob:
         assert self.prepared, "the coordinator selects only hosts that are ready"

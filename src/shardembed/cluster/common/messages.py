@@ -13,13 +13,13 @@ from shardembed.cluster.common.location_checks import RunLocations
 from shardembed.cluster.common.summary import ReportedCommit
 from shardembed.config.id_rules import UnrecordedSettings
 from shardembed.config.progress import TrainingProgress
-from shardembed.config.run_record import RunRecord
 from shardembed.data.invalid_rows import SkippedSample
 from shardembed.data.read_errors import FileKey
 from shardembed.data.statistics.counts import EncodedCounts
 from shardembed.models.metrics import EvaluationResult
 from shardembed.planner.cluster import HostDescription
 from shardembed.planner.drift import TrafficCounters
+from shardembed.replication.runs import KnownRun
 from shardembed.storage.plan import Plan
 from shardembed.telemetry.events import EvaluatedEvent
 from shardembed.telemetry.outcome import Outcome
@@ -66,6 +66,7 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     has_head: bool = False
     has_commit: bool = False  # The same, or whether it has confirmed one since.
     reported_commit: ReportedCommit | None = None  # A restored metadata store may lack it.
+    known_run: KnownRun | None = None  # An emptied one lacks this too.
     disk_blocked_seconds: float = 0.0  # The duration of the running write of the status file.
     # Whether a recent read succeeded. An agent reads only if a reply's `has_lease` is false.
     can_read_store: bool = False
@@ -141,7 +142,7 @@ class HeartbeatResponse(Struct, frozen=True, kw_only=True):
     """The reply to a heartbeat."""
 
     status: JobStatus
-    run: RunRecord | None = None  # With it, running agents refill an emptied metadata store.
+    run: KnownRun | None = None  # With it, running agents refill an emptied metadata store.
     # False if the coordinator cannot reach the metadata store.
     has_lease: bool = True
     # Generations up to this number have ended.

@@ -84,8 +84,9 @@ from shardembed.config.run_record import RunRecord
 from shardembed.errors import RecoverableError
 from shardembed.faults import reach_fault_point
 from shardembed.planner.search import InfeasiblePlanError
-from shardembed.replication.commands import LogDecommission, PublishHead
+from shardembed.replication.commands import LogDecommission, PublishHead, RefuseDisk
 from shardembed.replication.events import DecommissionRequested, Event
+from shardembed.replication.runs import KnownRun, merge_known_runs
 from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import (
     CoordinatorElectedEvent,
@@ -136,6 +137,7 @@ class Coordinator:
         self._on_outcome = on_outcome
         self._settings_hash = settings_hash
         self._events: queue.SimpleQueue[ControlEvent] = queue.SimpleQueue()
+        self._known_run: KnownRun | None = None
         self.is_closed = False
         self.tick_time = now = host.clock.get_time()
         self._state = CoordinatorState(AgentRegistry(host.clock), now, now)
@@ -245,6 +247,7 @@ class Coordinator:
         connected = state.registry.get_heartbeats(
             agent.agent_id for agent in select_connected(observation, policy)
         )
+        self._join_run(connected)
         observation = self._apply_exclusions(observation, policy, connected)
         self._stragglers.remove_recovered(connected, time.time())
         for agent in select_silent_members(observation, policy):
@@ -278,6 +281,8 @@ class Coordinator:
             match command:
                 case PublishHead(head) if state.monitor:
                     state.monitor.driver.allow_publication(head)
+                case RefuseDisk(address, message):
+                    self._host.refuse_disks({address: message})
                 case LogDecommission(agent_ids, copied_bytes, seconds):
                     names = sorted(b.member.name for b in state.registry.get_heartbeats(agent_ids))
                     self._host.events.append(FilesHandedOverEvent(names, copied_bytes, seconds))
@@ -299,6 +304,17 @@ class Coordinator:
         """The store may have been emptied, and its snapshot may lag behind."""
         snapshot = self._state.snapshot
         return (snapshot.state.run if snapshot else None) or self._host.checkpointer.run
+
+    def _join_run(self, connected: Sequence[Heartbeat]) -> None:
+        """After the store was emptied, the run is known for as long as any agent is connected."""
+        host, snapshot = self._host, self._state.snapshot
+        if snapshot and snapshot.state.run:
+            self._known_run = KnownRun(snapshot.state.run, -1)
+        else:
+            others = (beat.known_run for beat in connected)
+            self._known_run = merge_known_runs(host.get_known_run(), others)
+        if self._known_run:
+            host.checkpointer.join_run(*self._known_run)
 
     def _is_store_unreadable(self, policy: Policy, connected: Sequence[Heartbeat]) -> bool:
         """Return whether only this host's reads fail, as on a link that drops large packets.
@@ -587,8 +603,6 @@ class Coordinator:
         if absent := state.registry.get_heartbeats(sorted(silent_ids - connected_ids)):
             waiting_for = f"the silent host {absent[0].member.name}"
         waiting_for = self._describe_obstacles(waiting_for)
-        if run := self._get_run():
-            self._host.checkpointer.join_run(run)
         self.status = build_job_status(
             self._host,
             connected,
@@ -606,7 +620,7 @@ class Coordinator:
         state.deferral_time = min(state.deferral_time, self.tick_time) if is_deferring else math.inf
         shared = HeartbeatResponse(
             status=shorten_status(self.status),
-            run=run,
+            run=self._known_run,
             has_lease=self._has_lease(policy),
             ended_generation_number=generation.number - bool(monitor) if generation else 0,
             pause_reason=state.pause_reason,

@@ -57,7 +57,6 @@ from shardembed.cluster.common.messages import (
     get_commit_key,
 )
 from shardembed.cluster.common.resume import check_commit, migrate_baseline
-from shardembed.cluster.common.runs import REFUSAL_METHOD
 from shardembed.cluster.coordinator.capacity import UndersizedHostsError, find_undersized_hosts
 from shardembed.cluster.coordinator.generation_state import GenerationState
 from shardembed.cluster.coordinator.location_survey import LocationSurvey
@@ -580,12 +579,8 @@ class GenerationDriver:
         )
 
     def _refuse_disks(self, refusals: dict[str, str]) -> None:
-        """Make the agents with the disks of another run exit."""
-        host = self._host
-        timeout = host.timeouts.probe_seconds
         if refusals:
-            calls = host.control_rpc.start_calls(REFUSAL_METHOD, refusals, type(None), timeout)
-            self._cancellation.get_result(calls)
+            self._cancellation.get_result(self._host.refuse_disks(refusals))
         for address in refusals.keys() & self.addresses:
             raise PeerError(f"the state directory at {address} {refusals[address]}")
 

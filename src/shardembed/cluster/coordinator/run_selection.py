@@ -16,10 +16,10 @@ from shardembed.checkpoint.format.ancestry import (
 )
 from shardembed.checkpoint.format.records import CommitHead, Inventory, collect_reported_steps
 from shardembed.cluster.common.job_metadata import JobState
-from shardembed.cluster.common.runs import FROM_COMMIT_COMMAND, find_disk_refusal
 from shardembed.config.run_record import RunRecord
 from shardembed.errors import InvalidJobError
 from shardembed.replication.heads import select_restored_head
+from shardembed.replication.runs import FROM_COMMIT_COMMAND, find_disk_refusal, find_unique_run
 
 
 class RunSelection(NamedTuple):
@@ -43,8 +43,7 @@ def find_run(
     has_all_disks: bool,
 ) -> RunRecord:
     """Create a run only if nothing knows the job. Some of its disks cannot show its last commit."""
-    runs = {each.run.run_id: each.run for each in inventories if each.run}
-    run = stored.run or (next(iter(runs.values())) if len(runs) == 1 else None)
+    run = stored.run or find_unique_run(each.run for each in inventories)
     # A run that ended before its first commit, as for a mistyped URL, hides no run at the URL.
     if run and (not shared_head or stored.head or has_commit(run, inventories, shared_head)):
         return run

@@ -1,4 +1,7 @@
-"""The refusal of a state directory with the commits of another run."""
+"""Which run the running agents know, and the refusal of a disk with the commits of another."""
+
+from collections.abc import Iterable
+from typing import NamedTuple
 
 from shardembed.checkpoint.format.ancestry import is_location_usable
 from shardembed.checkpoint.format.records import CommitHead, Inventory
@@ -6,6 +9,27 @@ from shardembed.config.run_record import RunRecord
 
 REFUSAL_METHOD = "refuse_disk"
 FROM_COMMIT_COMMAND = "`shardembed resume --from-commit COMMIT_ID`"
+
+
+class KnownRun(NamedTuple):
+    """While the metadata store has no run, heartbeats carry this to every connected agent."""
+
+    run: RunRecord
+    reported_step: int  # The highest that an agent has seen reported in `run`, or -1.
+
+
+def find_unique_run(runs: Iterable[RunRecord | None]) -> RunRecord | None:
+    """Return None if `runs` have no run ID, or several."""
+    runs_by_id = {run.run_id: run for run in runs if run}
+    return runs_by_id.popitem()[1] if len(runs_by_id) == 1 else None
+
+
+def merge_known_runs(own: KnownRun | None, others: Iterable[KnownRun | None]) -> KnownRun | None:
+    """Return what a coordinator that knows `own` learns from the heartbeats of `others`."""
+    known = [each for each in (own, *others) if each]
+    if (run := own.run if own else find_unique_run(each.run for each in known)) is None:
+        return None
+    return KnownRun(run, max(step for other, step in known if other.run_id == run.run_id))
 
 
 def find_disk_refusal(inventory: Inventory, run: RunRecord, head: CommitHead | None) -> str | None:
