@@ -60,6 +60,7 @@ CASES = {
     "low_skew": Case("low_skew", 70_000, Targets(2)),
     "narrow": Case("narrow", 140_000, Targets(2)),
     "tapered": Case("tapered", 120_000, Targets(2)),
+    "requests": Case("requests", 90_000, Targets(2, 1.5)),
     "mlp": Case("marketplace", 8_000, Targets(2), overrides=("model.name=mlp",)),
     "dcn_v2": Case("multihot", 12_000, Targets(1.5), overrides=MLPERF_DCN),
     **MODEL_CASES,

@@ -17,6 +17,7 @@ SHAPES = {
     "low_skew": (100, 82),
     "narrow": (160, 154),
     "tapered": (120, 199),
+    "requests": (78, 240),
     "demo": (10, 13.8),
 }
 

@@ -17,8 +17,8 @@ def run_generate(
     workload: Annotated[
         str,
         typer.Argument(
-            help="marketplace, uniform, multihot, mixed, long_bags, low_skew, narrow, tapered "
-            "or demo."
+            help="marketplace, uniform, multihot, mixed, long_bags, low_skew, narrow, tapered, "
+            "requests or demo."
         ),
     ],
     output_directory: Annotated[

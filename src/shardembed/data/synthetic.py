@@ -119,13 +119,16 @@ def draw_samples(
     columns = {f"dense_{index}": values for index, values in enumerate(dense)}
     logits = 0.3 * dense[0].astype(np.float64) - 1
     for table_index, table in enumerate(tables):
-        offsets = np.append(0, np.cumsum(draw_bag_lengths(table, sample_count, rng)))
+        bag_indices = np.arange(sample_count) // table.run_length
+        bag_count = -(-sample_count // table.run_length)
+        offsets = np.append(0, np.cumsum(draw_bag_lengths(table, bag_count, rng)))
         ranks = draw_ranks(table.row_count, exponent, offsets[-1], rng)
         phases = (ranks + table_index * math.pi) * GOLDEN_RATIO_FRACTION
         effects = workload.row_effect * (2 * (phases - np.floor(phases)) - 1)
-        logits += np.diff(np.append(0, np.cumsum(effects))[offsets])
+        logits += np.diff(np.append(0, np.cumsum(effects))[offsets])[bag_indices]
         ids = ranks if sorted_ids else spread_ranks(ranks, table.row_count)
-        columns[table.name] = pa.ListArray.from_arrays(offsets.astype(np.int32), ids)
+        bags = pa.ListArray.from_arrays(offsets.astype(np.int32), ids)
+        columns[table.name] = bags if table.run_length == 1 else bags.take(bag_indices)
     labels = (rng.logistic(size=sample_count) < logits).astype(np.int8)
     return pa.table({"label": labels, **columns})
 

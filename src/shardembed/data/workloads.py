@@ -30,6 +30,8 @@ class SyntheticTable(NamedTuple):
     max_length: int | None = None
     # The table's dimension is the workload's divided by this.
     dimension_divisor: int = 1
+    # This many consecutive samples have the same bag, like the user's features in one request.
+    run_length: int = 1
 
 
 class Workload(NamedTuple):
@@ -129,6 +131,19 @@ def build_tapered_tables(rows: int) -> list[SyntheticTable]:
     ]
 
 
+def build_request_tables(rows: int) -> list[SyntheticTable]:
+    """A request has 10 samples. Of 240 lookups per sample, 160 are the user's."""
+    history = {"presence": 0.9, "mean_length": 40, "max_length": 500}
+    tags = {"presence": 0.9, "mean_length": 10, "max_length": 100}
+    return [
+        *build_group("history", 4, 0.45 * rows, 5, run_length=10, **history),
+        *build_group("user", 20, 0.2 * rows, 1000, presence=0.8, run_length=10),
+        *build_group("item", 10, 0.3 * rows, 100),
+        *build_group("tags", 4, 0.02 * rows, 10, **tags),
+        *build_group("cross", 40, 0.03 * rows, 1000, presence=0.85),
+    ]
+
+
 def build_demo_tables(rows: int) -> list[SyntheticTable]:
     return [
         *build_group("entity", 3, 0.6 * rows, 10),
@@ -146,6 +161,7 @@ WORKLOADS = {
     "low_skew": Workload(build_low_skew_tables, hot_lookup_fraction=0.02),
     "narrow": Workload(build_narrow_tables, rows=64_000_000, embedding_dim=16),
     "tapered": Workload(build_tapered_tables, model_name="mlp", rows=32_000_000, embedding_dim=64),
+    "requests": Workload(build_request_tables),
     "demo": Workload(
         build_demo_tables,
         hot_lookup_fraction=0.5,
