@@ -5,7 +5,7 @@ import math
 import xxhash
 from msgspec import Struct, field
 
-from shardembed.config.job import Job, OptimizerConfig, TableConfig
+from shardembed.config.job import BUCKET_ROW_COUNT, Job, OptimizerConfig, TableConfig
 
 # Column shards begin at multiples of this width. Row-wise Adagrad and the digest work in blocks.
 COLUMN_BLOCK_WIDTH = 32
@@ -13,6 +13,10 @@ COLUMN_BLOCK_WIDTH = 32
 # Dense parameters and buffers are stored as one more table, after the embedding tables.
 DENSE_TABLE_NAME = "__dense__"
 DENSE_ROW_WIDTH = 128
+# The buckets of all dynamic tables are the rows of one more table, before the dense one. Its values
+# are raw words. See numerics/key_directory/buckets.py.
+KEY_TABLE_NAME = "__keys__"
+BUCKET_WIDTH, ADMISSION_COUNTER_WIDTH = 432, 256
 
 # A row key is `local_shard_index << ROW_KEY_BITS | local_row`.
 ROW_KEY_BITS = 32
@@ -106,8 +110,33 @@ def build_embedding_layout(job: Job, table: TableConfig) -> TableLayout:
     )
 
 
+def list_bucket_ranges(job: Job) -> dict[int, range]:
+    """Return the rows of the key table for each index of a dynamic table."""
+    ranges, start = {}, 0
+    for index in job.dynamic_table_indices:
+        ranges[index] = range(start, start + job.tables[index].row_count // BUCKET_ROW_COUNT)
+        start = ranges[index].stop
+    return ranges
+
+
+def build_key_layout(job: Job) -> TableLayout:
+    has_counters = any(table.admission_threshold > 1 for table in job.tables)
+    return TableLayout(
+        name=KEY_TABLE_NAME,
+        row_count=sum(map(len, list_bucket_ranges(job).values())),
+        width=BUCKET_WIDTH + ADMISSION_COUNTER_WIDTH * has_counters,
+        optimizer=OptimizerConfig(name="sgd", lr=0.0),
+        learning_rate=0.0,
+        is_frozen=True,
+        initializer="constant",
+        initializer_scale=0.0,
+        initializer_key=0,
+        weight_quantization_step=0.0,
+    )
+
+
 def build_table_layouts(job: Job, dense_row_count: int) -> tuple[TableLayout, ...]:
-    """Return the layouts of `job.tables`, followed by that of the dense table.
+    """Return the layouts of `job.tables`, of the key table if any is dynamic, and the dense one.
 
     The seeded value of the dense table is zero, so the commit of step 0 stores its actual values.
     """
@@ -123,4 +152,5 @@ def build_table_layouts(job: Job, dense_row_count: int) -> tuple[TableLayout, ..
         initializer_key=0,
         weight_quantization_step=0.0,
     )
-    return (*(build_embedding_layout(job, table) for table in job.tables), dense_layout)
+    key_layouts = [build_key_layout(job)] if job.dynamic_table_indices else []
+    return (*(build_embedding_layout(job, each) for each in job.tables), *key_layouts, dense_layout)

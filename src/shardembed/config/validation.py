@@ -23,7 +23,7 @@ from shardembed.config.job import (
 )
 from shardembed.config.suggestions import suggest_name
 from shardembed.config.table_source import TableSource, list_sources, validate_table_source
-from shardembed.config.tables import DENSE_TABLE_NAME
+from shardembed.config.tables import DENSE_TABLE_NAME, KEY_TABLE_NAME
 from shardembed.errors import InvalidJobError
 
 # SampleBatch.offsets has one int32 entry per feature and sample.
@@ -180,7 +180,10 @@ def validate_data(data: DataConfig) -> None:
 def validate_table(table: TableConfig) -> None:
     path = f"tables.{table.name}"
     require_finite(table, path)
-    require(table.name != DENSE_TABLE_NAME, f"The table name {table.name!r} is reserved.")
+    require(
+        table.name not in (DENSE_TABLE_NAME, KEY_TABLE_NAME),
+        f"The table name {table.name!r} is reserved.",
+    )
     require_unique(table.feature_names, f"{path}.feature_names")
     feature_names = table.feature_names or (table.name,)
     for name in table.features:
