@@ -81,6 +81,26 @@ of runs, and nothing in a full restore. Other revisions and machines account for
 the 12 s are no baseline for it. In a profile of one survivor, a quarter of the samples were in reads from the disk, 9% in page faults, and 12% in
 decoding and hashing.
 
+## A repair that fails
+
+The [simulator](replication-simulator.md) found that a corrupt piece, a blocked disk, a broken link or lost replies fail the
+copies, and that the commit was then reported below its tolerance: in 46 of 1.1 million schedules. The rule is now that no
+manifest is written with a degraded file.
+
+| Option | Outcome |
+|---|---|
+| Rewrite the rows within the same commit | Impossible: training has changed them since the snapshot |
+| Repair before the snapshot | A piece can still be found corrupt afterwards, so it needs one of the others too |
+| Store the head, but report only its successor | Every restore reports the stored head, so the head would need a mark that `stop`, `status` and `export` respect |
+| Reject the commit within the generation | The last commit has no later snapshot, and adoption derives the number of snapshots from the sequences |
+| **Fail the commit** | Chosen. The [commit on failure](commit-on-failure.md) saves the finished steps, for the pause of one recovery |
+
+The coordinator remembers the head whose repair failed, and the next generation rewrites all of its degraded files. A
+successor tries the copies once more. A generation whose members still have their rows no longer requires the head's segments
+to be readable, since the failure could otherwise discard a model that only memory has.
+
+New files had a gap of the same kind: a writer accepted three working disks even if its group tolerates three losses or more.
+
 ## A broken link
 
 A link that no step uses could break unnoticed, and a commit then waited 120 s. After 2 s without progress,

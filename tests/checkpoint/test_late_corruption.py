@@ -41,9 +41,11 @@ def test_lost_pieces_are_copied_although_an_earlier_repair_failed(cluster):
     for path in cluster.list_files("*-h0-*", 1):
         path.unlink()
     with fail_disk(1, "commit.write", errno.ENOSPC, "*-h0-*.tmp"):
+        with pytest.raises(CommitWriteError, match="cannot restore the loss tolerance"):
+            cluster.commit()
+        cluster.begin_generation(range(3))
         cluster.commit()
-    assert cluster.needs_commit
-    cluster.commit()
+    check_two_host_tolerance(cluster, range(3))
     for path in cluster.list_files("*-h0-*", 2):
         path.unlink()
     cluster.commit()

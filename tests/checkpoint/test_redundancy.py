@@ -1,3 +1,4 @@
+import contextlib
 import errno
 import itertools
 import shutil
@@ -223,6 +224,15 @@ def fail_disk(host_number, point, code, pattern="*"):
             raise OSError(code, "injected")
 
     return inject_faults(fail)
+
+
+def test_no_commit_is_made_on_too_few_disks_for_the_tolerance(tmp_path):
+    with CheckpointCluster(tmp_path) as cluster, contextlib.ExitStack() as stack:
+        cluster.begin_generation(range(7))  # They tolerate three losses.
+        for number in range(3, 7):
+            stack.enter_context(fail_disk(number, "commit.write", errno.ENOSPC, "*-h0-*"))
+        with pytest.raises(CommitWriteError, match="no other disk"):
+            cluster.train()
 
 
 FAILURES = [

@@ -201,8 +201,6 @@ def test_corrupt_full_copy_gives_no_stripe(degraded):
 def test_copies_avoid_a_failing_disk(degraded):
     with fail_disk(3, "commit.write", errno.ENOSPC, "*-h[1245]-*.tmp"):
         degraded.commit()
-    if degraded.needs_commit:  # Host 3 cannot rebuild the stripe of its own file.
-        degraded.commit()
     check_repaired(degraded, SURVIVORS)
 
 

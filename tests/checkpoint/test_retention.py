@@ -13,7 +13,7 @@ from shardembed.checkpoint.compaction import (
     select_retired_segments,
 )
 from shardembed.checkpoint.coordinator import CommitCoordinator
-from shardembed.checkpoint.errors import CommitUnavailableError
+from shardembed.checkpoint.errors import CommitUnavailableError, CommitWriteError
 from shardembed.checkpoint.inspection import verify_commit
 from shardembed.checkpoint.reader import open_commit
 from shardembed.checkpoint.redundancy.retention import PIN_SECONDS
@@ -135,7 +135,9 @@ def test_files_that_an_inventory_missed_are_not_deleted(cluster, monkeypatch):
     monkeypatch.setattr(checkpointer, "get_inventory", lambda: inventory)
     cluster.begin_generation(range(3))
     assert cluster.list_files() == files
-    cluster.commit()  # No copy appears in that inventory, so the next commit rewrites the rows.
+    with pytest.raises(CommitWriteError):
+        cluster.commit()  # No copy appears in that inventory, so the next commit rewrites the rows.
+    cluster.begin_generation(range(3))
     assert set(cluster.list_files()) >= set(files) and cluster.needs_commit
     cluster.commit()
     assert cluster.list_unreferenced_files() == []

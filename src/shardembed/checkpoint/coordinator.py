@@ -73,8 +73,8 @@ class CommitCoordinator:
     """Only this object has the manifest. Each agent receives the part that concerns it.
 
     `cancellation` ends its calls. `on_stored` gets each head that has become durable without the
-    metadata store, before any agent reports it. Without `repair_files`, degraded files are only
-    rewritten.
+    metadata store, before any agent reports it. With `has_rows_in_memory`, the members restore
+    nothing, and their next commit rewrites the rows of any unreadable segment.
     """
 
     def __init__(
@@ -86,6 +86,7 @@ class CommitCoordinator:
         cancellation: Cancellation | None = None,
         on_stored: Callable[[CommitHead], object] = lambda head: None,
         repair_files: RepairFunction = lambda head, files, corrupt_names: (),
+        has_rows_in_memory: bool = False,
     ) -> None:
         """Read the manifest of `head`, and check that all of its files can be read."""
         self.head = head
@@ -129,7 +130,8 @@ class CommitCoordinator:
             future = start_thread("commit-manifest", lambda: read_manifest(reader, head, file))
             self.manifest = index.locate_segments(self._cancellation.get_result(future))
             self._record_locations(head)
-            self._check_readable(head, self.manifest.job.commit.url)
+            if not has_rows_in_memory:
+                self._check_readable(head, self.manifest.job.commit.url)
             self._corrupt_files |= index.find_truncated_pieces(self.list_files())
             self._corrupt_files |= checkpointer.maintainer.corrupt_files
 
@@ -370,8 +372,9 @@ class CommitCoordinator:
         self._corrupt_files &= piece_names
         degraded = {file.name for file in files if self._repair.is_degraded(file)}
         self.is_redundant = not degraded
-        manifest = self.manifest if degraded else None
-        rewritten = self._repair.select_rewritten_segments(manifest) if manifest else set()
+        rewritten: set[str] = set()
+        if degraded and self.manifest and self.head:
+            rewritten = self._repair.select_rewritten_segments(self.manifest, self.head)
         allows_deletion = not any(
             piece.is_missing for file in files if file.name in degraded for piece in file.pieces
         )

@@ -9,6 +9,7 @@ from collections.abc import Callable, Sequence
 from msgspec.structs import replace
 
 from shardembed.checkpoint.assignment import group_pieces
+from shardembed.checkpoint.errors import CommitWriteError
 from shardembed.checkpoint.format.records import (
     SHARED_ADDRESS,
     CommitHead,
@@ -54,8 +55,6 @@ class DegradedFiles:
         self._repair_files = repair_files
         self._is_shared = checkpointer.locations.shared_store is not None
         self._has_peers = not self._is_shared and len(member_addresses) > 1
-        # Each commit would otherwise repeat copies that have failed.
-        self._can_copy = self._has_peers
 
     def is_degraded(self, file: StoredFile) -> bool:
         if self._is_shared:  # The full copy is only a cache. See `select_uncached_segments`.
@@ -75,37 +74,44 @@ class DegradedFiles:
         segments = (self._trim_segment(item, item.file) for item in manifest.segments)
         return replace(manifest, segments=tuple(segments))
 
-    def select_rewritten_segments(self, manifest: Manifest) -> set[str]:
-        """Return the degraded segments for which a rewrite sends no more than copies would."""
+    def select_rewritten_segments(self, manifest: Manifest, head: CommitHead) -> set[str]:
+        """Return the degraded segments whose copies have failed, or send more than a rewrite."""
         degraded = [segment for segment in manifest.segments if self.is_degraded(segment.file)]
+        if not self._has_peers or head == self._checkpointer.unrepairable_head:
+            return {segment.name for segment in degraded}
         listings = group_pieces(segment.file for segment in degraded)
         members = {address: listings[address] for address in self._members}
         planner, names = CopyPlanner(members, (), self._members, self._domains), set()
         for segment in degraded:
-            copy_bytes = planner.repair_file(segment.file) if self._is_copyable(segment) else None
+            file = segment.file
+            # See `has_full_redundancy` for a file that is degraded despite its tolerance.
+            is_copyable = not (self._has_corrupt_piece(file) or self._has_tolerance(file))
+            copy_bytes = planner.repair_file(file) if is_copyable else None
             if copy_bytes is None or copy_bytes >= self._estimate_rewrite_bytes(segment, manifest):
                 names.add(segment.name)
         return names
 
     def repair_segments(self, segments: Sequence[Segment], head: CommitHead) -> list[Segment]:
-        """Copy pieces of the degraded `segments`, which `head` has. Return all of them, located."""
-        files = [
-            segment.file
-            for segment in segments
-            # The next commit rewrites a file with a corrupt piece, so its copies are tried once.
-            if self._can_copy or (self._has_peers and self._has_corrupt_piece(segment.file))
-            if self.is_degraded(segment.file)
-        ]
-        if not files:
+        """Copy pieces of the degraded `segments`, which `head` has. Return all of them, located.
+
+        Raise CommitWriteError if one lacks its tolerance. The next generation rewrites its rows.
+        """
+        files = tuple(segment.file for segment in segments if self.is_degraded(segment.file))
+        if self._is_shared or not files:
             return list(segments)
         repaired = {
             file.name: file
-            for file in self._repair_files(head, tuple(files), frozenset(self._corrupt_names))
-            if self._has_full_redundancy(get_layout(file))
+            for file in self._repair_files(head, files, frozenset(self._corrupt_names))
+            if self._has_tolerance(file)
         }
+        if names := [file.name for file in files if file.name not in repaired]:
+            self._checkpointer.unrepairable_head = head
+            raise CommitWriteError(
+                f"cannot restore the loss tolerance of {len(names)} commit files, such as "
+                f"{names[0]}; their rows will be rewritten from memory"
+            )
         for file in repaired.values():  # Its addresses are now only those of intact pieces.
             self._corrupt_names.difference_update(piece.name for piece in file.pieces)
-        self._can_copy = len(repaired) == len(files)
         return [
             self._trim_segment(segment, repaired[segment.name])
             if segment.name in repaired
@@ -113,11 +119,12 @@ class DegradedFiles:
             for segment in segments
         ]
 
+    def _has_tolerance(self, file: StoredFile) -> bool:
+        holders = get_layout(file).list_holders(self._member_set)
+        return self.policy.is_satisfied(file.data_stripe_count, holders)
+
     def _has_corrupt_piece(self, file: StoredFile) -> bool:
         return any(piece.name in self._corrupt_names for piece in file.pieces)
-
-    def _is_copyable(self, segment: Segment) -> bool:
-        return self._can_copy and not self._has_corrupt_piece(segment.file)
 
     def _trim_segment(self, segment: Segment, file: StoredFile) -> Segment:
         if not (self._is_shared or self._has_corrupt_piece(file)):

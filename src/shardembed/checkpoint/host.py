@@ -135,6 +135,7 @@ class HostCheckpointer:
         self.job_id = job_id
         self.job_tag = get_job_tag(job_id)
         self.confirmed_head: CommitHead | None = None
+        self.unrepairable_head: CommitHead | None = None  # See `DegradedFiles.repair_segments`.
         # See `Inventory`.
         self.run: RunRecord | None = None
         self.reported_run_id = ""

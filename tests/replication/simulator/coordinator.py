@@ -27,7 +27,7 @@ from shardembed.replication.events import (
 )
 from shardembed.replication.runs import KnownRun, merge_known_runs
 from tests.replication.simulator.executor import Executor
-from tests.replication.simulator.generation import Generation
+from tests.replication.simulator.generation import LOCATIONS, Generation
 from tests.replication.simulator.network import LATENCY_SECONDS, POLL_SECONDS
 
 HOST_SECONDS = Policy().timeouts.host_seconds
@@ -42,6 +42,9 @@ class Coordinator:
     def __init__(self, cluster, agent):
         self._cluster, self._loop, self.agent = cluster, cluster.loop, agent
         self.executor = Executor(cluster, agent, self.request_pass)
+        self.checkpointer = SimpleNamespace(
+            locations=LOCATIONS, is_striped=True, unrepairable_head=None
+        )
         self.generation = self.proposed_head = self._last_generation = None
         self._policy = Policy(3, cluster.schedule.member_count, required_host_count=3)
         self._agents, self._views = {}, {}  # By agent ID, of all that have been connected.

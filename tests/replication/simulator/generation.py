@@ -39,7 +39,6 @@ SPARE_TIMEOUT_SECONDS = 3
 MANIFEST_BYTES = 2000
 MAX_KEPT_SEGMENT_COUNT = 2
 LOCATIONS = Locations("", None, None, None)
-CHECKPOINTER = SimpleNamespace(locations=LOCATIONS, is_striped=True)
 
 
 class Manifest(Struct):
@@ -144,7 +143,11 @@ class Generation:
         self._corrupt_names = set().union(*(each.corrupt_files for each in inventories.values()))
         self._groups = assign_groups(update_groups(addresses, domains, ()))
         self._degraded_files = DegradedFiles(
-            CHECKPOINTER, addresses, domains, self._corrupt_names, self._get_repaired_files
+            self._coordinator.checkpointer,
+            addresses,
+            domains,
+            self._corrupt_names,
+            self._get_repaired_files,
         )
         names = {name for each in inventories.values() for name in each.files}
         if get_proven_sequence(map(parse_file_name, names)) >= get_next_sequence(head):
@@ -197,7 +200,7 @@ class Generation:
         generator, (number, nonce) = self._cluster.generator, self._record
         kept = [each for each in self._manifest.segments if generator.random() < 0.7]
         if kept and not self.is_redundant:
-            rewritten = self._degraded_files.select_rewritten_segments(self._manifest)
+            rewritten = self._degraded_files.select_rewritten_segments(self._manifest, self.head)
             kept = [segment for segment in kept if segment.name not in rewritten]
         kept, new = kept[:MAX_KEPT_SEGMENT_COUNT], []
         for address in generator.sample(list(self.members), generator.randint(1, 2)):

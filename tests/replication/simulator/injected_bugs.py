@@ -5,6 +5,7 @@ import inspect
 import textwrap
 from typing import NamedTuple
 
+from shardembed.checkpoint.degraded_files import DegradedFiles
 from shardembed.checkpoint.format import ancestry
 from shardembed.cluster.coordinator.rules import leaving
 from shardembed.replication import (
@@ -24,8 +25,12 @@ class Bug(NamedTuple):
     function: object
     correct_text: str
     faulty_text: str
+    prerequisite: "Bug | None" = None  # Removes a later fix that makes this bug harmless.
 
 
+UNREPAIRED_COMMIT = Bug(
+    "tolerance", 22582, DegradedFiles.repair_segments, "if file.name not in repaired]", "if False]"
+)
 BUGS = {
     # The four entries under "Lost data" in the README of release 0.4.1.
     "slow-outbound-link-delays-copies": Bug(
@@ -42,8 +47,14 @@ BUGS = {
         "release", 185, runs.find_disk_refusal, "disk_head is None or", "True or"
     ),
     "leaving-members-prevent-repair": Bug(
-        "tolerance", 46, planning.build_copy_requests, 'goal.kind == "repaired"', "False"
+        "tolerance",
+        46,
+        planning.build_copy_requests,
+        'goal.kind == "repaired"',
+        "False",
+        UNREPAIRED_COMMIT,
     ),
+    "commit-reported-after-failed-repair": UNREPAIRED_COMMIT,  # See journal/piece-repair.md.
     "withheld-head-published-after-notice": Bug(
         "publication",
         859,
@@ -113,6 +124,7 @@ def inject_bug(bug):
     exec(source.replace(bug.correct_text, bug.faulty_text), bug.function.__globals__, definitions)
     bug.function.__code__ = definitions[code.co_name].__code__
     try:
-        yield
+        with inject_bug(bug.prerequisite) if bug.prerequisite else contextlib.nullcontext():
+            yield
     finally:
         bug.function.__code__ = code

@@ -11,7 +11,7 @@ from shardembed.checkpoint.redundancy.remote import READ_TIMEOUT_SECONDS, Remote
 from shardembed.redundancy.groups import MIN_LOSS_COUNT, RedundancyGroup
 from shardembed.transport.rpc import Caller
 
-# No commit is made on fewer disks, unless the job has fewer members.
+# The fewest members whose commits survive MIN_LOSS_COUNT losses.
 REDUNDANT_HOST_COUNT = MIN_LOSS_COUNT + 1
 # A failed disk or one behind a broken link gets no piece for this long, unless it is needed.
 EXCLUSION_SECONDS = 600
@@ -82,7 +82,7 @@ class Locations:
     ) -> PiecePlacement:
         """Place the full copy, at `copy_address` if it is already written, and the stripes."""
         candidates = group.addresses
-        required_count = 1 if self.shared_store else min(REDUNDANT_HOST_COUNT, len(candidates))
+        required_count = 1 if self.shared_store else group.loss_count + 1
         oldest_time = time.monotonic() - EXCLUSION_SECONDS
         failure_times = {
             address: max(oldest_time, self._failure_times.get(address, oldest_time))

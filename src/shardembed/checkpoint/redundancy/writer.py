@@ -22,11 +22,7 @@ from shardembed.checkpoint.format.records import SHARED_ADDRESS, Piece, StoredFi
 from shardembed.checkpoint.redundancy.blocks import BlockStream
 from shardembed.checkpoint.redundancy.byte_queue import BoundedByteQueue
 from shardembed.checkpoint.redundancy.cached_copy import CachedCopy
-from shardembed.checkpoint.redundancy.locations import (
-    REDUNDANT_HOST_COUNT,
-    Locations,
-    PiecePlacement,
-)
+from shardembed.checkpoint.redundancy.locations import Locations, PiecePlacement
 from shardembed.checkpoint.redundancy.stripes import MAX_TRANSFER_BYTES, encode_block
 from shardembed.checkpoint.redundancy.suspension import CommitSuspension
 from shardembed.errors import PeerError
@@ -252,7 +248,7 @@ class RedundantWriter:
 
     def _can_avoid_link(self, address: str) -> bool:
         """Return whether the link to `address` is broken, and other hosts can take its piece."""
-        has_spare_disk = len(self._group.addresses) > REDUNDANT_HOST_COUNT
+        has_spare_disk = len(self._group.addresses) > self._group.loss_count + 1
         return has_spare_disk and self._locations.is_link_broken(address)
 
     def _write_stripes(self, placement: PiecePlacement) -> list[Piece]:

@@ -533,13 +533,18 @@ class GenerationDriver:
         self._update_state(
             has_live_state=bool(live_state and head and live_state.progress.step > head.step)
         )
-        commits = self._create_commit_coordinator(head, inventories)  # It checks the mount.
+        has_rows_in_memory = self._state.has_live_state and not self._is_from_local_snapshot
+        # It checks the mount.
+        commits = self._create_commit_coordinator(head, inventories, has_rows_in_memory)
         if location_id not in (None, run.commit_location_id):
             self._publish_run(msgspec.structs.replace(run, commit_location_id=location_id))
         return commits, live_state
 
     def _create_commit_coordinator(
-        self, head: CommitHead | None, inventories: Sequence[Inventory]
+        self,
+        head: CommitHead | None,
+        inventories: Sequence[Inventory],
+        has_rows_in_memory: bool = False,
     ) -> CommitCoordinator:
         """Read the manifest, and take over its ID rules for later manifests and the export."""
         host = self._host
@@ -551,6 +556,7 @@ class GenerationDriver:
             self._cancellation,
             self._report_head,
             self._repair_files,
+            has_rows_in_memory,
         )
         if commits.manifest:
             names = list_unrecorded_settings(commits.manifest.job)
