@@ -33,6 +33,7 @@ IGNORED_SETTINGS = frozenset(
         "model.raw_outputs",
         "plan",
         "tables",
+        "tracking",
         "training.deadline",
         "training.deadline_reserve_seconds",
         "training.epochs",

@@ -39,6 +39,7 @@ FORMAT_KEYS = (
 )
 FUNCTION_PATTERN = r"[\w.]+:[\w.]+"
 
+SamplingRate = Annotated[float, Meta(ge=1e-6, le=1)]
 BagLength = Annotated[int, Meta(gt=0, le=MAX_BAG_LENGTH)]
 
 
@@ -53,6 +54,9 @@ class DataConfig(Section, frozen=True, kw_only=True):
     column_defaults: dict[str, bool | int | float | str] = {}
     label: str | tuple[str, ...] = "label"
     sample_weight: str | None = None
+    # The share of the rows whose first label is 0 that `train` has kept, and that `eval` has.
+    negative_sampling_rate: SamplingRate = 1.0
+    eval_negative_sampling_rate: SamplingRate = 1.0
     dense_features: tuple[str, ...] = ()
     dense_transform: Literal["none", "signed_log1p"] = "none"
     # The share of the rows at the end of `train` that is held out for evaluation.
@@ -92,6 +96,15 @@ class DataConfig(Section, frozen=True, kw_only=True):
     @property
     def label_names(self) -> tuple[str, ...]:
         return (self.label,) if isinstance(self.label, str) else self.label
+
+    @property
+    def has_sample_weights(self) -> bool:
+        rates = (self.negative_sampling_rate, self.eval_negative_sampling_rate)
+        return bool(self.sample_weight) or rates != (1, 1)
+
+    def get_sampling_rate(self, is_evaluation: bool) -> float:
+        has_own_files = is_evaluation and not self.eval_fraction
+        return self.eval_negative_sampling_rate if has_own_files else self.negative_sampling_rate
 
     @property
     def has_header(self) -> bool:
@@ -276,6 +289,11 @@ class ExportConfig(Section, frozen=True, kw_only=True):
         return self.max_log_loss_increase != "off" and limits != {"off"}
 
 
+class TrackingConfig(Section, frozen=True, kw_only=True):
+    experiment: Annotated[str, Meta(min_length=1)]
+    url: str | None = None  # Of the MLflow server. None is that of MLFLOW_TRACKING_URI.
+
+
 class FeatureConfig(Section, frozen=True, kw_only=True):
     """Overrides for one feature of a table."""
 
@@ -360,6 +378,7 @@ class Job(Section, frozen=True, kw_only=True, dict=True):
     warm_start: WarmStartConfig | None = None
     evaluation: EvaluationConfig = field(default_factory=EvaluationConfig)
     export: ExportConfig = field(default_factory=ExportConfig)
+    tracking: TrackingConfig | None = None
     # The directory of the job file. `model.factory` and `model.loss` are imported relative to it.
     base_directory: str = "."
 

@@ -21,5 +21,6 @@ def map_paths(job: Job, convert_path: Callable[[str], str]) -> Job:
         job,
         data=replace(job.data, train=convert(job.data.train), eval=convert(job.data.eval)),
         commit=replace(job.commit, url=convert(job.commit.url)),
+        tracking=job.tracking and replace(job.tracking, url=convert(job.tracking.url)),
         warm_start=job.warm_start and replace(job.warm_start, path=convert(job.warm_start.path)),
     )

@@ -163,6 +163,11 @@ def validate_data(data: DataConfig) -> None:
         data.eval is None or data.eval_fraction is None,
         "Set only one of data.eval and data.eval_fraction.",
     )
+    require(
+        data.eval_negative_sampling_rate == 1 or data.eval_fraction is None,
+        "data.eval_negative_sampling_rate does not apply to data.eval_fraction, whose rows have "
+        "data.negative_sampling_rate.",
+    )
     require(data.has_header or data.column_names, "data.header = false requires data.column_names.")
     for key in ("delimiter", "list_separator"):
         value = getattr(data, key)

@@ -344,6 +344,11 @@ class SampleDecoder:
             if data.sample_weight:
                 weights[:] = values[:, -1]
                 require(weights[:, None] >= 0, dense_count + label_count, "a weight of 0 or more")
+            if (rate := data.get_sampling_rate(is_evaluation=self.skips_unseen_ids)) < 1:
+                with np.errstate(over="ignore"):
+                    weights[labels[:, 0] == 0] *= np.float32(1 / rate)
+                is_finite = np.isfinite(weights[:, None])
+                require(is_finite, dense_count + label_count, "finite after its sampling weight")
         return labels, weights, dense, dense_nulls
 
     def decode_bags(

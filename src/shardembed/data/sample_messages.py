@@ -53,7 +53,7 @@ class SampleCodec:
         self.has_weights = np.array([feature.weight_column is not None for feature in features])
         self.has_id_weights = bool(self.has_weights.any())
         self.label_count = len(job.data.label_names)
-        has_sample_weights = bool(job.data.sample_weight or job.data.max_invalid_rows)
+        has_sample_weights = job.data.has_sample_weights or bool(job.data.max_invalid_rows)
         self.dense_start = self.label_count + has_sample_weights
         self.float_count = self.dense_start + len(job.data.dense_features)
         self.mask_count = count = len(job.masked_feature_indices)

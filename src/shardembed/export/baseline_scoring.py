@@ -55,7 +55,17 @@ from shardembed.system.linux import create_memfd, exit_with_parent
 from shardembed.system.temporary_directories import create_locked_directory
 
 # The keys of [data] that select and weight the samples. The others are part of the model.
-SAMPLE_KEYS = ("train", "eval", "eval_fraction", "sample_weight", "max_invalid_rows", *FORMAT_KEYS)
+SAMPLE_KEYS = (
+    "train",
+    "eval",
+    "eval_fraction",
+    "column_defaults",
+    "sample_weight",
+    "negative_sampling_rate",
+    "eval_negative_sampling_rate",
+    "max_invalid_rows",
+    *FORMAT_KEYS,
+)
 # An export at a URL is copied to one host. At 100 MB/s this takes 6 minutes.
 MAX_DOWNLOAD_BYTES = 32 << 30
 # The child process has 210 to 270 MiB of private memory, while the buffers of training are empty.

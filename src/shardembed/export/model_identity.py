@@ -16,6 +16,8 @@ from shardembed.models.layout import DenseLayout
 TRAINING_ONLY_SETTINGS = (
     "optimizer.",
     "data.eval_fraction",
+    "data.eval_negative_sampling_rate",
+    "data.negative_sampling_rate",
     "data.sample_weight",
     "data.shuffle",
     "training.epochs",

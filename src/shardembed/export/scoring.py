@@ -50,7 +50,7 @@ from shardembed.system.threads import map_bounded
 # Fewer rows do not repay the start of a process, or decoding the beginning of an extent again.
 MIN_TASK_ROW_COUNT = 4096
 # The keys of [data] that select what `evaluate` measures. They do not change the model.
-TARGET_KEYS = ("label", "sample_weight")
+TARGET_KEYS = ("label", "sample_weight", "eval_negative_sampling_rate")
 
 
 class ScoringRequest(NamedTuple):
@@ -220,6 +220,10 @@ def override_data(job: Job, overrides: Sequence[str]) -> Job:
         raise InvalidJobError(
             f"--set data.label: the model has only the labels {list(label_names)}."
         )
+    if job.data.get_sampling_rate(True) < 1 and job.data.label_names[0] != label_names[0]:
+        raise InvalidJobError(
+            f"--set data.label must begin with {label_names[0]!r}, whose negatives are sampled."
+        )
     return replace(job, data=replace(job.data, sample_weight=job.data.sample_weight or None))
 
 
@@ -237,7 +241,10 @@ def suggest_option(job: Job, message: str) -> str:
 
 
 def list_input(request: ScoringRequest, index: ExportIndex) -> ScoringInput:
-    job = override_data(index.job, request.overrides)
+    job = index.job
+    if request.paths:  # They are not held out of its training files.
+        job = replace(job, data=replace(job.data, eval_fraction=None))
+    job = override_data(job, request.overrides)
     if request.group_column is not None:
         evaluation = EvaluationConfig(group_column=request.group_column or None)
         job = replace(job, evaluation=evaluation)

@@ -30,6 +30,7 @@ from shardembed.export.writer import check_output, check_writable
 from shardembed.models.environment import get_worker_environment
 from shardembed.reference.input_validation import decode_all_rows, format_statistics
 from shardembed.reference.trainer import ReferenceTrainer
+from shardembed.telemetry.tracking import check_tracking
 
 CHECKED_SAMPLE_COUNT = 16384
 MIN_USEFUL_STEP_COUNT = 100
@@ -83,6 +84,7 @@ def run_checks(
     """
     os.environ.update(get_worker_environment(job))  # PyTorch reads these variables on import.
     check_deadline(job.training, parse_deadline(job.training.deadline, datetime.datetime.now()))
+    check_tracking(job)
     listing = list_dataset(job, "train")
     description, samples, skipped, statistics = check_data(job, listing, is_full, SkippedRows())
     schedule = StepSchedule(job, listing, "train")

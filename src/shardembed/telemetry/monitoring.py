@@ -13,6 +13,7 @@ from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
 from shardembed.errors import InvalidJobError
+from shardembed.models.evaluation_result import METRIC_TITLES
 from shardembed.telemetry.status import JobStatus, Phase
 
 REQUEST_TIMEOUT_SECONDS = 10
@@ -51,6 +52,7 @@ class StatusCollector(Collector):
                 yield self.create_gauge(name, description, (), {(): value})
         phases = {(phase,): phase == status.phase for phase in get_args(Phase)}
         yield self.create_gauge("phase", "1 for the current phase.", ("phase",), phases)
+        yield from self.collect_evaluation()
         hosts = [host for host in status.hosts if host.host_index is not None]
         step_seconds = {
             (host.name, part): getattr(host.times, f"{part}_seconds")
@@ -66,6 +68,20 @@ class StatusCollector(Collector):
         yield self.create_gauge(
             "host_slowdown", "Relative to the median host.", ("host", "resource"), slowdowns
         )
+
+    def collect_evaluation(self) -> Iterator[GaugeMetricFamily]:
+        for event in self.status.evaluations[-1:]:
+            description = "The step of the latest evaluation."
+            yield self.create_gauge("eval_step", description, (), {(): event.step})
+            for name, title in METRIC_TITLES.items():
+                values = {
+                    (label,): value
+                    for label, metrics in event.metrics.items()
+                    if (value := getattr(metrics, name)) is not None
+                }
+                if values:
+                    description = f"{title} in the latest evaluation."
+                    yield self.create_gauge(f"eval_{name}", description, ("label",), values)
 
     def create_gauge(
         self, name: str, description: str, label_names: tuple[str, ...], samples: dict

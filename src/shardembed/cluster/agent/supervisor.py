@@ -60,6 +60,7 @@ from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import ProgressEvent
 from shardembed.telemetry.outcome import Outcome, build_error_outcome
 from shardembed.telemetry.status import JobStatus
+from shardembed.telemetry.tracking import MlflowTracker
 
 PASS_SECONDS = 0.25
 PROGRESS_EVENT_SECONDS = 2.0
@@ -145,6 +146,8 @@ class Supervisor:
         arguments = (self._ended, self.get_status, self._log_progress)
         reports = start_thread("status", self._reporter.report_until, *arguments)
         reports.add_done_callback(self._check_task)
+        job, name = self._host.job, self._host.member.name
+        tracker = MlflowTracker(job, name, self.get_status) if job.tracking else None
         try:
             while not self._ended.wait(PASS_SECONDS):
                 self._run_pass()
@@ -161,7 +164,9 @@ class Supervisor:
         if outcome.summary and outcome.phase == "stopped":  # It may precede the first heartbeat.
             summary = apply_latest_commit(outcome.summary, [self._find_reported_commit()], None)
             outcome = msgspec.structs.replace(outcome, summary=summary)
-        self._reporter.publish_status(self._build_final_status(outcome))
+        self._reporter.publish_status(status := self._build_final_status(outcome))
+        if tracker:
+            tracker.close(status, outcome)
         outcome = self._refusal.convert_outcome(outcome)
         self._recorder.record_exit(outcome)
         return outcome

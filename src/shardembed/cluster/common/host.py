@@ -63,6 +63,7 @@ from shardembed.telemetry.events import (
     StepCommittedEvent,
     WaitingEvent,
 )
+from shardembed.telemetry.tracking import check_tracking
 from shardembed.training.kernel_loading import load_agent_kernels
 from shardembed.transport.rpc import RpcClient
 from shardembed.transport.server import Server
@@ -160,6 +161,7 @@ class Host:
         if names := [table.name for table in job.tables if table.dynamic]:
             raise InvalidJobError(f"tables.{names[0]}.dynamic is not supported by a cluster yet.")
         kernels = start_thread("kernels", load_kernels)
+        check_tracking(job)
         if output := settings.output:
             self.retry_storage(lambda: check_output(output))
         local_host_count = settings.min_host_count if settings.local_agent_count else 1
