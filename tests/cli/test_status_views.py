@@ -11,11 +11,14 @@ from prometheus_client.parser import text_string_to_metric_families
 from rich.console import Console
 
 from shardembed.cli.rendering import ProgressDisplay, render_status
+from shardembed.cluster.coordinator.job_status import shorten_status
 from shardembed.errors import InvalidJobError
-from shardembed.telemetry.monitoring import MonitoringServer
+from shardembed.telemetry.dynamic_tables import DynamicTableStatus
+from shardembed.telemetry.monitoring import MonitoringServer, StatusCollector
 from shardembed.telemetry.resource_usage import Straggler
 from shardembed.telemetry.status import HostStatus, JobStatus, StepTimes
 
+EVENT_NAMES = ("admission", "deferral", "rejection", "eviction", "expiration")
 SLOW_NAME = '[bold]"slow\\'
 
 
@@ -95,3 +98,23 @@ def test_metrics_and_health():
     assert samples["shardembed_host_step_seconds", SLOW_NAME, "compute"] == 0.19
     assert samples["shardembed_host_slow", SLOW_NAME, None] == 1
     assert status_codes == [200, 503, 404]
+
+
+def test_dynamic_tables_are_in_the_status_and_the_metrics():
+    counts = {f"{name}_count": 1234 + index for index, name in enumerate(EVENT_NAMES)}
+    roomy = DynamicTableStatus(capacity=1280, key_count=640, occupancy=0.5, **counts)
+    tables = {f"table_{index}": roomy for index in range(40)}
+    tables["user"] = msgspec.structs.replace(roomy, is_too_small=True)
+    status = create_status(dynamic_tables=tables)
+    console = Console(file=io.StringIO(), width=300)
+    console.print(render_status(shorten_status(status)))
+    lines = [" ".join(line.split()) for line in console.file.getvalue().splitlines()]
+    assert "user 1,280 50.0% 1,234 1,235 1,237 1,238" in lines
+    assert any("'user' is too small" in line and "num_embeddings = 2560" in line for line in lines)
+    values = {
+        (sample.name, sample.labels.get("table")): sample.value
+        for family in StatusCollector(status).collect()
+        for sample in family.samples
+    }
+    assert values["shardembed_table_evictions", "table_39"] == 1237
+    assert values["shardembed_table_too_small", "user"] == 1

@@ -70,14 +70,14 @@ def draw_boundaries(size, stride, rng):
 
 def draw_regions(layouts, rng):
     """Return a random partition of each table into ranges of positions and columns."""
-    regions = []
+    regions, embedding_count = [], sum(not each.name.startswith("__") for each in layouts)
     for index, layout in enumerate(layouts):
         is_dense = index == len(layouts) - 1
         is_permuted = not is_dense and rng.random() < 0.7
         multiplier = choose_row_multiplier(layout.row_count) if is_permuted else 1
         rows = draw_boundaries(layout.row_count, 1, rng)
         columns = draw_boundaries(
-            layout.width, layout.width if is_dense else COLUMN_BLOCK_WIDTH, rng
+            layout.width, layout.width if index >= embedding_count else COLUMN_BLOCK_WIDTH, rng
         )
         regions += [
             TableRegion(index, *row_range, *column_range, multiplier)

@@ -14,10 +14,24 @@ from rich.text import Text
 
 from shardembed.cli.console import error_console
 from shardembed.models.evaluation_result import METRIC_TITLES, LabelMetrics
+from shardembed.telemetry.dynamic_tables import (
+    DynamicTables,
+    describe_small_tables,
+    select_fullest_tables,
+)
 from shardembed.telemetry.status import DiskStatus, HostStatus, JobStatus
 
 PLAIN_LINE_INTERVAL_SECONDS = 10
 MAX_HOST_ROW_COUNT = 32
+MAX_TABLE_ROW_COUNT = 16
+TABLE_TITLES = {
+    "capacity": "Capacity",
+    "occupancy": "Occupancy",
+    "admission_count": "Admitted",
+    "deferral_count": "Deferred",
+    "eviction_count": "Evicted",
+    "expiration_count": "Expired",
+}
 # A running job's coordinator produces a status every few seconds.
 STALE_STATUS_SECONDS = 15
 
@@ -99,6 +113,8 @@ def describe_status(status: JobStatus, now: float) -> dict[str, str]:
         rows["Loss tolerance"] = str(status.loss_tolerance)
     if status.slow_hosts:
         rows["Slow hosts"] = ", ".join(describe_slow_hosts(status))
+    if warning := describe_small_tables(status.dynamic_tables):
+        rows["Warning"] = warning
     return rows
 
 
@@ -156,6 +172,16 @@ def render_metrics(key_title: str, results: Mapping[int, Mapping[str, LabelMetri
     return table
 
 
+def render_dynamic_tables(tables: DynamicTables) -> Table:
+    columns = (Column(title, justify="right") for title in TABLE_TITLES.values())
+    table = Table(Column("Fullest tables", overflow="fold"), *columns, box=None, pad_edge=False)
+    for name, status in select_fullest_tables(tables, MAX_TABLE_ROW_COUNT).items():
+        values = (getattr(status, field) for field in TABLE_TITLES)
+        cells = (f"{value:.1%}" if isinstance(value, float) else f"{value:,}" for value in values)
+        table.add_row(Text(name), *cells, style="yellow" if status.is_too_small else None)
+    return table
+
+
 def render_disks(disks: Sequence[DiskStatus]) -> Table:
     table = Table(
         "Disk of", Column("Commit", no_wrap=True), "Step", "Last exit", box=None, pad_edge=False
@@ -176,6 +202,8 @@ def render_status(status: JobStatus) -> RenderableType:
     parts: list[RenderableType] = [summary]
     if evaluations := {event.step: event.metrics for event in status.evaluations}:
         parts += ["", render_metrics("Step", evaluations)]
+    if status.dynamic_tables:
+        parts += ["", render_dynamic_tables(status.dynamic_tables)]
     if status.hosts:
         parts += ["", render_hosts(status.hosts, status.slow_hosts)]
     if status.disks:

@@ -140,6 +140,17 @@ def permute_batch(
     )
 
 
+def copy_bags(batch: SampleBatch) -> SampleBatch:
+    """Return a batch whose bags and masks may be overwritten."""
+    masks = batch.sequence_masks
+    return batch._replace(
+        offsets=batch.offsets.copy(),
+        ids=batch.ids.copy(),
+        id_weights=batch.id_weights.copy(),
+        sequence_masks=masks and (masks[0], masks[1].copy(), masks[2]),
+    )
+
+
 def remove_missing_rows(job: Job, batch: SampleBatch) -> SampleBatch:
     """Make each negative row index null. This overwrites the arrays of `batch`."""
     mask_offsets, masks, _ = batch.sequence_masks or create_empty_bags(0)

@@ -198,7 +198,8 @@ def compute_padding_key(table: TableConfig, data: DataConfig) -> int | None:
 def log_unseen_ids(unseen_id_count: int) -> None:
     if unseen_id_count:
         logging.getLogger("shardembed").warning(
-            "IDs outside [0, num_embeddings) of their tables, scored as null: %d", unseen_id_count
+            "IDs outside [0, num_embeddings) or the keys of their tables, scored as null: %d",
+            unseen_id_count,
         )
 
 

@@ -142,8 +142,18 @@ def get_row_counts(index: ExportIndex) -> dict[str, int]:
 
 
 def describe_scoring(job: Job) -> dict[str, str]:
-    # The evaluation of step 0 does not read the new rows of a grown table.
-    tables = [replace(table, lr=None, frozen=False, num_embeddings=1) for table in job.tables]
+    # The evaluation of step 0 does not read the new rows of a grown table. A dynamic table with
+    # another capacity or TTL may have lost keys.
+    training_defaults = {
+        "lr": None,
+        "frozen": False,
+        "admission_threshold": 1,
+        "eviction_policy": "lru",
+    }
+    tables = [
+        replace(table, num_embeddings=table.row_count if table.dynamic else 1, **training_defaults)
+        for table in job.tables
+    ]
     settings = describe_arithmetic(replace(job, tables=tuple(tables)))
     return {key: text for key, text in settings.items() if not key.startswith(NON_SCORING_SETTINGS)}
 

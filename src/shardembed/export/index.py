@@ -12,7 +12,7 @@ from msgspec import Meta, Struct
 from shardembed.config.job import Job, NonNegativeInt, PositiveInt
 from shardembed.config.progress import TrainingProgress, migrate_progress
 from shardembed.config.stored_job import migrate_job
-from shardembed.config.tables import TableLayout
+from shardembed.config.tables import KEY_TABLE_NAME, TableLayout
 from shardembed.errors import RESUMABLE_EXIT_STATUS, InvalidInputError, ShardembedError
 from shardembed.export.provenance import Provenance
 from shardembed.models.layout import DenseLayout
@@ -124,7 +124,7 @@ class ExportIndex(FormatHeader, frozen=True):
     summary: dict[str, Any]
     progress: TrainingProgress
     job: Job
-    tables: tuple[TableLayout, ...]  # Those of `job.tables`, followed by the dense table.
+    tables: tuple[TableLayout, ...]  # Those of `job.tables`, then the key table and the dense one.
     dense_layout: DenseLayout
     dense_file: FileInfo
     parts: tuple[PartInfo, ...]
@@ -190,6 +190,8 @@ def find_inconsistency(layouts: Sequence[TableLayout], parts: Sequence[PartInfo]
                 return f"tensor {tensor_slice.weights.name!r} does not fit {part.weight_file.name}"
             columns = (tensor_slice.column_start, tensor_slice.column_stop)
             row_ranges[columns].append((tensor_slice.position_start, tensor_slice.position_stop))
+        if layout.name == KEY_TABLE_NAME and len(row_ranges) > 1:
+            return f"table {layout.name!r} is split by columns"
         if (
             len({tensor_slice.row_multiplier for _, tensor_slice in tensor_slices}) != 1
             or not is_partition(list(row_ranges), layout.width)

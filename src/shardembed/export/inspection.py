@@ -56,6 +56,7 @@ def describe_export(url: str | os.PathLike[str]) -> dict[str, Any]:
                 "num_embeddings": table.num_embeddings,
                 "embedding_dim": table.embedding_dim,
                 "hash": table.hash,
+                "dynamic": table.dynamic,
                 "feature_names": table.feature_names or (table.name,),
             }
             for table in index.job.tables

@@ -9,10 +9,12 @@ import psutil
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from shardembed.data.kernels.bags import copy_values
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import VALUE_BYTES, InvalidExportError
 from shardembed.export.reader import TableReader
 from shardembed.jit import simd
+from shardembed.jit.addresses import view_memory
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.models.vectors import ReusableBuffer
 from shardembed.numerics.codec import prefetch_range
@@ -88,6 +90,12 @@ def locate_rows(
     return addresses
 
 
+@kernel
+def gather_rows(addresses: NDArray[np.int64], output: NDArray[np.uint32]) -> None:
+    for index in range(len(addresses)):
+        copy_values(view_memory(addresses[index], output.shape[1], np.uint32), output[index])
+
+
 def map_file(path: str, is_random_access: bool) -> pa.Buffer:
     """Unlike `mmap.mmap`, Arrow keeps no descriptor open, so thousands of files can be mapped."""
     try:
@@ -126,7 +134,7 @@ class MappedTables:
             self._buffers[part.weight_file.name].address + tensor_slice.weights.offset
             for part, tensor_slice in tensor_slices
         ]
-        self._addresses = TableAddresses(
+        self.addresses = TableAddresses(
             np.array([reader.layout.row_count for reader in readers], np.int64),
             np.array([reader.row_multiplier for reader in readers], np.int64),
             np.array([reader.layout.width for reader in readers], np.int64),
@@ -139,6 +147,14 @@ class MappedTables:
         )
         self._scratch_buffer, self._vector_buffer = ReusableBuffer(), ReusableBuffer()
 
+    def copy_rows(self, table_index: int, rows: NDArray[np.int64]) -> NDArray[np.float32]:
+        """Return the stored bits of valid `rows` of a table that is not split by columns."""
+        tables, id_offsets = np.array([table_index]), np.array([0, len(rows)])
+        addresses = locate_rows(self.addresses, tables, id_offsets, rows, np.empty(0, np.float32))
+        output = np.empty((len(rows), self.addresses.widths[table_index]), np.float32)
+        gather_rows(addresses, output.view(np.uint32))
+        return output
+
     def pool_bags(
         self, features: FeatureArrays, offsets: NDArray[np.int32], ids: NDArray[np.int64]
     ) -> NDArray[np.float32]:
@@ -150,7 +166,7 @@ class MappedTables:
         id_offsets = offsets[::sample_count].astype(np.int64)
         max_value_count = int(np.diff(id_offsets) @ features.widths)
         scratch = self._scratch_buffer.get_array(max_value_count)
-        addresses = locate_rows(self._addresses, features.table_indices, id_offsets, ids, scratch)
+        addresses = locate_rows(self.addresses, features.table_indices, id_offsets, ids, scratch)
         vectors = self._vector_buffer.get_array(max_value_count)
         pool_rows(addresses, offsets, sample_count, features, vectors, np.empty_like(addresses))
         return vectors

@@ -12,6 +12,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from shardembed.config.job import BUCKET_ROW_COUNT
 from shardembed.config.suggestions import suggest_name
 from shardembed.data.batch import SampleBatch, slice_batch
 from shardembed.data.file_operations import download_file
@@ -21,6 +22,7 @@ from shardembed.errors import InvalidInputError
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import ExportIndex, InvalidExportError
 from shardembed.export.inspection import verify_weights
+from shardembed.export.keys.mapped_keys import MappedKeys
 from shardembed.export.mapped_tables import MappedTables
 from shardembed.export.reader import create_table_readers
 from shardembed.export.requests import CHUNK_ROW_COUNT, RequestDecoder, compute_predictions
@@ -28,6 +30,7 @@ from shardembed.export.row_ids import decode_row_ids
 from shardembed.models.sources import verify_sources
 from shardembed.models.vectors import index_engine_vectors
 from shardembed.numerics.gradients import FeatureArrays, build_feature_arrays
+from shardembed.numerics.key_directory.buckets import list_keys
 from shardembed.system.threads import map_lazily
 
 if TYPE_CHECKING:
@@ -59,6 +62,7 @@ class ExportedModel:
         self.label_names = index.job.data.label_names
         *table_readers, dense_reader = create_table_readers(directory, index.tables, index.parts)
         self._tables = MappedTables(directory, table_readers, uses_readahead)
+        self.mapped_keys = MappedKeys(self.job, self._tables)
         self._table_indices = {table.name: number for number, table in enumerate(self.job.tables)}
         self._features = build_feature_arrays(self.job)
         self._dense_layout, self._uses_code = index.dense_layout, uses_code
@@ -70,8 +74,13 @@ class ExportedModel:
         # A model may draw a constant in its first call, so that call is seeded in any case.
         self._has_predicted = self._draws_random_numbers = False
         self._decoder = RequestDecoder(self.job)
-        # The IDs outside their tables that all calls of `predict` have scored as null.
-        self.unseen_id_count = 0
+        self._out_of_range_count = 0
+        self.missing_key_count = 0  # The keys without a row that all calls have scored as null.
+
+    @property
+    def unseen_id_count(self) -> int:
+        """The IDs without a row that all calls of `predict` have scored as null."""
+        return self._out_of_range_count + self.missing_key_count
 
     @property
     def dense_module(self) -> "torch.nn.Module":
@@ -110,14 +119,14 @@ class ExportedModel:
     def read_rows(self, table_name: str, ids: Any, *, hash_ids: bool = True) -> NDArray[np.float32]:
         """Return the vectors of a sequence of IDs, with the shape [len(ids), embedding_dim].
 
-        `ids` are decoded and hashed as in training, and one that means no lookup gives zeros. With
-        `hash_ids=False` they are row indices instead.
+        `ids` are decoded and hashed as in training. One that means no lookup, or has no row in a
+        dynamic table, gives zeros. With `hash_ids=False` they are row indices instead.
         """
-        if (table_index := self._table_indices.get(table_name)) is None:
-            hint = suggest_name(table_name, self._table_indices)
-            raise InvalidInputError(f"The export has no table {table_name!r}. {hint}")
-        table = self.job.tables[table_index]
+        table = self.job.tables[table_index := self._find_table(table_name)]
         row_ids, output_indices, id_count = decode_row_ids(self.job, table, ids, hash_ids)
+        if table.dynamic and hash_ids:
+            row_ids = self.mapped_keys.find_rows(table_index, row_ids)
+            row_ids, output_indices = row_ids[row_ids >= 0], output_indices[row_ids >= 0]
         width = table.embedding_dim
         features = FeatureArrays(np.array([table_index]), np.array([width]), np.array([True]))
         output = np.zeros((id_count, width), np.float32)
@@ -130,6 +139,23 @@ class ExportedModel:
                 indices = output_indices[start : start + len(chunk)]
                 output[indices] = values[: len(chunk) * width].reshape(-1, width)
         return output
+
+    def list_keys(self, table_name: str) -> NDArray[np.int64]:
+        """Return the keys that have a row in a dynamic table, in the order of their rows.
+
+        `read_rows` accepts them as IDs.
+        """
+        table = self.job.tables[table_index := self._find_table(table_name)]
+        if not table.dynamic:
+            raise InvalidInputError(f"Table {table_name!r} is not dynamic, so it stores no keys.")
+        bucket_count = table.row_count // BUCKET_ROW_COUNT
+        blocks = (
+            self.mapped_keys.read_buckets(
+                table_index, start, min(start + CHUNK_ROW_COUNT, bucket_count)
+            )
+            for start in range(0, bucket_count, CHUNK_ROW_COUNT)
+        )
+        return np.concatenate([list_keys(buckets)[1] for buckets in blocks])
 
     def predict(self, table: Any) -> NDArray[np.float32]:
         """Return probabilities, with the shape [rows] for one label or [rows, labels] for several.
@@ -151,9 +177,17 @@ class ExportedModel:
         Each of `functions`, from `import_metric_functions`, adds a column.
         """
         predict = partial(self._predict_micro_batches, functions=functions)
+        id_count, batch = len(batch.ids), self.mapped_keys.resolve_batch(batch)
         with self._lock:
+            self.missing_key_count += id_count - len(batch.ids)
             is_interleaved = self._dense_model.interleaves_predictions
         return predict_interleaved(self.job, batch, predict) if is_interleaved else predict(batch)
+
+    def _find_table(self, table_name: str) -> int:
+        if (table_index := self._table_indices.get(table_name)) is None:
+            hint = suggest_name(table_name, self._table_indices)
+            raise InvalidInputError(f"The export has no table {table_name!r}. {hint}")
+        return table_index
 
     def _decode_request(self, request: Any) -> Iterator[SampleBatch]:
         batches = self._decoder.decode_request(request)
@@ -161,9 +195,9 @@ class ExportedModel:
             with self._lock:
                 if (batch := next(batches, None)) is None:
                     return
-                if not self.unseen_id_count:  # A server logs one warning, not one per request.
+                if not self._out_of_range_count:  # A server logs one warning, not one per request.
                     log_unseen_ids(self._decoder.unseen_id_count)
-                self.unseen_id_count = self._decoder.unseen_id_count
+                self._out_of_range_count = self._decoder.unseen_id_count
             yield batch
 
     def _predict_micro_batches(

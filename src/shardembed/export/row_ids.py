@@ -36,7 +36,10 @@ def convert_to_arrow(ids: Any) -> tuple[pa.Array | pa.ChunkedArray, int]:
 def decode_row_ids(
     job: Job, table: TableConfig, ids: Any, hash_ids: bool
 ) -> tuple[NDArray[np.int64], NDArray[np.intp], int]:
-    """Return the rows of the IDs that have a lookup, their indices in `ids`, and `len(ids)`."""
+    """Return the rows of the IDs that have a lookup, their indices in `ids`, and `len(ids)`.
+
+    With `hash_ids`, those of a dynamic table are keys instead of rows.
+    """
     values, null_count = convert_to_arrow(ids)
     if null_count or pa.types.is_nested(values.type):
         raise InvalidInputError(
@@ -45,7 +48,9 @@ def decode_row_ids(
         )
     table = replace(table, feature_names=("ids",), features={}, pooling="sum", max_length=None)
     if not hash_ids:
-        table = replace(table, hash=False, padding_idx=None)
+        table = replace(
+            table, num_embeddings=table.row_count, hash=False, dynamic=False, padding_idx=None
+        )
     data = replace(job.data, dense_features=())
     batch = decode_table(
         Job(data=data, tables=(table,)), pa.table({"ids": values}), "read_rows", has_labels=False

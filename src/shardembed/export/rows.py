@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.tables import TableLayout
-from shardembed.numerics.rows import initialize_rows
+from shardembed.numerics.rows import initialize_rows, permute_rows
 
 Rows = NDArray[np.float32]
 
@@ -68,6 +68,23 @@ class RowSource(NamedTuple):
 def get_table_region(table_index: int, layout: TableLayout) -> TableRegion:
     """Return the whole table, in the order of its row IDs."""
     return TableRegion(table_index, 0, layout.row_count, 0, layout.width)
+
+
+def select_rows(
+    region: Region, layout: TableLayout, row_ids: NDArray[np.int64]
+) -> NDArray[np.bool_]:
+    """Return which of `row_ids` are in `region`. A negative one is in none."""
+    positions = permute_rows(row_ids, region.row_multiplier, layout.row_count)
+    return (
+        (positions >= region.position_start) & (positions < region.position_stop) & (row_ids >= 0)
+    )
+
+
+def list_region_rows(region: Region, layout: TableLayout) -> NDArray[np.int64]:
+    positions = np.arange(region.position_start, region.position_stop)
+    return permute_rows(
+        positions, pow(region.row_multiplier, -1, layout.row_count), layout.row_count
+    )
 
 
 def build_array_source(region: Region, weights: Rows, state: Rows) -> RowSource:

@@ -132,7 +132,7 @@ class Scorer:
         for rows in self._reader.read_raw_rows(*task):
             kept_columns = select_columns(rows, self._kept_names)
             decoder = self._reader.decoder
-            decoder.unseen_id_count = 0
+            decoder.unseen_id_count = self.model.missing_key_count = 0
             batch = decoder.decode(rows)
             logits = self.model.predict_logits(batch)[:, self._label_indices]
             results.append(
@@ -143,7 +143,7 @@ class Scorer:
                     batch.labels,
                     batch.sample_weights,
                     kept_columns,
-                    decoder.unseen_id_count,
+                    decoder.unseen_id_count + self.model.missing_key_count,
                 )
             )
         return results

@@ -268,9 +268,10 @@ def import_checkpoint(
     with register_attempt(output_url, attempt_id := create_attempt_id()):
         state = np.zeros((len(values), layouts[-1].get_state_width(values.shape[1])), np.float32)
         dense_source = build_array_source(
-            get_table_region(len(job.tables), layouts[-1]), values, state
+            get_table_region(len(layouts) - 1, layouts[-1]), values, state
         )
-        parts = write_part(output_url, job, layouts, attempt_id, len(job.tables), [dense_source])
+        parts = write_part(output_url, job, layouts, attempt_id, len(layouts) - 1, [dense_source])
+        table_keys += [TableKeys(None, None)] * bool(job.dynamic_table_indices)  # The key table.
         for table_index, keys in enumerate(table_keys):
             sources = [build_table_source(checkpoint, table_index, layouts[table_index], keys)]
             parts += write_part(output_url, job, layouts, attempt_id, table_index, sources)

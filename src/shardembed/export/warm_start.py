@@ -20,11 +20,11 @@ from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import ExportIndex, InvalidExportError
 from shardembed.export.input_mapping import InputMapping, find_input_mapping
 from shardembed.export.input_order import check_input_order
+from shardembed.export.keys.transfer import KeyTransfer
 from shardembed.export.reader import create_table_readers
 from shardembed.export.rounding import fits_float32, round_chunk
-from shardembed.export.rows import Region, RowChunk
+from shardembed.export.rows import Region, RowChunk, select_rows
 from shardembed.models.layout import DenseLayout, DenseTensor
-from shardembed.numerics.rows import permute_rows
 from shardembed.system.threads import map_lazily
 
 MAX_SUMMARY_LINE_COUNT = 200
@@ -80,21 +80,26 @@ def compare_table(table: TableConfig, stored: TableConfig | None) -> WarmStartEn
     reason = None
     if table.embedding_dim != stored.embedding_dim:
         reason = f"embedding_dim is {table.embedding_dim} but {stored.embedding_dim} in the export"
+    elif table.dynamic != stored.dynamic:
+        reason = f"dynamic is {table.dynamic} but {stored.dynamic} in the export".lower()
+        reason += ", so IDs would select other rows"
     elif table.hash != stored.hash:
         reason = f"hash is {table.hash} but {stored.hash} in the export".lower()
         reason += ", so IDs would select other rows"
     elif table.hash and table.num_embeddings != stored.num_embeddings:
         reason = f"{rows}, so hashed IDs would select other rows"
-    elif table.num_embeddings < stored.num_embeddings:
+    elif table.num_embeddings < stored.num_embeddings and not table.dynamic:
         reason = f"{rows}, so trained rows would be lost"
     if reason:
         raise InvalidJobError(
             f"warm_start: table {table.name!r}: {reason}. Restore the setting, or rename the table "
             "(keeping its feature_names) to train it from its initial values."
         )
-    if table.num_embeddings == stored.num_embeddings:
+    if table.row_count == stored.row_count:
         return WarmStartEntry("table", table.name, "loaded")
-    detail = f"from {stored.num_embeddings} to {table.num_embeddings} rows"
+    detail = f"from {stored.row_count} to {table.row_count} rows"
+    if table.row_count < stored.row_count:
+        return WarmStartEntry("table", table.name, "resized", f"{detail}, for the most recent IDs")
     return WarmStartEntry("table", table.name, "grown", detail)
 
 
@@ -160,7 +165,7 @@ class WarmStart:
     ) -> None:
         """`index` is the result of `read_warm_start_index`, if the caller has it."""
         assert job.warm_start is not None
-        self._layouts = layouts
+        self._layouts, self._table_count = layouts, len(job.tables)
         self._dense_layout = dense_layout
         self._dense_mode = job.warm_start.dense_tensors
         self._directory = ExportDirectory(job.warm_start.path)
@@ -183,6 +188,7 @@ class WarmStart:
                 f"warm_start.path: no table or tensor of {self._directory.url} matches the job"
             )
         self._check_tensor_precision(job)
+        self.key_transfer = KeyTransfer(job, layouts, self._index, self._readers)
         self.export_id = self._index.export_id
         self.report = WarmStartReport(redact_text(self.url), self.export_id, tuple(entries))
 
@@ -215,15 +221,18 @@ class WarmStart:
 
         chunks = map_lazily(read_changed_rows, self.iterate_block_ranges(region))
         yield from (chunk for chunk in chunks if chunk is not None)
+        yield from self.key_transfer.iterate_chunks(region)
         yield from self.iterate_dense_chunks(region)
 
     def iterate_block_ranges(self, region: Region) -> Iterator[tuple[int, int]]:
         """Yield the export's positions of each block that may have embedding rows of `region`."""
         layout = self._layouts[region.table_index]
-        if layout is self._layouts[-1] or (reader := self._readers.get(layout.name)) is None:
+        reader = self._readers.get(layout.name)
+        if region.table_index >= self._table_count or reader is None:
             return
         permutation = (layout.row_count, region.row_multiplier)
         has_same_order = permutation == (reader.layout.row_count, reader.row_multiplier)
+        has_same_order &= not self.key_transfer.is_rebuilt(region.table_index)
         for start, stop in reader.iterate_block_ranges():
             if has_same_order:
                 start, stop = max(start, region.position_start), min(stop, region.position_stop)
@@ -235,6 +244,8 @@ class WarmStart:
         layout = self._layouts[region.table_index]
         reader = self._readers[layout.name]
         row_ids = reader.get_row_ids(start, stop)
+        if self.key_transfer.is_rebuilt(region.table_index):
+            row_ids = self.key_transfer.map_rows(region.table_index, row_ids)
         is_selected = select_rows(region, layout, row_ids)
         if not is_selected.any():
             return None
@@ -379,13 +390,6 @@ class WarmStart:
 
 def is_trained(tensor: DenseTensor, layout: DenseLayout) -> bool:
     return tensor.row_start < layout.buffer_row_start
-
-
-def select_rows(
-    region: Region, layout: TableLayout, row_ids: NDArray[np.int64]
-) -> NDArray[np.bool_]:
-    positions = permute_rows(row_ids, region.row_multiplier, layout.row_count)
-    return (positions >= region.position_start) & (positions < region.position_stop)
 
 
 def filter_chunk(chunk: RowChunk, mask: NDArray[np.bool_]) -> RowChunk:

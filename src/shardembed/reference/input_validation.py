@@ -1,5 +1,7 @@
 """The part of `validate` that decodes every input row."""
 
+import threading
+
 import numpy as np
 
 from shardembed.config.job import Job
@@ -12,18 +14,25 @@ from shardembed.data.statistics.counts import (
     CountTotals,
     SampleCounts,
     create_statistics,
+    lower_registers,
 )
+from shardembed.data.statistics.kernels import sketch_bags
 from shardembed.data.statistics.records import InputStatistics
+from shardembed.data.statistics.sketches import Sketch
 from shardembed.data.statistics.summary import InputSummary, describe_feature
 from shardembed.system.threads import map_lazily
 
 
 def decode_all_rows(
-    job: Job, listing: Listing, skipped: SkippedRows
+    job: Job, listing: Listing, skipped: SkippedRows, id_sketches: Sketch | None = None
 ) -> tuple[SkippedRows, InputStatistics]:
-    """Return `skipped` plus the invalid rows of `listing`, and the statistics of its valid rows."""
+    """Return `skipped` plus the invalid rows of `listing`, and the statistics of its valid rows.
+
+    `id_sketches`, [1, feature_count, register_count], also receives the IDs that those omit.
+    """
     extents, totals = build_extents(listing), CountTotals(CountLayout(job))
     counter = SampleCounter(job, listing, extents, totals.sketches)
+    lock = threading.Lock()
 
     def decode_extent(index: int) -> tuple[list[SkippedSample], list[SampleCounts]]:
         file_index, start, row_count = (int(column[index]) for column in extents)
@@ -34,6 +43,10 @@ def decode_all_rows(
             rows = first_row + np.arange(batch.sample_count)
             counts += counter.count_samples(batch, 0, index, rows)
             first_row += batch.sample_count
+            if id_sketches is not None:
+                updates = sketch_bags(batch.offsets, batch.ids, 0, len(rows), id_sketches, 0)
+                with lock:
+                    lower_registers(updates, id_sketches)
         return [SkippedSample(0, row, message) for row, message in errors.items()], counts
 
     for samples, counts in map_lazily(decode_extent, range(len(extents.row_counts))):

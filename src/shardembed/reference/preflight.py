@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from shardembed.config.deadline import check_deadline, parse_deadline
 from shardembed.config.job import Job
@@ -18,6 +19,7 @@ from shardembed.data.overlap import check_held_out
 from shardembed.data.sampling import read_sample_batches
 from shardembed.data.schedule import StepSchedule
 from shardembed.data.statistics.records import InputStatistics
+from shardembed.data.statistics.sketches import EMPTY_REGISTER, MAX_REGISTER_COUNT, Sketch
 from shardembed.data.statistics.summary import describe_feature, summarize_input
 from shardembed.export.input_baselines import add_export_baselines
 from shardembed.export.input_checks import find_input_change
@@ -29,6 +31,7 @@ from shardembed.export.warm_start import WarmStart, read_warm_start_index
 from shardembed.export.writer import check_output, check_writable
 from shardembed.models.environment import get_worker_environment
 from shardembed.reference.input_validation import decode_all_rows, format_statistics
+from shardembed.reference.table_loads import list_table_loads
 from shardembed.reference.trainer import ReferenceTrainer
 from shardembed.telemetry.tracking import check_tracking
 
@@ -43,7 +46,11 @@ class Check(NamedTuple):
 
 
 def check_data(
-    job: Job, listing: Listing, is_full: bool, skipped: SkippedRows
+    job: Job,
+    listing: Listing,
+    is_full: bool,
+    skipped: SkippedRows,
+    id_sketches: Sketch | None = None,
 ) -> tuple[str, SampleBatch, SkippedRows, InputStatistics | None]:
     """Return a description of the listing, its first samples, and `skipped` plus its own.
 
@@ -54,7 +61,7 @@ def check_data(
     decoded_count = sum(batch.sample_count for batch in batches)
     if is_full or decoded_count == listing.sample_count:
         decoded_count = listing.sample_count
-        skipped, statistics = decode_all_rows(job, listing, skipped)
+        skipped, statistics = decode_all_rows(job, listing, skipped, id_sketches)
     counts = f"{listing.sample_count:,} samples, {decoded_count:,} decoded"
     description = f"{counts}, files: {len(listing.files):,}"
     return description, batches[0], skipped, statistics
@@ -86,7 +93,10 @@ def run_checks(
     check_deadline(job.training, parse_deadline(job.training.deadline, datetime.datetime.now()))
     check_tracking(job)
     listing = list_dataset(job, "train")
-    description, samples, skipped, statistics = check_data(job, listing, is_full, SkippedRows())
+    id_sketches = np.full((1, len(job.features), MAX_REGISTER_COUNT), EMPTY_REGISTER, np.uint16)
+    description, samples, skipped, statistics = check_data(
+        job, listing, is_full, SkippedRows(), id_sketches
+    )
     schedule = StepSchedule(job, listing, "train")
     step_count = schedule.step_count
     yield Check("training data", f"{description}, steps: {step_count:,}")
@@ -133,6 +143,9 @@ def run_checks(
             repetition = find_repeated_samples(job, statistics, runs)
     if is_full and (summary := summarize_input(statistics)):
         yield Check("input statistics", format_statistics(summary))
+        if loads := list_table_loads(job, id_sketches[0]):
+            result = "\n    ".join(load.describe_load() for load in loads)
+            yield Check("table loads", result, any(load.is_excessive for load in loads))
         if names := [describe_feature(each) for each in summary.features if each.null_rate == 1]:
             yield Check("null columns", f"no sample has {', '.join(names)}", is_warning=True)
         if reason := find_input_change(job.export, statistics) or repetition:

@@ -48,6 +48,13 @@ class SparseTable:
         slots = self.find_slots(chunk.row_ids)
         self.weights[slots], self.state[slots] = chunk.weights, chunk.state
 
+    def reset_rows(self, row_ids: NDArray[np.int64]) -> None:
+        """Restore the seeded values and zero optimizer state."""
+        slots = self.find_slots(row_ids)
+        weights = np.empty((len(slots), self.layout.width), np.float32)
+        initialize_rows(self.layout, row_ids, 0, weights)
+        self.weights[slots], self.state[slots] = weights, 0
+
     def get_chunk(self) -> RowChunk:
         """Return views of all allocated rows."""
         used = slice(self.slot_count)

@@ -35,7 +35,7 @@ from shardembed.data.row_limits import limit_row_counts
 from shardembed.data.sample_loader import SampleLoader
 from shardembed.data.schedule import StepSchedule
 from shardembed.data.statistics.collector import CountCollector
-from shardembed.errors import InvalidJobError, QualityGateError
+from shardembed.errors import QualityGateError
 from shardembed.export.baseline import build_baseline, get_row_counts
 from shardembed.export.baseline_scoring import ScoringShare, merge_shares, run_share
 from shardembed.export.index import ExportIndex, InvalidExportError
@@ -68,8 +68,14 @@ from shardembed.numerics.optimizers import apply_row_gradients
 from shardembed.numerics.pooling import pool_rows
 from shardembed.numerics.progress import advance_progress, round_loss, sum_losses
 from shardembed.reference.kernels import sum_gradients_by_slot
+from shardembed.reference.key_directories import KeyDirectories
 from shardembed.reference.table import SparseTable
 from shardembed.system.linux import get_core_count
+from shardembed.telemetry.dynamic_tables import (
+    DynamicTables,
+    describe_small_tables,
+    summarize_tables,
+)
 from shardembed.telemetry.summary import Summary
 
 MAX_THREAD_COUNT = 4
@@ -98,8 +104,6 @@ class Lookups(NamedTuple):
 class ReferenceTrainer:
     def __init__(self, job: Job, step_count: int | None = None) -> None:
         """`step_count`, of the whole job, is required only by `training.lr_schedule`."""
-        if names := [table.name for table in job.tables if table.dynamic]:
-            raise InvalidJobError(f"tables.{names[0]}.dynamic is not supported yet.")
         apply_arithmetic_environment(job)
         # These import torch, which reads the above.
         from shardembed.models.description import describe_model
@@ -112,7 +116,7 @@ class ReferenceTrainer:
         self._interleaves_predictions = description.interleaves_predictions
         self.dense_layout = dense_layout
         self.layouts = build_table_layouts(job, dense_layout.row_count)
-        self.tables = [SparseTable(index, item) for index, item in enumerate(self.layouts[:-1])]
+        self.tables = [SparseTable(i, self.layouts[i]) for i in range(len(job.tables))]
         self.dense_values = self.runner.get_initial_values()
         state_width = self.layouts[-1].get_state_width(self.layouts[-1].width)
         self.dense_state = np.zeros((dense_layout.row_count, state_width), np.float32)
@@ -121,6 +125,9 @@ class ReferenceTrainer:
         self._dense_sums = DenseSums.create_zeros(dense_layout.row_count, micro_batch_count)
         self._vector_buffer, self._sum_buffer = ReusableBuffer(), SumBuffer()
         self._executor = ThreadPoolExecutor(min(MAX_THREAD_COUNT, get_core_count()))
+        self.directories: KeyDirectories | None = None
+        if job.dynamic_table_indices:
+            self.directories = KeyDirectories(job, self.layouts[len(job.tables)], self._executor)
         self.warm_start_index: ExportIndex | None = None
         if job.warm_start is not None:
             self.warm_start_index = index = read_warm_start_index(job)
@@ -139,10 +146,17 @@ class ReferenceTrainer:
         if self._is_interleaved:
             order = compute_interleaved_order(self.job, self.progress.step, batch.sample_count)
             batch = permute_batch(batch, order)
+        reset_rows: dict[int, NDArray[np.int64]] = {}
+        if self.directories:
+            clock = self.progress.clock_offset + self.progress.step + 1
+            batch, reset_rows = self.directories.resolve_step(batch, clock)
         lookups = self._find_rows(batch)
         loss_sum = self._compute_gradients(batch, lookups)
         progress = advance_progress(self.progress, batch.sample_count, loss_sum)
         self._update_tables(lookups, batch.sample_count)
+        for table_index, rows in reset_rows.items():
+            if len(rows):
+                self.tables[table_index].reset_rows(rows)
         micro_batch_count -= count_empty_micro_batches(batch, self.job.training.micro_batch_size)
         self._update_dense_rows(batch.sample_count, max(micro_batch_count, 1))
         self.progress = progress
@@ -156,7 +170,9 @@ class ReferenceTrainer:
         metrics = MetricAccumulator(
             self.job.data.label_names, self.dense_layout.raw_labels, self.job.export.gate_metrics
         )
-        for batch in batches:
+        for keyed_batch in batches:
+            batch = self._resolve_keys(keyed_batch)
+            metrics.unseen_id_count += len(keyed_batch.ids) - len(batch.ids)
             outputs = self._predict_batch(predict, batch)
             positions = metrics.sample_count + np.arange(batch.sample_count)
             metrics.add_outputs(outputs, batch, positions)
@@ -168,7 +184,14 @@ class ReferenceTrainer:
         return metrics.get_result()
 
     def predict_logits(self, batch: SampleBatch) -> NDArray[np.float32]:
-        return self._predict_batch(self.runner.predict_logits, batch)
+        return self._predict_batch(self.runner.predict_logits, self._resolve_keys(batch))
+
+    def summarize_tables(self) -> DynamicTables:
+        usages = self.directories.list_usages() if self.directories else []
+        return summarize_tables(self.job, usages, self.progress.step)
+
+    def _resolve_keys(self, batch: SampleBatch) -> SampleBatch:
+        return self.directories.find_rows(batch) if self.directories else batch
 
     def _predict_batch(
         self, predict: Callable[..., NDArray[np.float32]], batch: SampleBatch
@@ -186,8 +209,9 @@ class ReferenceTrainer:
     def get_chunks(self) -> list[RowChunk]:
         """Return the allocated rows of each table, the dense table last."""
         row_ids = np.arange(len(self.dense_values))
-        dense = RowChunk(len(self.tables), 0, row_ids, self.dense_values, self.dense_state)
-        return [*(table.get_chunk() for table in self.tables), dense]
+        dense = RowChunk(len(self.layouts) - 1, 0, row_ids, self.dense_values, self.dense_state)
+        keys = [self.directories.get_chunk()] if self.directories else []
+        return [*(table.get_chunk() for table in self.tables), *keys, dense]
 
     def get_digest(self) -> str:
         total = sum(
@@ -214,14 +238,19 @@ class ReferenceTrainer:
             for chunk in warm_start.iterate_chunks(get_table_region(index, layout)):
                 if index < len(self.tables):
                     self.tables[index].write_chunk(chunk)
+                elif self.directories and index == len(self.tables):
+                    self.directories.write_chunk(chunk)
                 else:
                     self.dense_values[chunk.row_ids] = chunk.weights
                     self.dense_state[chunk.row_ids] = chunk.state
-        self.progress = TrainingProgress(adam_step_offsets=warm_start.adam_step_offsets)
+        self.progress = TrainingProgress(
+            adam_step_offsets=warm_start.adam_step_offsets,
+            clock_offset=warm_start.key_transfer.clock_offset,
+        )
 
     def _find_rows(self, batch: SampleBatch) -> Lookups:
         features = self.runner.features
-        first_features = np.searchsorted(features.table_indices, range(len(self.layouts)))
+        first_features = np.searchsorted(features.table_indices, range(len(self.tables) + 1))
         bounds = batch.offsets[first_features * batch.sample_count].tolist()
         slots, row_addresses, vector_addresses = np.empty((3, len(batch.ids)), np.int64)
         table_ranges = list(map(slice, bounds, bounds[1:]))
@@ -293,7 +322,7 @@ class ReferenceTrainer:
         ):
             rows, sums = np.arange(start, stop), dense_sums[start:stop]
             self._apply_gradients(
-                len(self.tables),
+                len(self.layouts) - 1,
                 divisor,
                 self.dense_values,
                 self.dense_state,
@@ -389,7 +418,7 @@ def run_reference(
     evaluation = replace(
         evaluation,
         sample_count=evaluation.sample_count - len(eval_samples),
-        unseen_id_count=eval_loader.unseen_id_count,
+        unseen_id_count=evaluation.unseen_id_count + eval_loader.unseen_id_count,
     )
     summary = Summary(
         committed_step=progress.step,
@@ -398,7 +427,10 @@ def run_reference(
         stop_reason="completed" if is_complete else "max_steps",
         train_loss=progress.train_loss,
         empty_file_count=len(list_empty_files(train_listing, eval_listing)) or msgspec.UNSET,
+        dynamic_tables=trainer.summarize_tables() or msgspec.UNSET,
     )
+    if warning := describe_small_tables(summary.dynamic_tables or {}):
+        logger.warning(warning)
     summary = summary.add_skipped_rows(skipped).add_input_statistics(provenance.input_statistics)
     reported = evaluation if eval_listing.sample_count else None  # As `train` reports it.
     summary = summary.add_evaluation(reported, baseline.served_result if baseline else None)

@@ -16,6 +16,7 @@ from msgspec import Struct
 from shardembed.config.redaction import encode_redacted_json
 from shardembed.data.statistics.summary import InputSummary
 from shardembed.models.evaluation_result import LabelMetrics
+from shardembed.telemetry.dynamic_tables import DynamicTables
 
 WRITE_TIMEOUT_SECONDS = 1.0
 EVENT_FILE_NAME = "events.jsonl"
@@ -156,6 +157,11 @@ class EvaluatedEvent(Event, frozen=True):
 class InputMeasuredEvent(Event, frozen=True):
     step: int
     statistics: InputSummary
+
+
+class TablesMeasuredEvent(Event, frozen=True):
+    step: int
+    dynamic_tables: DynamicTables
 
 
 class RowSkippedEvent(Event, frozen=True):

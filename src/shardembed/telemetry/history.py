@@ -21,6 +21,7 @@ from shardembed.telemetry.events import (
     JobFinishedEvent,
     ProgressEvent,
     StepCommittedEvent,
+    TablesMeasuredEvent,
     TrainingPausedEvent,
     TrainingStartedEvent,
 )
@@ -76,6 +77,7 @@ class JobHistory:
     # The last `job_finished`, `agent_stopped` or `training_started`.
     outcome: Event | None = None
     measured_input: InputMeasuredEvent | None = None  # The last one.
+    measured_tables: TablesMeasuredEvent | None = None  # The last one.
     invalid_line_count: int = 0
 
     def add(self, host_name: str, event: Event) -> None:
@@ -96,6 +98,9 @@ class JobHistory:
             case InputMeasuredEvent():
                 if self.measured_input is None or event.time > self.measured_input.time:
                     self.measured_input = event
+            case TablesMeasuredEvent():
+                if self.measured_tables is None or event.time > self.measured_tables.time:
+                    self.measured_tables = event
             case JobFinishedEvent():
                 self.finish_times.append(event.time)
         is_outcome = isinstance(event, JobFinishedEvent | AgentStoppedEvent | TrainingStartedEvent)

@@ -39,6 +39,18 @@ JOB_METRICS = (
     ("spare_hosts", "spare_count", "Hosts that wait to replace a member."),
     ("recoveries", "recovery_count", "Recoveries from faults."),
 )
+# The same for each `DynamicTableStatus`.
+TABLE_METRICS = (
+    ("table_capacity", "capacity", "Rows of a dynamic table."),
+    ("table_keys", "key_count", "IDs that have a row."),
+    ("table_occupancy", "occupancy", "The share of the rows that have an ID."),
+    ("table_admissions", "admission_count", "IDs that got a row in this job."),
+    ("table_deferrals", "deferral_count", "IDs that were null in a step for lack of a free row."),
+    ("table_rejections", "rejection_count", "IDs that were null below admission_threshold."),
+    ("table_evictions", "eviction_count", "IDs that lost their row to another ID."),
+    ("table_expirations", "expiration_count", "IDs that lost their row after ttl_steps."),
+    ("table_too_small", "is_too_small", "1 if live IDs lose or lack rows."),
+)
 
 
 class StatusCollector(Collector):
@@ -50,6 +62,9 @@ class StatusCollector(Collector):
         for name, field, description in JOB_METRICS:
             if (value := getattr(status, field)) is not None:
                 yield self.create_gauge(name, description, (), {(): value})
+        for name, field, description in TABLE_METRICS if status.dynamic_tables else ():
+            values = {(key,): getattr(each, field) for key, each in status.dynamic_tables.items()}
+            yield self.create_gauge(name, description, ("table",), values)
         phases = {(phase,): phase == status.phase for phase in get_args(Phase)}
         yield self.create_gauge("phase", "1 for the current phase.", ("phase",), phases)
         yield from self.collect_evaluation()

@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from shardembed.config.redaction import encode_redacted_json
 from shardembed.redundancy.policy import LossTolerance
+from shardembed.telemetry.dynamic_tables import DynamicTables
 from shardembed.telemetry.events import EvaluatedEvent
 from shardembed.telemetry.resource_usage import Straggler
 
@@ -93,6 +94,8 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     recovery_count: int = 0
     recovery_reason: str = ""
     evaluations: tuple[EvaluatedEvent, ...] = ()  # The latest ones, by step.
+    # At the last commit. All on the coordinator; other agents have only the fullest.
+    dynamic_tables: DynamicTables = {}
     slow_hosts: tuple[str, ...] = ()
     # The resource of each slow host, and the healthy hosts that get less work.
     stragglers: tuple[Straggler, ...] = ()

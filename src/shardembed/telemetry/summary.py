@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from shardembed.data.statistics.records import InputStatistics
 from shardembed.data.statistics.summary import InputSummary, summarize_input
 from shardembed.models.evaluation_result import EvaluationResult, LabelMetrics
+from shardembed.telemetry.dynamic_tables import DynamicTables
 
 if TYPE_CHECKING:
     from shardembed.data.invalid_rows import SkippedRows
@@ -77,6 +78,7 @@ class Summary(Struct, frozen=True, kw_only=True):
     host_count: int | UnsetType = UNSET
     warm_start_report: list[str] | UnsetType = UNSET
     input_statistics: InputSummary | UnsetType = UNSET
+    dynamic_tables: DynamicTables | UnsetType = UNSET
     wall_seconds: float | UnsetType = UNSET
 
     def add_skipped_rows(self, skipped: "SkippedRows | None") -> Self:

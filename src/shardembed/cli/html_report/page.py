@@ -5,8 +5,9 @@ from collections import defaultdict
 import jinja2
 
 from shardembed.cli.html_report import charts
-from shardembed.cli.rendering import format_duration, format_timestamp
+from shardembed.cli.rendering import TABLE_TITLES, format_duration, format_timestamp
 from shardembed.models.evaluation_result import METRIC_TITLES
+from shardembed.telemetry.dynamic_tables import describe_small_tables
 from shardembed.telemetry.history import STEP_PARTS, JobHistory
 
 PART_TITLES = dict(zip(STEP_PARTS, ("Read", "Compute", "Exchange", "Commit"), strict=True))
@@ -65,7 +66,7 @@ def render_page(history: JobHistory, title: str) -> str:
         ("Committed step", {"Step": committed_steps}, True),
     )
     interruptions = history.get_interruptions()
-    hosts = get_host_milliseconds(history)
+    hosts, measured = get_host_milliseconds(history), history.measured_tables
     environment = jinja2.Environment(
         loader=jinja2.PackageLoader(__package__, "."),
         autoescape=True,
@@ -98,4 +99,6 @@ def render_page(history: JobHistory, title: str) -> str:
         commits=commits[-MAX_COMMIT_ROW_COUNT:],
         commit_count=len(commits),
         interruptions=interruptions,
+        table_titles=TABLE_TITLES,
+        small_table_warning=describe_small_tables(measured.dynamic_tables) if measured else None,
     )

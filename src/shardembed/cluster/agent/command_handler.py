@@ -383,7 +383,13 @@ class CommandHandler:
         mark_rows = host.checkpointer.mark_loaded_rows
         load_warm_start(warm_start, prepared.store.shards, mark_rows, self.record_work)
         report = warm_start.report.format_summary() if self.host_index == 0 else ()
-        return RestoreResult(digest, warm_start.export_id, report, warm_start.adam_step_offsets)
+        return RestoreResult(
+            digest,
+            warm_start.export_id,
+            report,
+            warm_start.adam_step_offsets,
+            clock_offset=warm_start.key_transfer.clock_offset,
+        )
 
     def _score_warm_start(self, export_id: str) -> ShareResult:
         def record_activity(is_active: bool) -> None:

@@ -1,6 +1,7 @@
 """Loads a warm start directly into a host's shards. See journal/warm-start.md."""
 
 import contextlib
+import itertools
 from collections.abc import Callable, Sequence
 
 import numpy as np
@@ -38,6 +39,7 @@ def load_warm_start(
         local.state[changed_rows] = chunk.state if is_changed.all() else chunk.state[is_changed]
         reach_fault_point("warm_start.loaded_block")
 
+    warm_start.key_transfer.rebuild_tables(on_progress)
     blocks = (
         (local, *bounds)
         for local in shards
@@ -47,6 +49,8 @@ def load_warm_start(
         for _ in results:
             on_progress()
     for local in shards:
-        for chunk in warm_start.iterate_dense_chunks(local.shard):
+        key_chunks = warm_start.key_transfer.iterate_chunks(local.shard)
+        for chunk in itertools.chain(key_chunks, warm_start.iterate_dense_chunks(local.shard)):
             mark_rows(local, rows := local.get_local_rows(chunk.row_ids))
             local.weights[rows], local.state[rows] = chunk.weights, chunk.state
+            on_progress()

@@ -225,6 +225,7 @@ class RestoreResult(Struct, frozen=True):
     warm_start_report: tuple[str, ...] = ()
     adam_step_offsets: tuple[int, ...] = ()
     commit_history: CommitHistory = CommitHistory()
+    clock_offset: int = 0
 
 
 class Train(Struct, frozen=True, tag=True):

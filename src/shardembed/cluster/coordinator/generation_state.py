@@ -16,6 +16,7 @@ from shardembed.export.baseline import Baseline
 from shardembed.models.metrics import EvaluationResult
 from shardembed.planner.cluster import LinkDescription
 from shardembed.planner.cost.estimate import Estimate
+from shardembed.telemetry.dynamic_tables import DynamicTables
 from shardembed.telemetry.status import Phase
 from shardembed.telemetry.summary import HostTotals, StopReason, Summary
 
@@ -62,6 +63,7 @@ class GenerationState(Struct, frozen=True, kw_only=True):
     deadline: Deadline | None = None  # Also None until the manifest has been read.
     activity_counter: int = 0  # Of the driver's own work, such as deleting an evicted export.
     warm_start_report: tuple[str, ...] = ()
+    dynamic_tables: DynamicTables = {}  # At the latest commit.
     # Set when training has stopped.
     progress: TrainingProgress | None = None
     totals: tuple[HostTotals, ...] = ()
@@ -106,6 +108,7 @@ class GenerationState(Struct, frozen=True, kw_only=True):
             train_loss=self.progress.train_loss if self.progress else None,
             empty_file_count=self.empty_file_count or msgspec.UNSET,
             warm_start_report=list(self.warm_start_report) or msgspec.UNSET,
+            dynamic_tables=self.dynamic_tables or msgspec.UNSET,
         )
         summary = summary.add_skipped_rows(self.skipped_rows)
         baseline = self.baseline.served_result if self.baseline else None

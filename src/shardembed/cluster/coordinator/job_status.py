@@ -11,10 +11,11 @@ from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.job_metadata import GenerationRecord
 from shardembed.cluster.common.messages import Heartbeat
 from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor
+from shardembed.telemetry.dynamic_tables import select_fullest_tables
 from shardembed.telemetry.resource_usage import Straggler
 from shardembed.telemetry.status import HostStatus, JobStatus, StepTimes
 
-MAX_SHARED_HOST_COUNT = 16
+MAX_SHARED_HOST_COUNT = MAX_SHARED_TABLE_COUNT = 16
 
 
 def name_blocked_member(waiting_for: str, members: Iterable[Heartbeat]) -> str:
@@ -95,6 +96,7 @@ def build_job_status(
         recovery_count=generation.recovery_count if generation else 0,
         recovery_reason=request.pause_reason if request and request.is_recovery else "",
         evaluations=max(evaluations, key=lambda events: events[-1].time, default=()),
+        dynamic_tables=monitor.state.dynamic_tables if monitor else {},
         slow_hosts=tuple(each.name for each in stragglers if each.is_degraded),
         stragglers=stragglers,
         hosts=tuple(hosts),
@@ -102,7 +104,10 @@ def build_job_status(
 
 
 def shorten_status(status: JobStatus) -> JobStatus:
-    """Keep only the busiest hosts, so that a heartbeat reply has a bounded size."""
+    """Keep only the busiest hosts and fullest tables, so that a heartbeat reply is bounded."""
+    if len(status.dynamic_tables) > MAX_SHARED_TABLE_COUNT:
+        tables = select_fullest_tables(status.dynamic_tables, MAX_SHARED_TABLE_COUNT)
+        status = msgspec.structs.replace(status, dynamic_tables=tables)
     if len(status.hosts) <= MAX_SHARED_HOST_COUNT:
         return status
     hosts = heapq.nlargest(MAX_SHARED_HOST_COUNT, status.hosts, lambda h: h.times.own_seconds)

@@ -207,7 +207,9 @@ class ModelPublisher:
                 f"warm_start.path has {len(warm_start_ids)} different exports on the hosts of this "
                 "job."
             )
-        return TrainingProgress(adam_step_offsets=results[0].adam_step_offsets)
+        return TrainingProgress(
+            adam_step_offsets=results[0].adam_step_offsets, clock_offset=results[0].clock_offset
+        )
 
     def get_scoring_bytes(self) -> int:
         """Return the memory that `score_warm_start` needs on each host beside the shards."""

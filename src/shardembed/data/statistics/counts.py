@@ -61,6 +61,13 @@ class CountLayout:
         return Sketches(ids, create_sample_sketch())
 
 
+def lower_registers(updates: NDArray[np.int64], sketches: Sketch) -> None:
+    """`updates` is a result of `sketch_bags`."""
+    if len(updates):
+        indices = updates >> REGISTER_BIT_COUNT
+        np.minimum.at(sketches.reshape(-1), indices, updates.astype(np.uint16))
+
+
 class SampleCounts(NamedTuple):
     """The counts of a few samples."""
 
@@ -70,9 +77,7 @@ class SampleCounts(NamedTuple):
 
     def update_sketches(self, sketches: Sketches) -> None:
         merge_sample_registers(self.sample_registers, sketches.samples)
-        if len(self.updates):
-            indices = self.updates >> REGISTER_BIT_COUNT
-            np.minimum.at(sketches.ids.reshape(-1), indices, self.updates.astype(np.uint16))
+        lower_registers(self.updates, sketches.ids)
 
 
 class EncodedCounts(Struct, frozen=True, array_like=True):

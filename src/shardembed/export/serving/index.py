@@ -26,8 +26,10 @@ FORMAT = "shardembed-serving-3"
 PREVIOUS_FORMAT = "shardembed-serving-2"
 # The program has the argument `masks`, which the loaders of the other formats do not pass.
 MASKED_FORMAT = "shardembed-serving-4"
+# It has a dynamic table, whose keys the loaders of the other formats would read as row indices.
+DYNAMIC_FORMAT = "shardembed-serving-5"
 # The defaults of `ServingIndex` are the rules of the first format.
-READABLE_FORMATS = ("shardembed-serving-1", PREVIOUS_FORMAT, FORMAT, MASKED_FORMAT)
+READABLE_FORMATS = ("shardembed-serving-1", PREVIOUS_FORMAT, FORMAT, MASKED_FORMAT, DYNAMIC_FORMAT)
 
 TableType = Literal["float32", "float16", "int8"]
 
@@ -51,6 +53,7 @@ class ServingTable(Struct, frozen=True):
     # The leading rows that the base provides unless a file replaces them.
     base_row_count: int
     files: list[TableFile]
+    dynamic: bool = False  # Its files also have the `keys` and `tags` of their rows.
 
 
 class ServingIndex(Struct, frozen=True, dict=True):
@@ -91,6 +94,7 @@ class ServingIndex(Struct, frozen=True, dict=True):
                 feature_names=tuple(overrides),
                 features=overrides,
                 hash=table.hash,
+                dynamic=table.dynamic,
                 verbatim_ids=table.verbatim_ids,
                 padding_idx=table.padding_key,
             )

@@ -6,8 +6,9 @@ import numpy as np
 import pyarrow as pa
 
 from shardembed.config.job import DataConfig, Job, TableConfig
-from shardembed.data.batch import slice_batch
+from shardembed.data.batch import remove_missing_rows, slice_batch
 from shardembed.export.requests import RequestDecoder
+from shardembed.export.serving.loaded_keys import find_loaded_rows
 from shardembed.export.serving.loaded_tables import FLOAT16_VALUES, locate_rows
 from shardembed.export.serving.program_inputs import NO_GRADIENTS
 from shardembed.jit.compilation import load_kernel
@@ -27,6 +28,8 @@ def load_serving_kernels() -> None:
     (batch,) = RequestDecoder(job).decode_request(request)
     batch, vectors = slice_batch(batch, 0, 1), np.zeros(1, np.float32)
     load_kernel(locate_rows, batch.ids[:, None], batch.ids, batch.ids, FLOAT16_VALUES, vectors)
+    load_kernel(find_loaded_rows, batch.ids[:, None], batch.ids, batch.ids)
+    batch = remove_missing_rows(job, batch)
     features = build_feature_arrays(job)
     load_kernel(pool_rows, batch.ids, batch.offsets, 1, features, vectors, batch.ids)
     pooled = PooledVectors(ModelSpec(job), batch, vectors, NO_GRADIENTS, ReusableBuffer())

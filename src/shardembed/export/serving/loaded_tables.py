@@ -8,12 +8,14 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from shardembed.data.batch import SampleBatch
+from shardembed.data.batch import SampleBatch, remove_missing_rows
 from shardembed.export.serving.index import ServingIndex, ServingTable, read_verified_file
+from shardembed.export.serving.loaded_keys import find_loaded_rows
 from shardembed.jit.addresses import view_memory
 from shardembed.jit.compilation import kernel
 from shardembed.models.vectors import ReusableBuffer
 from shardembed.numerics.gradients import build_feature_arrays
+from shardembed.numerics.key_directory.buckets import WAY_COUNT
 from shardembed.numerics.pooling import pool_rows
 
 # By bit pattern, since Numba has no float16 on a CPU.
@@ -73,6 +75,22 @@ class LoadedTables:
             for weights, scales in [(tensors["weights"], tensors.get("scales", torch.empty(0)))]
         ]
         self._descriptions = np.array(descriptions, np.int64)[self._features.table_indices]
+        directories = [
+            (len(each["tags"]) // WAY_COUNT, each["tags"].data_ptr(), each["keys"].data_ptr())
+            if "keys" in each
+            else (0, 0, 0)
+            for each in self.tensors.values()
+        ]
+        self._directories = np.array(directories, np.int64)[self._features.table_indices]
+        self._job = index.job
+
+    def resolve_keys(self, batch: SampleBatch) -> SampleBatch:
+        """Return `batch` with rows for keys. This overwrites its arrays."""
+        if not (self._job.dynamic_table_indices and batch.sample_count):
+            return batch
+        id_offsets = batch.offsets[:: batch.sample_count].astype(np.int64)
+        find_loaded_rows(self._directories, id_offsets, batch.ids)
+        return remove_missing_rows(self._job, batch)
 
     def write_changed_rows(self) -> None:
         """Apply the update. This invalidates `base`."""
@@ -98,7 +116,8 @@ class LoadedTables:
             base.tensors.get(table.name, {}) if base and table.base_row_count else {}
         )
         base_shape = (table.base_row_count, table.embedding_dim)
-        if table.base_row_count and (not previous or previous["weights"].shape != base_shape):
+        has_base = previous and previous["weights"].shape == base_shape
+        if table.base_row_count and not (has_base and ("keys" in previous) == table.dynamic):
             raise ValueError(
                 f"{directory} updates a table {table.name!r} of the shape {base_shape}, which the "
                 "loaded model does not have"
@@ -107,6 +126,9 @@ class LoadedTables:
             tensors = {"weights": torch.empty(shape, dtype=getattr(torch, index.dtype))}
             if index.dtype == "int8":
                 tensors["scales"] = torch.empty(table.num_embeddings, 1, dtype=torch.float32)
+            if table.dynamic:
+                tensors["keys"] = torch.empty(table.num_embeddings, 1, dtype=torch.int64)
+                tensors["tags"] = torch.empty(table.num_embeddings, 1, dtype=torch.uint8)
             for name, values in previous.items():
                 tensors[name][: table.base_row_count] = values
         for file in table.files:

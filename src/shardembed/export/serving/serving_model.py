@@ -58,6 +58,7 @@ class ModelVersion:
 
     def compute_logits(self, batch: SampleBatch) -> NDArray[np.float32]:
         index, state, size = self.index, self.thread_state, self.index.batch_size
+        batch = self.tables.resolve_keys(batch)
         logits = np.empty((batch.sample_count, len(index.labels)), np.float32)
         for start in range(0, batch.sample_count, size):
             part = slice_batch(batch, start, start + size)
@@ -89,7 +90,7 @@ class ServingModel:
 
     @property
     def tables(self) -> dict[str, Tensors]:
-        """Per table: `weights` in the order of the IDs and, for int8, the `scales` of the rows."""
+        """Per table, by row: `weights`, for int8 `scales`, and if dynamic `keys` and `tags`."""
         return self._version.tables.tensors
 
     def apply_update(self, directory: str | os.PathLike[str]) -> None:
@@ -104,7 +105,7 @@ class ServingModel:
                 self._version = version
 
     def read_rows(self, table_name: str, row_ids: Tensor) -> Tensor:
-        """Return float32 rows by row index, which for a hashed table is not the ID."""
+        """Return float32 rows by row index, which for a hashed or dynamic table is not the ID."""
         with self._request_lock.acquire_shared():
             tensors = self.tables[table_name]
             rows = tensors["weights"].index_select(0, row_ids).float()

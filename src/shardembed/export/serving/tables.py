@@ -1,6 +1,7 @@
 """Ranges of rows in the order of their IDs and in the serving type, from either kind of export."""
 
 import zlib
+from typing import NamedTuple
 
 import numpy as np
 import safetensors.numpy
@@ -11,19 +12,47 @@ from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import InvalidExportError
 from shardembed.export.model import ExportedModel
 from shardembed.export.serving.index import INDEX_FILE_NAME, TableType, decode_index
+from shardembed.numerics.key_directory.buckets import WAY_COUNT, compute_tags, list_keys
 
 INT8_LIMIT = 127
 
 Tensors = dict[str, NDArray]
 
 
+class TableShape(NamedTuple):
+    row_count: int
+    width: int
+    is_dynamic: bool
+
+
 class TrainedTables:
     def __init__(self, model: ExportedModel, dtype: TableType) -> None:
         self._model, self._dtype = model, dtype
         self.model_id = f"{model.summary.get('model_digest') or model.export_id}-{dtype}"
-        self.shapes = {t.name: (t.num_embeddings, t.embedding_dim) for t in model.job.tables}
+        self.shapes = {
+            t.name: TableShape(t.row_count, t.embedding_dim, t.dynamic) for t in model.job.tables
+        }
 
     def read_tensors(self, name: str, start: int, stop: int) -> Tensors:
+        tensors = self._read_weights(name, start, stop)
+        return (
+            tensors | self._read_keys(name, start, stop)
+            if self.shapes[name].is_dynamic
+            else tensors
+        )
+
+    def _read_keys(self, name: str, start: int, stop: int) -> Tensors:
+        first_bucket, first_way = divmod(start, WAY_COUNT)
+        bounds = (list(self.shapes).index(name), first_bucket, -(-stop // WAY_COUNT))
+        rows, stored_keys, _ = list_keys(buckets := self._model.mapped_keys.read_buckets(*bounds))
+        keys, tags = (
+            np.zeros((len(buckets) * WAY_COUNT, 1), each) for each in (np.int64, np.uint8)
+        )
+        keys[rows, 0], tags[rows, 0] = stored_keys, compute_tags(stored_keys)
+        selection = slice(first_way, first_way + stop - start)
+        return {"keys": keys[selection], "tags": tags[selection]}
+
+    def _read_weights(self, name: str, start: int, stop: int) -> Tensors:
         rows = self._model.read_rows(name, np.arange(start, stop), hash_ids=False)
         if self._dtype == "float32":
             return {"weights": rows}
@@ -52,7 +81,9 @@ class ServedTables:
                 "the model that it was made from instead."
             )
         self.model_id, self._checksums = index.model_id, index.checksums
-        self.shapes = {t.name: (t.num_embeddings, t.embedding_dim) for t in index.tables}
+        self.shapes = {
+            t.name: TableShape(t.num_embeddings, t.embedding_dim, t.dynamic) for t in index.tables
+        }
         self._file_names = {
             (table.name, file.row_start, file.row_stop): file.name
             for table in index.tables

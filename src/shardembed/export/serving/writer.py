@@ -12,6 +12,7 @@ from shardembed.errors import InvalidJobError
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.model import load_model
 from shardembed.export.serving.index import (
+    DYNAMIC_FORMAT,
     FORMAT,
     INDEX_FILE_NAME,
     MASKED_FORMAT,
@@ -92,6 +93,8 @@ def write_serving_export(
 
 def select_format(job: Job) -> str:
     """A running server decodes an update with its own code, so it must refuse newer ID rules."""
+    if job.dynamic_table_indices:
+        return DYNAMIC_FORMAT
     if job.masked_feature_indices:
         return MASKED_FORMAT
     has_new_hashes = has_current_notations(job.data) and any(table.hash for table in job.tables)
@@ -127,18 +130,22 @@ def open_base(url: str | os.PathLike[str], dtype: TableType) -> Base:
 
 
 def describe_table(table: TableConfig, data: DataConfig, base: Base | None) -> ServingTable:
-    row_count, width = base.shapes.get(table.name, (0, 0)) if base else (0, 0)
-    extends_base = width == table.embedding_dim and row_count <= table.num_embeddings
+    shape = base.shapes.get(table.name) if base else None
+    row_count, width, is_dynamic = shape or (0, 0, False)
+    # With another capacity, nearly all keys have other rows.
+    has_rows = row_count == table.row_count if table.dynamic else row_count <= table.row_count
+    extends_base = has_rows and (width, is_dynamic) == (table.embedding_dim, table.dynamic)
     padding_key = compute_padding_key(table, data)
     return ServingTable(
         name=table.name,
-        num_embeddings=table.num_embeddings,
+        num_embeddings=table.row_count,
         embedding_dim=table.embedding_dim,
         hash=table.hash,
-        verbatim_ids=table.hash and table.verbatim_ids,
+        verbatim_ids=table.has_keys and table.verbatim_ids,
         padding_key=None if padding_key is None else padding_key % 2**64,
         base_row_count=row_count if extends_base else 0,
         files=[],
+        dynamic=table.dynamic,
     )
 
 

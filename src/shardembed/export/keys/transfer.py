@@ -1,0 +1,184 @@
+"""Carries the keys of dynamic tables from a warm start into a job's key table."""
+
+import threading
+from collections.abc import Callable, Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from shardembed.config.job import Job, TableConfig
+from shardembed.config.tables import KEY_TABLE_NAME, TableLayout, list_bucket_ranges
+from shardembed.export.index import ExportIndex
+from shardembed.export.reader import TableReader
+from shardembed.export.rows import Region, RowChunk, list_region_rows, select_rows
+from shardembed.numerics.key_directory.buckets import (
+    COUNTER_START,
+    ENTRY_START,
+    NO_ROW,
+    USAGE_START,
+    WAY_COUNT,
+    Buckets,
+)
+from shardembed.numerics.key_directory.warm_start import list_source_buckets, load_buckets
+from shardembed.system.threads import map_lazily
+
+# Bounds the temporary arrays of one thread to about 30 MB.
+BLOCK_BUCKET_COUNT = 2048
+
+
+class TableMatch(NamedTuple):
+    table: TableConfig
+    buckets: range  # Its rows in the job's key table.
+    stored_buckets: range
+
+
+class RebuiltTable(NamedTuple):
+    buckets: Buckets
+    target_rows: NDArray[np.int64]  # Of each stored row, or NO_ROW if it is not loaded.
+
+
+def has_same_seeded_values(layout: TableLayout, stored: TableLayout) -> bool:
+    fields = ("initializer", "initializer_scale", "initializer_key")
+    return all(getattr(layout, name) == getattr(stored, name) for name in fields)
+
+
+class KeyTransfer:
+    """A table is *continued* if its capacity, TTL and seeded values are unchanged.
+
+    Each host then copies its own buckets, and loads rows as it does for a static table. Any other
+    table is *rebuilt*: each host reads all its buckets to find the row of each key. Thread-safe.
+    """
+
+    def __init__(
+        self,
+        job: Job,
+        layouts: Sequence[TableLayout],
+        index: ExportIndex,
+        readers: dict[str, TableReader],
+    ) -> None:
+        self._layouts, self._key_index, self._readers = layouts, len(job.tables), readers
+        self._continued: list[TableMatch] = []
+        self._changed: dict[int, TableMatch] = {}
+        self._rebuilt: dict[int, RebuiltTable] = {}
+        self._lock = threading.Lock()
+        stored_ranges = list_bucket_ranges(index.job)
+        stored_indices = {index.job.tables[each].name: each for each in stored_ranges}
+        for table_index, buckets in list_bucket_ranges(job).items():
+            table = job.tables[table_index]
+            if (stored_index := stored_indices.get(table.name)) is None:
+                continue
+            stored = index.job.tables[stored_index]
+            is_same = (table.row_count, table.ttl_steps) == (stored.row_count, stored.ttl_steps)
+            # An expired key stays until its bucket's sweep, as in an uninterrupted job.
+            table = replace(table, ttl_steps=0) if is_same else table
+            match = TableMatch(table, buckets, stored_ranges[stored_index])
+            if is_same and has_same_seeded_values(layouts[table_index], index.tables[stored_index]):
+                self._continued.append(match)
+            else:
+                self._changed[table_index] = match
+        step_count = index.progress.clock_offset + index.progress.step
+        self.clock_offset = step_count if self._continued or self._changed else 0
+
+    def is_rebuilt(self, table_index: int) -> bool:
+        return table_index in self._changed
+
+    def map_rows(self, table_index: int, stored_rows: NDArray[np.int64]) -> NDArray[np.int64]:
+        """Return the row of a rebuilt table that continues each of `stored_rows`, or NO_ROW."""
+        self.rebuild_tables()
+        return self._rebuilt[table_index].target_rows[stored_rows]
+
+    def rebuild_tables(self, on_progress: Callable[[], None] = lambda: None) -> None:
+        """Other methods call it when they need it. Only the first call has any work."""
+        with self._lock:
+            if len(self._rebuilt) == len(self._changed):
+                return
+            reader = self._readers[KEY_TABLE_NAME]
+            sources = {
+                table_index: np.empty((len(match.stored_buckets), reader.layout.width), np.uint32)
+                for table_index, match in self._changed.items()
+            }
+            for row_ids, words in map_lazily(self._read_buckets, reader.iterate_block_ranges()):
+                for table_index, match in self._changed.items():
+                    rows = select_range(row_ids, match.stored_buckets)
+                    sources[table_index][row_ids[rows] - match.stored_buckets.start] = words[rows]
+                on_progress()
+            for table_index, match in self._changed.items():
+                source = sources.pop(table_index)
+                self._rebuilt[table_index] = self._rebuild_table(match, source, on_progress)
+
+    def iterate_chunks(self, region: Region) -> Iterator[RowChunk]:
+        """Yield the buckets of `region`, if it belongs to the key table."""
+        layout = self._layouts[region.table_index]
+        if layout.name != KEY_TABLE_NAME:
+            return
+        if self._continued:
+            ranges = self._readers[KEY_TABLE_NAME].iterate_block_ranges()
+            chunks = map_lazily(lambda bounds: self._continue_buckets(region, bounds), ranges)
+            yield from (chunk for chunk in chunks if chunk is not None)
+        self.rebuild_tables()
+        own_rows = list_region_rows(region, layout)
+        for table_index, match in self._changed.items():
+            row_ids = own_rows[select_range(own_rows, match.buckets)]
+            for start in range(0, len(row_ids), BLOCK_BUCKET_COUNT):
+                block = row_ids[start : start + BLOCK_BUCKET_COUNT]
+                words = self._rebuilt[table_index].buckets[block - match.buckets.start]
+                yield self._build_chunk(block, words)
+
+    def _read_buckets(self, bounds: tuple[int, int]) -> tuple[NDArray[np.int64], Buckets]:
+        reader = self._readers[KEY_TABLE_NAME]
+        values = reader.read_range(*bounds, 0, reader.layout.width, allows_view=True)
+        return reader.get_row_ids(*bounds), values.view(np.uint32)
+
+    def _build_chunk(self, row_ids: NDArray[np.int64], words: Buckets) -> RowChunk:
+        """Omit the empty buckets, which have their seeded value."""
+        is_used = words.any(axis=1)
+        state = np.empty((int(is_used.sum()), 0), np.float32)
+        return RowChunk(
+            self._key_index, 0, row_ids[is_used], words[is_used].view(np.float32), state
+        )
+
+    def _continue_buckets(self, region: Region, bounds: tuple[int, int]) -> RowChunk | None:
+        layout, stored_ids = (
+            self._layouts[self._key_index],
+            self._readers[KEY_TABLE_NAME].get_row_ids(*bounds),
+        )
+        row_ids, keeps_counters = np.full(len(stored_ids), NO_ROW), np.zeros(len(stored_ids), bool)
+        for table, buckets, stored_buckets in self._continued:
+            rows = select_range(stored_ids, stored_buckets)
+            row_ids[rows] = stored_ids[rows] + (buckets.start - stored_buckets.start)
+            keeps_counters[rows] = table.admission_threshold > 1
+        if not (is_selected := select_rows(region, layout, row_ids)).any():
+            return None
+        stored = self._read_buckets(bounds)[1][is_selected, : layout.width]
+        words = np.zeros((len(stored), layout.width), np.uint32)
+        words[:, : stored.shape[1]] = stored
+        words[:, USAGE_START:ENTRY_START] = words[~keeps_counters[is_selected], COUNTER_START:] = 0
+        return self._build_chunk(row_ids[is_selected], words)
+
+    def _rebuild_table(
+        self, match: TableMatch, source: Buckets, on_progress: Callable[[], None]
+    ) -> RebuiltTable:
+        bucket_count, width = len(match.buckets), self._layouts[self._key_index].width
+        buckets = np.empty((bucket_count, width), np.uint32)
+        target_rows = np.full(len(source) * WAY_COUNT, NO_ROW)
+        block_size = max(
+            1, min(BLOCK_BUCKET_COUNT, BLOCK_BUCKET_COUNT * bucket_count // len(source))
+        )
+
+        def load_block(start: int) -> None:
+            block = range(start, min(start + block_size, bucket_count))
+            stored = list_source_buckets(block, bucket_count, len(source))
+            arrays = (source[stored.start : stored.stop], buckets[start : block.stop])
+            source_rows = load_buckets(*arrays, self.clock_offset, match.table, len(source), start)
+            rows = np.flatnonzero(source_rows != NO_ROW)
+            target_rows[source_rows[rows]] = rows + start * WAY_COUNT
+
+        for _ in map_lazily(load_block, range(0, bucket_count, block_size)):
+            on_progress()
+        return RebuiltTable(buckets, target_rows)
+
+
+def select_range(values: NDArray[np.int64], bounds: range) -> NDArray[np.intp]:
+    return np.flatnonzero((values >= bounds.start) & (values < bounds.stop))
