@@ -6,10 +6,12 @@ from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import ExitStack
 
 import numpy as np
+from msgspec.structs import replace
 
 from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import (
     COLUMN_BLOCK_WIDTH,
+    KEY_TABLE_NAME,
     ROW_KEY_BITS,
     ROW_MASK,
     build_table_layouts,
@@ -21,6 +23,7 @@ from shardembed.data.schedule import StepSchedule
 from shardembed.exchange.routing import list_routes
 from shardembed.numerics.digest import format_digest, hash_rows
 from shardembed.numerics.rows import choose_row_multiplier
+from shardembed.planner.key_table import build_key_table
 from shardembed.reference.trainer import ReferenceTrainer
 from shardembed.storage.plan import Plan, TablePlan
 from shardembed.storage.shards import LocalShard, ShardStore
@@ -204,7 +207,8 @@ def train_reference(job):
 def build_plan(layouts, host_count, row_blocks=1, column_blocks=1, table_options=None, **options):
     """Return a plan that cuts every table evenly and deals the shards to the hosts in turn."""
     tables, hosts = [], itertools.cycle(range(host_count))
-    for layout in layouts[:-1]:
+    has_key_table = layouts[-2].name == KEY_TABLE_NAME
+    for layout in layouts[: -1 - has_key_table]:
         positions = np.unique(np.linspace(0, layout.row_count, row_blocks + 1).astype(int)).tolist()
         columns = (*range(0, layout.width, COLUMN_BLOCK_WIDTH)[:column_blocks], layout.width)
         table = TablePlan(
@@ -214,6 +218,9 @@ def build_plan(layouts, host_count, row_blocks=1, column_blocks=1, table_options
             **table_options or {},
         )
         tables.append(table)
+    if has_key_table:
+        tables.append(build_key_table(layouts[-2], host_count))
+        options["has_key_table"] = True
     dense_plan = TablePlan(
         position_boundaries=(0, layouts[-1].row_count),
         column_boundaries=(0, layouts[-1].width),
@@ -268,14 +275,22 @@ def draw_plan(rng, layouts, host_count):
         hosts=tuple(rng.permutation(host_count)[: len(positions) - 1].tolist()),
         is_replicated=True,
     )
-    tables = [draw_table_plan(rng, layout, host_count) for layout in layouts[:-1]]
+    has_key_table = layouts[-2].name == KEY_TABLE_NAME
+    embedding_layouts = layouts[: -1 - has_key_table]
+    tables = [draw_table_plan(rng, layout, host_count) for layout in embedding_layouts]
     control_route, relocation_route = rng.choice(ROUTES, 2).tolist()
     relocated_fraction = rng.random()
-    for index, layout in enumerate(layouts[:-1]):
+    for index, layout in enumerate(embedding_layouts):
         is_movable = get_relocation_class(layout) and not layout.is_frozen
         if is_movable and rng.random() < relocated_fraction:
             tables[index] = relocate_table(tables[index], relocation_route)
+    if has_key_table:
+        positions = draw_boundaries(rng, layouts[-2].row_count, 1, 2 * host_count)
+        hosts = tuple(rng.integers(0, host_count, len(positions) - 1).tolist())
+        table = build_key_table(layouts[-2], host_count)
+        tables.append(replace(table, position_boundaries=positions, hosts=hosts))
     return Plan(
+        has_key_table=has_key_table,
         host_count=host_count,
         tables=(*tables, dense_plan),
         relocation_pool_row_count=int(rng.choice([0, 5, 2000, 2000])),

@@ -9,6 +9,8 @@ import pyarrow.parquet as pq
 
 from shardembed.config.loader import load_job
 
+# A dynamic table gets more distinct IDs than rows, and they use all 64 bits.
+KEYS_PER_ROW, KEY_MULTIPLIER = 6, 0x2545F4914F6CDD1D
 DEFAULT_TABLES = (
     {"name": "user", "num_embeddings": 50, "embedding_dim": 8},
     {
@@ -53,7 +55,8 @@ def draw_samples(job, sample_count, rng, max_bag_length=4, dense_scale=1.0):
     }
     row_counts = {}
     for feature in job.features:
-        row_count = job.tables[feature.table_index].num_embeddings
+        table = job.tables[feature.table_index]
+        row_count = KEYS_PER_ROW * table.row_count if table.dynamic else table.num_embeddings
         row_counts[feature.name] = min(row_count, row_counts.get(feature.name, row_count))
     logits = np.zeros(sample_count)
     for name, row_count in row_counts.items():
@@ -63,6 +66,8 @@ def draw_samples(job, sample_count, rng, max_bag_length=4, dense_scale=1.0):
         logits += np.bincount(
             np.repeat(np.arange(sample_count), lengths), np.sin(ids), sample_count
         )
+        if all(job.tables[f.table_index].dynamic for f in job.features if f.name == name):
+            ids *= KEY_MULTIPLIER
         columns[name] = pa.ListArray.from_arrays(offsets, ids)
     for feature in job.features:
         if feature.weight_column:

@@ -53,10 +53,10 @@ class DelayedHooks(hosts.RecordingHooks):
         super().prepare_update(row_keys)
 
 
-def create_job_with_inexact_additions(directory, seed):
+def create_job_with_inexact_additions(directory, seed, tables=TABLES):
     """Some steps have much larger sample weights, and every 13th micro-batch has tiny ones."""
     options = {
-        "tables": TABLES,
+        "tables": tables,
         "data": {"sample_weight": "weight"},
         "model": MODELS[seed % len(MODELS)],
         "plan": {"early_replies": True},
@@ -107,7 +107,7 @@ def draw_grid_plans(rng, layouts, seed):
         position_boundaries=divide_range(layouts[-1].row_count, 6),
         hosts=tuple(rng.permutation(6).tolist()),
     )
-    tables = (*plans[1].embedding_tables, dense_table)
+    tables = (*plans[1].tables[:-1], dense_table)
     pooled = hosts.build_plan(layouts, 5, 3, 2, {"scheme": "pooled", "route": "grid"})
     return [
         plans[0],

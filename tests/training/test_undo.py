@@ -122,6 +122,7 @@ class CrashingRun:
         self.progress = max(reachable, key=lambda p: p.is_evaluation_due)
         for history, hooks in zip(histories, self.hooks, strict=True):
             hooks.undo_moves(history.undo_steps(self.progress))
+            hooks.store.store_keys(self.progress, hooks.prepare_update)
             hooks.take_snapshot(self.progress)
         return format_digest(sum(hooks.snapshots[step] for hooks in self.hooks) % 2**64)
 

@@ -1,6 +1,6 @@
 """The owning side of a step: the replies to all hosts' requests, and the rows to update."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -27,10 +27,14 @@ class OwnerIndex:
     updates: Outgoing
     shard_row_counts: NDArray[np.int64]  # Updated rows per local shard.
     served_row_count: int
+    row_keys: RowKeys  # All rows that the step writes: those of `updates`, then those it resets.
 
-    @property
-    def row_keys(self) -> RowKeys:
-        return RowKeys(self.updates.sums.targets[: self.updates.group_starts[-1]])
+    def add_resets(self, reset_keys: RowKeys, scope: Scope) -> "OwnerIndex":
+        if not len(reset_keys):
+            return self
+        keys = scope.create_array(np.int64, len(self.row_keys) + len(reset_keys))
+        np.concatenate([self.row_keys, reset_keys], out=keys)
+        return replace(self, row_keys=RowKeys(keys))
 
 
 def check_message(invalid_channel: int, host_count: int, contents: str) -> None:
@@ -94,7 +98,8 @@ def build_owner_index(
         owner_kernels.arrange_updates(
             shards, entries, scratch, entry_groups, updates, shard_row_counts
         )
-    return OwnerIndex(replies, gradients, updates, shard_row_counts, row_count)
+    row_keys = RowKeys(updates.sums.targets[: updates.group_starts[-1]])
+    return OwnerIndex(replies, gradients, updates, shard_row_counts, row_count, row_keys)
 
 
 def expect_split_replies(replies: Incoming) -> None:

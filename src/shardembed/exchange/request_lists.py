@@ -22,10 +22,21 @@ REQUEST = np.dtype(
 )
 
 
+class ExtraRows(NamedTuple):
+    """Distinct rows, by table, that a step writes although no sample uses them."""
+
+    table_starts: NDArray[np.int64]  # Empty if there are none.
+    rows: NDArray[np.int64]
+
+
+NO_EXTRA_ROWS = ExtraRows(np.empty(0, np.int64), np.empty(0, np.int64))
+
+
 class RowQueries(NamedTuple):
     """One query per distinct relocated row of a host's samples."""
 
-    lookup_queries: NDArray[np.int32]  # Undefined for the lookups of other tables.
+    # For each lookup, and then for each of the `ExtraRows`. Undefined for those of other tables.
+    lookup_queries: NDArray[np.int32]
     keys: NDArray[np.int64]  # `shard << ROW_KEY_BITS | row` of the owner slot, until resolved.
     # If the row moves to another host in this step, the key of the slot that it leaves. Or NO_KEY.
     vacated_keys: NDArray[np.int64]

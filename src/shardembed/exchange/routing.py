@@ -130,10 +130,11 @@ class Routing:
 
     def _build_shard_routes(self) -> tuple[list[Shard], NDArray[Any]]:
         shards, records, shard_counts = [], [], [0] * self.host_count
+        embedding_count = len(self.plan.embedding_tables)
         for host, shard in self.plan.iterate_shards():
             route = self.plan.tables[shard.table_index].route
-            is_dense = shard.table_index == self.plan.dense_table_index
-            channel = (0 if is_dense else self.route_names.index(route)) * self.host_count + host
+            is_hidden = shard.table_index >= embedding_count
+            channel = (0 if is_hidden else self.route_names.index(route)) * self.host_count + host
             local_index, weights = shard_counts[host], -1
             shard_counts[host] += 1
             if host == self.host_index:

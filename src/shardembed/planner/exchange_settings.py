@@ -14,6 +14,7 @@ from shardembed.planner.cost.access_profile import (
 )
 from shardembed.planner.cost.estimate import CostModel, Estimate
 from shardembed.planner.cost.loads import build_shard_shapes, compute_shard_loads, get_shard_hosts
+from shardembed.planner.key_table import build_key_table
 from shardembed.planner.options import divide_range
 from shardembed.storage.plan import MAX_ROUND_COUNT, Plan, TablePlan
 
@@ -76,13 +77,18 @@ def iterate_cost_models(
                 replace(table, route=table_route if route == "auto" else route)
                 for table, route in zip(tables, forced_routes, strict=True)
             )
+            key_tables = [
+                build_key_table(layout, profile.host_count)
+                for layout in profile.layouts[profile.table_count : -1]
+            ]
             plan = Plan(
                 host_count=profile.host_count,
-                tables=(*routed_tables, build_dense_table(profile, control_route)),
+                tables=(*routed_tables, *key_tables, build_dense_table(profile, control_route)),
                 micro_batch_counts=profile.unequal_micro_batch_counts,
                 is_packed=is_packed,
                 control_route=control_route,
                 relocation_pool_row_count=relocation_pool_row_count,
+                has_key_table=bool(key_tables),
             )
             yield CostModel(profile, plan, shard_hosts, shapes, loads)
 

@@ -12,6 +12,7 @@ from shardembed.planner.cost.access_profile import AccessProfile, BoolArray, Int
 from shardembed.planner.cost.loads import ShardShapes, compute_shard_loads, get_shard_hosts
 from shardembed.planner.exchange_settings import PlanResult, choose_exchange_settings, estimate_plan
 from shardembed.planner.feasibility import find_disk_error
+from shardembed.planner.key_table import keep_key_shards
 from shardembed.planner.options import UNASSIGNED, compute_link_bytes, match_plan_settings
 from shardembed.planner.placement import (
     MIN_TRANSFER_SECONDS,
@@ -137,7 +138,9 @@ def retain_plan(
         return None
     counts = previous.micro_batch_counts
     counts = counts and tuple(counts[index] for index in indices if index is not None)
-    plan = replace(previous, tables=(*tables, previous.dense_table), micro_batch_counts=counts)
+    hidden_tables = previous.tables[len(tables) :]
+    plan = replace(previous, tables=(*tables, *hidden_tables), micro_batch_counts=counts)
+    plan = keep_key_shards(plan, previous, indices)
     profile = profile.replace_cluster(micro_batch_counts=counts)
     if not Placement(profile, tables, None, plan.relocation_pool_row_count).is_complete:
         return None
@@ -164,7 +167,8 @@ def repair_plan(
     if None in indices:
         joining = np.flatnonzero([index is None for index in indices])
         placement.balance_loads(REBALANCE_TOLERANCE, minimizes_movement=True, destinations=joining)
-    return complete_plan(profile, placement.get_tables())
+    result = complete_plan(profile, placement.get_tables())
+    return result and result._replace(plan=keep_key_shards(result.plan, previous, indices))
 
 
 def rebalance_plan(

@@ -77,6 +77,7 @@ def compute_statistics(job: Job, batch: SampleBatch, epoch_sample_count: int) ->
             is_per_id[start:stop],
             window_counts,
             get_forced_hot_row_count(job, table),
+            table.dynamic,
         )
         for table, (start, stop) in zip(job.tables, itertools.pairwise(feature_starts), strict=True)
     )
@@ -114,8 +115,11 @@ def compute_table_statistics(
     is_per_id: NDArray[np.bool_],
     window_counts: NDArray[np.float64],
     forced_hot_row_count: int | None,
+    has_keys: bool = False,
 ) -> TableStatistics:
     """Summarize one table. `lengths` is [feature count, sample count]."""
+    if has_keys:
+        _, ids = np.unique(ids, return_inverse=True)
     feature_count, sample_count = lengths.shape
     divisor = max(sample_count, 1)
     level_count = len(window_counts)
@@ -135,7 +139,7 @@ def compute_table_statistics(
     is_forced = forced_hot_row_count is not None
     hot = np.flatnonzero(lookup_counts >= (1 if is_forced else MIN_HOT_ROW_LOOKUP_COUNT))
     hot = hot[np.argsort(-lookup_counts[hot], kind="stable")]
-    hot = hot[: max(MAX_HOT_ROW_COUNT, forced_hot_row_count or 0)]
+    hot = hot[: 0 if has_keys else max(MAX_HOT_ROW_COUNT, forced_hot_row_count or 0)]
     repeats_in_sample = np.flatnonzero(levels == 0)
     repeat_bounds = np.searchsorted(repeats_in_sample, [row_starts[hot], row_starts[hot + 1]])
     hot_sample_counts = lookup_counts[hot] - (repeat_bounds[1] - repeat_bounds[0])

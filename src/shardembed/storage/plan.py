@@ -76,10 +76,17 @@ class Plan(Struct, frozen=True, kw_only=True):
     relocation_pool_row_count: int = field(default=0, name="guest_row_count")
     # Set if the job does not fit with `commit.buffer_fraction`.
     max_buffer_fraction: float | None = None
+    # Whether the last but one of `tables` is the key table: dedup, one column block, no replicas.
+    has_key_table: bool = False
 
     @property
     def embedding_tables(self) -> tuple[TablePlan, ...]:
-        return self.tables[:-1]
+        return self.tables[: -1 - self.has_key_table]
+
+    @property
+    def key_table(self) -> TablePlan:
+        assert self.has_key_table
+        return self.tables[-2]
 
     @property
     def dense_table(self) -> TablePlan:

@@ -6,11 +6,16 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from shardembed.config.job import Job
+from shardembed.config.progress import TrainingProgress
+from shardembed.config.tables import KEY_TABLE_NAME, TableLayout, list_bucket_ranges
 from shardembed.config.tables import ROW_KEY_BITS as ROW_KEY_BITS
-from shardembed.config.tables import TableLayout
+from shardembed.numerics.key_directory.buckets import USAGE_FIELD_COUNT, TableUsage, add_usage
 from shardembed.numerics.rows import initialize_rows, permute_rows
+from shardembed.storage.key_store import KeyStore
 from shardembed.storage.plan import Plan, Shard
 from shardembed.storage.pre_images import PreImageLog
+from shardembed.storage.row_keys import RowKeys
 from shardembed.storage.slots import SlotLayout, has_relocation
 from shardembed.system.addresses import ArenaOffset
 from shardembed.system.arena import Arena, Scope
@@ -93,6 +98,7 @@ class ShardStore:
         # Slots of the previous plan, from which a restore copies rows.
         self.dropped_shards: list[LocalShard] = []
         self.pre_images: PreImageLog  # Of `held_shards`.
+        self.keys: KeyStore | None = None  # Set if the plan has a key table.
         self._pre_image_scope = Scope(arena)
         self._assignment: tuple[Plan, int] | None = None
 
@@ -160,8 +166,31 @@ class ShardStore:
         self.arena.release_free_memory(keeps_step_buffers)
         arrays = [(local.weights, local.state) for local in self.held_shards]
         self.pre_images = PreImageLog(self._pre_image_scope, arrays, slots)
+        self.keys = self._create_key_store() if plan.has_key_table else None
         self.slots, self._assignment = slots, (plan, host_index)
         self.prefaulted.close()
+
+    def _create_key_store(self) -> KeyStore:
+        stored = {
+            index: local.weights.view(np.uint32)
+            for index, local in enumerate(self.shards)
+            if local.layout.name == KEY_TABLE_NAME
+        }
+        return KeyStore(self._pre_image_scope, stored, self.layouts[-2].width)
+
+    def store_keys(self, progress: TrainingProgress, mark_rows: Callable[[RowKeys], None]) -> None:
+        """Give the shards of the key table their contents after the steps of `progress`."""
+        if self.keys:
+            self.keys.store_directory(progress.clock_offset + progress.step, mark_rows)
+
+    def sum_key_usage(self, job: Job) -> tuple[TableUsage, ...]:
+        """Return that of this host's stored buckets of each dynamic table."""
+        stops = [buckets.stop for buckets in list_bucket_ranges(job).values()]
+        sums = np.zeros((len(stops), USAGE_FIELD_COUNT), np.int64)
+        for index, buckets in self.keys.stored.items() if self.keys else ():
+            row_ids = self.shards[index].get_row_ids(np.arange(len(buckets)))
+            add_usage(buckets, np.searchsorted(stops, row_ids, "right"), sums)
+        return tuple(map(TableUsage._make, sums.tolist()))
 
     def free_dropped_shards(self) -> None:
         while self.dropped_shards:

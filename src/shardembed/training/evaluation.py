@@ -53,15 +53,20 @@ class EvaluationGraph:
 
     def iterate_logits(
         self, engine: Engine, step_count: int
-    ) -> Iterator[tuple[SampleBatch, NDArray[np.float32]]]:
+    ) -> Iterator[tuple[SampleBatch, NDArray[np.float32], int]]:
         """Yield this host's samples of each step, and their results of `predict_with_metrics`.
 
-        Both last until the next step.
+        Both last until the next step. The last element is the number of IDs without a row.
         """
         for _ in range(step_count):
             request = engine.take_request(LOGIT_QUEUE)
             batch = engine.get_result(self._index.batch, request.iteration)
-            yield batch, engine.get_result(self._logits, request.iteration)
+            id_count = len(engine.get_result(self._index.assembled, request.iteration).ids)
+            yield (
+                batch,
+                engine.get_result(self._logits, request.iteration),
+                id_count - len(batch.ids),
+            )
             engine.finish_request(request)
 
     def _allocate_logits(self, task: Task) -> NDArray[np.float32]:

@@ -53,7 +53,8 @@ class Evaluator:
             for _ in range(2)
         )
         results = self._graph.iterate_logits(self._engine, schedule.step_count)
-        for step, (batch, outputs) in enumerate(results):
+        for step, (batch, outputs, unseen_id_count) in enumerate(results):
+            own_metrics.unseen_id_count += unseen_id_count
             reach_fault_point("evaluation.scored", step=step, host_index=loader.host_index)
             if not batch.sample_count:
                 continue
@@ -65,7 +66,7 @@ class Evaluator:
         if self._groups:
             self._groups.flush_scores(own_metrics)
         own_metrics.sample_count -= loader.skipped_samples.row_count
-        own_metrics.unseen_id_count = loader.unseen_id_count
+        own_metrics.unseen_id_count += loader.unseen_id_count
         for content in self._gather_values(own_metrics.encode()):
             metrics.merge(content)
         return metrics.get_result()

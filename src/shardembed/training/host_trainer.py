@@ -69,6 +69,8 @@ class HostTrainer:
         self._job, self._pool, self._mesh = job, pool, mesh
         self._dense_layout, self._hooks = dense_layout.remove_large_graph(), hooks
         self._scope = Scope(store.arena)
+        if store.keys:
+            store.keys.discard_directory()
         self._routing = Routing(job, plan, host_index, store, self._scope, pool.worker_count)
         self._gather = GatherGraph(plan.host_count, plan.control_route)
         self._engine: Engine | None = None
@@ -100,6 +102,8 @@ class HostTrainer:
         """Make `evaluate` available before `train`. Later calls return the same engine."""
         engine = self.prepare_engine(progress)
         if not self._has_replicas:
+            if keys := self._routing.store.keys:
+                keys.load_directory(progress.clock_offset + progress.step)
             self._replicas.fill_replicas(engine)
             self._has_replicas = True
         return engine

@@ -11,9 +11,12 @@ from shardembed.exchange.graph import ExchangeGraph, set_copy_list, set_vector_l
 from shardembed.exchange.owner import OwnerIndex, build_owner_index
 from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.replicas import list_copies
+from shardembed.exchange.request_lists import RowQueries
 from shardembed.exchange.requester import NO_QUERIES, RequestBuilder, RequesterIndex
+from shardembed.exchange.routing import Routing
 from shardembed.storage.row_keys import RowKeys
 from shardembed.training import priorities
+from shardembed.training.key_resolution import KeyNodes, ResetNodes
 from shardembed.training.load_balancing import LoadBalancer
 from shardembed.training.relocation import RelocationNodes
 from shardembed.training.request_nodes import RequestNodes
@@ -25,15 +28,16 @@ OPEN_STEP_COUNT = 9
 INDEX_LOOKAHEAD_STEPS = 3
 
 
-def count_assembly_steps(has_relocation: bool) -> int:
+def count_assembly_steps(routing: Routing) -> int:
     """Return how many steps before its own a batch is assembled at the earliest."""
-    return INDEX_LOOKAHEAD_STEPS + (3 if has_relocation else 2)
+    return INDEX_LOOKAHEAD_STEPS + 2 + bool(routing.slots or routing.plan.has_key_table)
 
 
 class IndexNodes:
     """`indexed` sets all four arguments. `locations` is given if the plan relocates rows.
 
     `assembled` has the samples that the plan gives this host, and `batch` those that it trains on.
+    Training gives the `clock_offset` of its dynamic tables.
     """
 
     def __init__(
@@ -45,6 +49,7 @@ class IndexNodes:
         locations: RowLocationTable | None,
         is_training: bool,
         balancer: LoadBalancer | None = None,
+        clock_offset: int | None = None,
     ) -> None:
         routing = self._routing = graph.routing
         self._builder, self._is_training, self._codec = builder, is_training, SampleCodec(job)
@@ -68,25 +73,35 @@ class IndexNodes:
         if balancer:
             self._passing = SamplePassing(graph, self._codec, balancer, self.input, self.assembled)
             self.batch = self._passing.received
+        keys = None
+        if routing.plan.has_key_table:
+            keys = KeyNodes(graph, job, self.input, self.batch, clock_offset)
+            self.batch = keys.batch
         if locations:
-            self.relocation = RelocationNodes(graph, locations, self.batch, is_training)
+            freed = keys.freed if keys else None
+            self.relocation = RelocationNodes(graph, locations, self.batch, is_training, freed)
+        located = self.relocation.located if self.relocation else self.batch
         self.requester = graph.add_node(
-            "index_requests",
-            [self.relocation.located if self.relocation else self.batch],
-            self._index_requests,
-            priority=priorities.REQUESTS.task,
+            "index_requests", [located], self._index_requests, priority=priorities.REQUESTS.task
         )
+        self.resets = None
+        if keys and keys.frees_rows:
+            self.resets = ResetNodes(graph, keys, self.input, located, self._get_queries)
         self.requests = RequestNodes(graph, self.replies, self.gradients)
         self.indexed: Node[OwnerIndex] = graph.add_node(
             "index_owned_rows",
-            [self.requester, *self.requests.received],
+            [
+                self.requester,
+                *self.requests.received,
+                *([self.resets.received] if self.resets else []),
+            ],
             self._index_owned_rows,
             priority=priorities.OWNER_INDEX,
         )
 
     def limit_lookahead(self, step_ended: Node) -> None:
         """Bound the memory of indices."""
-        distance = count_assembly_steps(self.relocation is not None)
+        distance = count_assembly_steps(self._routing)
         self.assembled.add_dependencies(step_ended.get_earlier(distance))
         first = self.relocation.planned if self.relocation else self.requester
         first.add_dependencies(step_ended.get_earlier(INDEX_LOOKAHEAD_STEPS + 1))
@@ -109,9 +124,11 @@ class IndexNodes:
             self._passing.send_samples(task, batch)
         return copy_to_arena(task, batch)
 
+    def _get_queries(self, task: Task) -> RowQueries:
+        return self.relocation.get_queries(task) if self.relocation else NO_QUERIES
+
     def _index_requests(self, task: Task) -> RequesterIndex:
-        queries = self.relocation.get_queries(task) if self.relocation else NO_QUERIES
-        batch = task.get_result(self.batch)
+        batch, queries = task.get_result(self.batch), self._get_queries(task)
         requester = self._builder.build_index(batch, self._is_training, queries, task.scope)
         self.requests.send_requests(task, requester.message_ranges)
         task_counts = np.diff(requester.round_starts).tolist()
@@ -123,6 +140,8 @@ class IndexNodes:
         routing, requester = self._routing, task.get_result(self.requester)
         offsets, lengths = self.requests.get_requests(task, requester.message_ranges)
         owner = build_owner_index(routing, offsets, lengths, requester.local_gradients, task.scope)
+        if self.resets:
+            owner = owner.add_resets(task.get_result(self.resets.received).row_keys, task.scope)
         set_vector_lists(task, self.replies, owner.replies, requester.replies)
         if self._is_training:
             set_vector_lists(task, self.gradients, requester.gradients, owner.gradients)

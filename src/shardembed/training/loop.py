@@ -81,6 +81,9 @@ class TrainingLoop:
         self._history.record_progress(replace(self._progress, is_evaluation_due=is_due))
         reach_fault_point("step.applied", step=step_input.step, replicas=self._routing.replicas)
         end_time = request.release_time
+        if is_due or outcome.is_snapshot_due or outcome.is_local_snapshot_due:
+            self.waiting_for = "the running commit"
+            self._routing.store.store_keys(self._progress, self._hooks.prepare_update)
         # It precedes the snapshot, so that no recovery skips it.
         evaluation_seconds = self._run_evaluation() if is_due else 0.0
         if outcome.is_snapshot_due or outcome.is_local_snapshot_due:

@@ -9,13 +9,13 @@ from shardembed.engine.task import Task
 from shardembed.exchange.graph import Dependencies, ExchangeGraph, set_vector_lists
 from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.relocation.moves import EARLY, LATE, list_queries, read_locations
-from shardembed.exchange.request_lists import RowQueries
+from shardembed.exchange.request_lists import NO_EXTRA_ROWS, ExtraRows, RowQueries
 from shardembed.storage.slots import SlotChanges
 from shardembed.training import priorities
 
 
 class RelocationNodes:
-    """Rows move only if `is_training`."""
+    """Rows move only if `is_training`. `batch` depends on `extra_rows`, which are located too."""
 
     def __init__(
         self,
@@ -23,7 +23,9 @@ class RelocationNodes:
         locations: RowLocationTable,
         batch: Node[SampleBatch],
         is_training: bool,
+        extra_rows: Node[ExtraRows] | None,
     ) -> None:
+        self._extra_rows = extra_rows
         self._routing, self._locations, self._batch = graph.routing, locations, batch
         self._transfers = [graph.create_argument() for _ in (EARLY, LATE)]
         self._installs = [graph.create_argument() for _ in (EARLY, LATE)]
@@ -96,7 +98,8 @@ class RelocationNodes:
         return task.get_result(self._queries)
 
     def _query_locations(self, task: Task) -> RowQueries:
-        queries = list_queries(self._routing, task.get_result(self._batch), task.scope)
+        extra = task.get_result(self._extra_rows) if self._extra_rows else NO_EXTRA_ROWS
+        queries = list_queries(self._routing, task.get_result(self._batch), task.scope, extra)
         task.scatter_array(self._received, queries.entries, queries.manager_starts)
         return queries
 

@@ -60,9 +60,9 @@ class StepGraph:
         balancer = None
         if graph.routing.host_count >= MIN_HOST_COUNT:
             shares = locations.avoided_shares if locations else None
-            balancer = LoadBalancer(graph, job, count_assembly_steps(locations is not None), shares)
+            balancer = LoadBalancer(graph, job, count_assembly_steps(graph.routing), shares)
         self.index = index = IndexNodes(
-            graph, job, builder, SAMPLE_QUEUE, locations, is_training=True, balancer=balancer
+            graph, job, builder, SAMPLE_QUEUE, locations, True, balancer, progress.clock_offset
         )
         # Its rows may be read by the next step.
         self._ended = graph.add_join("step_ended")

@@ -85,6 +85,8 @@ class UpdateNodes:
         for group, (_, received) in enumerate(gradients.rounds):
             priority = priorities.ROW_UPDATE + group
             groups.append(add_group(group, state.scales, priority, [writable, received]))
+        if index.resets:
+            groups.append(index.resets.add_updates(graph, state.rules, writable))
         # All but those that need block sums.
         self.whole_rows_updated = graph.add_node("whole_rows_updated", groups)
         split_rows = None

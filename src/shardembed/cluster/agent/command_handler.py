@@ -339,6 +339,7 @@ class CommandHandler:
         reach_fault_point("undo.started", step=progress.step, host_index=self.host_index)
         store.assign_shards(plan, self.host_index)
         digest = checkpointer.resume_rows(self.host_index, live_rows.history.undo_steps(progress))
+        store.store_keys(progress, checkpointer.prepare_update)
         uncommitted_steps = range(head.step, progress.step)
         self._skipped_samples = live_rows.skipped_samples.copy_steps(uncommitted_steps)
         counts = live_rows.input_counts.encode_steps(uncommitted_steps)
@@ -496,12 +497,15 @@ class CommandHandler:
         self, index: int, step: int, wait_for_part: Callable[[], CommitPart]
     ) -> None:
         counts = self._input_counts.begin_commit(self._get_uncommitted_steps(step))
+        usage = self.prepared.store.sum_key_usage(self._host.job)
 
         def submit_part() -> None:
             try:
                 part = wait_for_part()
                 samples = self._skipped_samples.take_samples(part.commit.progress.step)
-                part = msgspec.structs.replace(part, skipped_samples=samples, input_counts=counts)
+                part = msgspec.structs.replace(
+                    part, skipped_samples=samples, input_counts=counts, table_usage=usage
+                )
                 self.record_work()
                 self._results.submit_result(get_commit_key(index), part)
             except Exception as error:

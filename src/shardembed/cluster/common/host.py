@@ -45,7 +45,7 @@ from shardembed.data.groups import check_group_column
 from shardembed.data.kernel_loading import load_input_kernels
 from shardembed.data.listing import Listing, sort_listing
 from shardembed.data.schedule import StepSchedule
-from shardembed.errors import AbortedError, InvalidJobError, PeerError
+from shardembed.errors import AbortedError, PeerError
 from shardembed.export.writer import check_output
 from shardembed.faults import reach_fault_point
 from shardembed.jit.cache_locks import is_compiling
@@ -53,6 +53,7 @@ from shardembed.models.layout import DenseLayout
 from shardembed.outages import Result, retry_during_outage
 from shardembed.planner.cluster import HostDescription
 from shardembed.replication.runs import REFUSAL_METHOD, KnownRun
+from shardembed.storage.key_store import load_key_store_kernels
 from shardembed.storage.plan import Plan
 from shardembed.storage.shards import ShardStore
 from shardembed.system.cancellation import Cancellation
@@ -97,9 +98,11 @@ class PreparedJob:
         )
 
 
-def load_kernels() -> None:
+def load_kernels(job: Job) -> None:
     load_agent_kernels()
     load_checkpoint_kernels()
+    if job.dynamic_table_indices:
+        load_key_store_kernels()
 
 
 class Host:
@@ -158,9 +161,7 @@ class Host:
     def prepare_job(self, workers: Workers) -> PreparedJob:
         """Check the input and the output while the workers start."""
         job, settings = self.job, self.settings
-        if names := [table.name for table in job.tables if table.dynamic]:
-            raise InvalidJobError(f"tables.{names[0]}.dynamic is not supported by a cluster yet.")
-        kernels = start_thread("kernels", load_kernels)
+        kernels = start_thread("kernels", load_kernels, job)
         check_tracking(job)
         if output := settings.output:
             self.retry_storage(lambda: check_output(output))

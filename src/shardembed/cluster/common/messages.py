@@ -17,6 +17,7 @@ from shardembed.data.invalid_rows import SkippedSample
 from shardembed.data.read_errors import FileKey
 from shardembed.data.statistics.counts import EncodedCounts
 from shardembed.models.metrics import EvaluationResult
+from shardembed.numerics.key_directory.buckets import TableUsage
 from shardembed.planner.cluster import HostDescription
 from shardembed.planner.drift import TrafficCounters
 from shardembed.replication.runs import KnownRun
@@ -244,6 +245,7 @@ class CommitPart(Struct, frozen=True):
     # Those that this host decoded for the steps since the previous snapshot.
     skipped_samples: list[SkippedSample] = []
     input_counts: tuple[EncodedCounts, ...] = ()  # Of the steps since the confirmed commit.
+    table_usage: tuple[TableUsage, ...] = ()  # Of this host's buckets of each dynamic table.
 
 
 class TrainResult(Struct, frozen=True):

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from shardembed.config.tables import ROW_KEY_BITS, ROW_MASK
 from shardembed.exchange.owner_kernels import read_word
 from shardembed.exchange.relocation.location_kernels import ACCESS, KIND_BITS, READ, RECEIVE_EARLY
-from shardembed.exchange.request_lists import NO_KEY, RowQueries
+from shardembed.exchange.request_lists import NO_KEY, ExtraRows, RowQueries
 from shardembed.exchange.request_messages import Outgoing
 from shardembed.exchange.routing_kernels import Routes, locate_row
 from shardembed.exchange.sums.lists import HEADER_BITS
@@ -35,16 +35,26 @@ class MoveCommands(NamedTuple):
     arrivals: NDArray[np.int32]  # [local slot or entry, received row]
 
 
+@inline_kernel
+def count_query(routes: Routes, table: Any, row_id: int, manager_counts: NDArray[np.int64]) -> int:
+    """Return the key of the row's owner slot."""
+    _, shard, row = locate_row(table, routes.positions, row_id)
+    owner_slot = np.uint64(routes.shards[shard].first_slot + row)
+    manager_counts[owner_slot % np.uint64(len(manager_counts) - 1)] += 1
+    return shard << ROW_KEY_BITS | row
+
+
 @kernel
 def list_queries(
     routes: Routes,
     offsets: NDArray[np.int32],
     ids: NDArray[np.int64],
     sample_count: int,
+    extra: ExtraRows,
     hash_slots: NDArray[np.int64],
     queries: RowQueries,
 ) -> None:
-    tables, shards, positions = routes
+    tables, shards, _ = routes
     lookup_queries, keys, vacated_keys, entries, entry_queries, manager_starts = queries
     host_count = np.uint64(len(manager_starts) - 1)
     count = 0
@@ -59,11 +69,15 @@ def list_queries(
             slot = find_hash_slot(hash_slots, mask, ids[lookup], first_query)
             if hash_slots[slot + 1] < first_query:
                 hash_slots[slot], hash_slots[slot + 1] = ids[lookup], count
-                _, shard, row = locate_row(table, positions, ids[lookup])
-                keys[count] = shard << ROW_KEY_BITS | row
-                manager_starts[np.uint64(shards[shard].first_slot + row) % host_count] += 1
+                keys[count] = count_query(routes, table, ids[lookup], manager_starts)
                 count += 1
             lookup_queries[lookup] = hash_slots[slot + 1]
+        if len(extra.rows):
+            for index in range(
+                extra.table_starts[table_index], extra.table_starts[table_index + 1]
+            ):
+                keys[count] = count_query(routes, table, extra.rows[index], manager_starts)
+                lookup_queries[len(ids) + index], count = count, count + 1
     convert_counts_to_starts(manager_starts)
     cursors = manager_starts.copy()
     for query in range(count):

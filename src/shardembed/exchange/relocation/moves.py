@@ -14,7 +14,7 @@ from shardembed.exchange.relocation.location_kernels import (
     SEND_EARLY,
 )
 from shardembed.exchange.relocation.move_kernels import MoveCommands
-from shardembed.exchange.request_lists import RowQueries
+from shardembed.exchange.request_lists import NO_EXTRA_ROWS, ExtraRows, RowQueries
 from shardembed.exchange.request_messages import Incoming, Outgoing
 from shardembed.exchange.requester import create_hash_slots, create_outgoing
 from shardembed.exchange.routing import Routing
@@ -34,22 +34,25 @@ class Moves:
     installs: Outgoing  # Copies `received` to the rows.
 
 
-def list_queries(routing: Routing, batch: SampleBatch, scope: Scope) -> RowQueries:
+def list_queries(
+    routing: Routing, batch: SampleBatch, scope: Scope, extra: ExtraRows = NO_EXTRA_ROWS
+) -> RowQueries:
     tables = routing.routes.tables[routing.routes.tables["is_relocated"] != 0]
     starts = batch.offsets[tables["feature_start"] * batch.sample_count]
     lookup_counts = batch.offsets[tables["feature_stop"] * batch.sample_count] - starts
+    capacity = int(lookup_counts.sum()) + len(extra.rows)
     queries = RowQueries(
-        scope.create_array(np.int32, len(batch.ids)),
-        scope.create_array(np.int64, int(lookup_counts.sum())),
-        scope.create_array(np.int64, int(lookup_counts.sum())),
-        scope.create_array(np.int32, int(lookup_counts.sum())),
-        scope.create_array(np.int32, int(lookup_counts.sum())),
+        scope.create_array(np.int32, len(batch.ids) + len(extra.rows)),
+        scope.create_array(np.int64, capacity),
+        scope.create_array(np.int64, capacity),
+        scope.create_array(np.int32, capacity),
+        scope.create_array(np.int32, capacity),
         np.zeros(routing.host_count + 1, np.int64),
     )
     with scope.create_child() as temporary:
         hash_slots = create_hash_slots(temporary, int(lookup_counts.max()))
         move_kernels.list_queries(
-            routing.routes, batch.offsets, batch.ids, batch.sample_count, hash_slots, queries
+            routing.routes, batch.offsets, batch.ids, batch.sample_count, extra, hash_slots, queries
         )
     return queries._replace(vacated_keys=queries.vacated_keys[: queries.manager_starts[-1]])
 

@@ -60,12 +60,16 @@ def write_word(writer: Writer, bucket: int, word: int, value: int) -> None:
 
 @kernel
 def undo_step(
-    header: NDArray[np.int64], records: int, buckets: Buckets, is_selected: NDArray[np.bool_]
+    header: NDArray[np.int64],
+    records: int,
+    buckets: Buckets,
+    first_bucket: int,
+    is_selected: NDArray[np.bool_],
 ) -> None:
-    """Write the previous words to the selected ones of `buckets`, the oldest last."""
+    """Write the previous words to the selected `buckets`, a copy of those from `first_bucket`."""
     for chunk in range(min(header[0, 0], MAX_CHUNK_COUNT) - 1, -1, -1):
         for index in range(min(header[1 + chunk, 0], CHUNK_RECORD_COUNT) - 1, -1, -1):
             record = load_word(records + 8 * (chunk * CHUNK_RECORD_COUNT + index))
-            word_index = np.uint32(record >> 32)
-            if is_selected[word_index // np.uint32(buckets.shape[1])]:
-                simd.store(locate_word(buckets, 0, np.int64(word_index)), np.uint32(record))
+            word_index = (record >> 32 & 0xFFFFFFFF) - first_bucket * buckets.shape[1]
+            if 0 <= word_index < buckets.size and is_selected[word_index // buckets.shape[1]]:
+                simd.store(locate_word(buckets, 0, word_index), np.uint32(record))

@@ -248,15 +248,15 @@ class AccessProfile:
 
     @cached_property
     def row_counts(self) -> IntArray:
-        return np.array([layout.row_count for layout in self.layouts[:-1]])
+        return np.array([layout.row_count for layout in self.layouts[: self.table_count]])
 
     @cached_property
     def widths(self) -> IntArray:
-        return np.array([layout.width for layout in self.layouts[:-1]])
+        return np.array([layout.width for layout in self.layouts[: self.table_count]])
 
     @cached_property
     def is_frozen(self) -> BoolArray:
-        return np.array([layout.is_frozen for layout in self.layouts[:-1]])
+        return np.array([layout.is_frozen for layout in self.layouts[: self.table_count]])
 
     @cached_property
     def table_settings(self) -> dict[str, NDArray[np.str_]]:

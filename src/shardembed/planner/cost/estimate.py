@@ -7,7 +7,7 @@ import numpy as np
 from msgspec import Struct
 
 from shardembed.config.host_grid import HostGrid
-from shardembed.planner.cost import memory, relays
+from shardembed.planner.cost import keys, memory, relays
 from shardembed.planner.cost.access_profile import (
     COMMIT_INTERVAL_SECONDS,
     LOOKUPS,
@@ -93,12 +93,14 @@ class CostModel(TimeModel):
 
     def sum_table_fractions(self, fractions: FloatArray) -> FloatArray:
         """Return each host's weights and optimizer state, counting a fraction of each table."""
-        return self.sum_by_host(self.loads.value_bytes * fractions[self.shapes.table_indices])
+        row_bytes = self.sum_by_host(self.loads.value_bytes * fractions[self.shapes.table_indices])
+        return row_bytes + keys.compute_changed_key_bytes(self.profile, fractions)
 
     def estimate_memory(self) -> dict[str, FloatArray]:
         """Return the sizes that add up to each host's memory, by field of HostEstimate."""
         profile, loads = self.profile, self.loads
-        shard_bytes = self.sum_by_host(loads.stored_bytes)
+        key_table_bytes, key_buffer_bytes = keys.compute_key_memory_bytes(profile)
+        shard_bytes = self.sum_by_host(loads.stored_bytes) + key_table_bytes
         replica_bytes = memory.compute_copy_bytes(
             profile.layouts, self.plan.embedding_tables, self.plan.relocation_pool_row_count
         )
@@ -106,6 +108,7 @@ class CostModel(TimeModel):
             "shard_bytes": shard_bytes,
             "replica_bytes": np.full(profile.host_count, float(replica_bytes)),
             "buffer_bytes": self.sum_by_host(memory.compute_owner_buffer_bytes(profile, loads))
+            + key_buffer_bytes
             + memory.compute_requester_buffer_bytes(profile, loads)
             + memory.compute_relay_buffer_bytes(profile, loads) * self.is_relayed.any(),
             "snapshot_bytes": np.array(

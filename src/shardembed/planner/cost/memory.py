@@ -10,6 +10,7 @@ from shardembed.data.sample_loader import count_decoding_threads
 from shardembed.numerics.expansions import compute_max_term_count
 from shardembed.planner.cluster import HOST_BYTES, WORKER_BYTES, HostDescription
 from shardembed.planner.cost.access_profile import AccessProfile, FloatArray
+from shardembed.planner.cost.keys import compute_key_memory_bytes
 from shardembed.planner.cost.loads import ShardLoads
 from shardembed.redundancy.groups import get_traffic_factor
 from shardembed.storage.commit_sizes import (
@@ -172,17 +173,20 @@ def compute_shard_capacities(
     profile: AccessProfile, loads: ShardLoads, replica_bytes: int
 ) -> FloatArray:
     """Return the memory that each host has for shards and their owner's buffers."""
+    key_table_bytes, key_buffer_bytes = compute_key_memory_bytes(profile)
     free_bytes = (
         np.array([host.memory_bytes for host in profile.cluster.hosts])
         - compute_process_bytes(profile)
         - compute_requester_buffer_bytes(profile, loads)
         - compute_relay_buffer_bytes(profile, loads) * profile.allows_grid
         - replica_bytes
+        - key_buffer_bytes
     )
     # The inverse of `shard_bytes + get_snapshot_budget(shard_bytes, ...)`.
     buffer_fraction = profile.job.commit.buffer_fraction
     large_capacities = (free_bytes - SNAPSHOT_STEP_BYTES) / (1 + buffer_fraction)
-    return np.minimum(np.maximum(large_capacities, free_bytes / 2), free_bytes - MIN_SNAPSHOT_BYTES)
+    capacities = np.maximum(large_capacities, free_bytes / 2)
+    return np.minimum(capacities, free_bytes - MIN_SNAPSHOT_BYTES) - key_table_bytes
 
 
 def get_redundancy_factor(profile: AccessProfile) -> float:

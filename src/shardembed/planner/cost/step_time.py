@@ -9,6 +9,7 @@ import numpy as np
 
 from shardembed.planner.cluster import REFERENCE_WIDTH, ModelConstants
 from shardembed.planner.cost.access_profile import LOOKUPS, AccessProfile, FloatArray
+from shardembed.planner.cost.keys import compute_key_seconds
 from shardembed.planner.cost.traffic import Phase, TrafficModel, get_message_seconds
 
 # The indices of `StepCosts.byte_seconds`. Phases that are not listed run ahead of their step.
@@ -146,7 +147,8 @@ class TimeModel(TrafficModel):
             self.get_host_seconds(loads.update_seconds, loads.relocated_row_update_seconds),
             (dense_seconds + owner_seconds) / profile.cpu_speeds,
             self.get_host_seconds(loads.owner_index_seconds, loads.requester_index_seconds)
-            + relay_indexing,
+            + relay_indexing
+            + compute_key_seconds(profile),
             agent_operations * profile.kernel_times.operation_seconds / profile.overhead_speeds,
         )
 

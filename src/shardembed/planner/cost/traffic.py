@@ -9,7 +9,7 @@ import numpy as np
 
 from shardembed.config.host_grid import HostGrid
 from shardembed.config.job import Route
-from shardembed.planner.cost import relays
+from shardembed.planner.cost import keys, relays
 from shardembed.planner.cost.access_profile import (
     LOOKUPS,
     AccessProfile,
@@ -82,7 +82,9 @@ def get_hop_count(profile: AccessProfile, route: Route) -> float:
 def compute_sample_bytes(profile: AccessProfile) -> float:
     """Return the size of a global batch with bit-packed IDs and bag lengths."""
     job, tables = profile.job, profile.statistics.tables
-    id_bits = profile.access_counts[:, LOOKUPS] @ np.ceil(np.log2(profile.row_counts))
+    bit_counts = np.ceil(np.log2(profile.row_counts))
+    bit_counts[job.dynamic_table_indices] = 64
+    id_bits = profile.access_counts[:, LOOKUPS] @ bit_counts
     length_bits = sum(len(tables[feature.table_index].bag_rates) for feature in job.features)
     float_count = len(job.data.dense_features) + len(job.data.label_names)
     return float(id_bits / 8 + profile.batch_size * (length_bits / 8 + 4 * float_count))
@@ -276,6 +278,9 @@ class TrafficModel:
             if route == "grid":
                 block_sums = block_sums + self.forwarded_block_sum_bytes / profile.host_count
             phases.append(Phase("block_sums", route, block_sums, block_sums, includes_relays=True))
+        if self.plan.has_key_table:
+            key_bytes = keys.compute_key_link_bytes(profile)
+            phases.append(Phase("keys", route, key_bytes, key_bytes))
         if self.plan.relocation_pool_row_count:
             is_relocated = self.shapes.relocated_fractions > 0
             query_count = profile.remote_share * self.loads.request_counts[is_relocated].sum()
@@ -300,6 +305,8 @@ class TrafficModel:
         """Return the all-to-alls of `phase`."""
         if phase.name == "row_locations":
             return 2  # Queries and their results.
+        if phase.name == "keys":
+            return 3  # Queries, their results and resets.
         return round_count if phase.has_rounds else 1
 
     def compute_link_bytes(self, phase: Phase, round_count: int) -> tuple[FloatArray, FloatArray]:
