@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from shardembed.config.tables import DENSE_ROW_WIDTH
-from shardembed.exchange.dense_expansions import TERM_BYTES, redirect_spilled_rows
+from shardembed.exchange.dense.frames import encode_dense_rows, get_frame_capacity
 from shardembed.exchange.sums.lists import HEADER_BITS, SumList
 from shardembed.exchange.sums.messages import (
     CAPACITY_EXCEEDED,
@@ -17,7 +17,7 @@ from shardembed.exchange.sums.messages import (
 )
 from shardembed.exchange.sums.sources import finish_gradient_sum, open_sources
 from shardembed.jit import simd
-from shardembed.numerics.codec import FLOAT64_HEADER, MAX_TERM_COUNT, allocate_scratch
+from shardembed.numerics.codec import MAX_TERM_COUNT, allocate_scratch
 from shardembed.numerics.dense_sums import DenseSums, add_dense_values, round_dense_sums
 from shardembed.numerics.expansions import compute_max_term_count
 from shardembed.numerics.gradients import FeatureArrays, round_vector_gradients
@@ -150,11 +150,17 @@ def sum_on_hosts(rng, addends, host_count, scope):
         host_sums.terms[1:] = np.nan  # Their contents are undefined.
         for values in rng.permutation(addends[hosts == host]):
             assert add_dense_values(values, host_sums.get_accumulator(), 0)
-        offsets = scope.arena.get_offset(host_sums.terms) + TERM_BYTES * np.arange(row_count)
-        sources = offsets << HEADER_BITS | FLOAT64_HEADER
-        redirect_spilled_rows(host_sums, sources, scope)
-        assert not host_sums.is_spilled.any() and not host_sums.spill_counts.any()
-        references.append(sources + (scope.arena.address << HEADER_BITS))
+        if rng.integers(2):  # As for a deferred tensor.
+            shared_sums, host_sums = host_sums, DenseSums.create_zeros(row_count, len(addends))
+            shared_sums.move_rows(0, row_count, host_sums, 0)
+            assert not (shared_sums.terms[0].any() or shared_sums.spill_counts.any())
+        work = (host_sums.get_accumulator(), 0, row_count)
+        address = scope.create_array(np.uint8, get_frame_capacity(*work)).ctypes.data
+        byte_count = encode_dense_rows(*work, address, bool(rng.integers(2)))
+        assert byte_count <= get_frame_capacity(*work)
+        references.append(np.empty(row_count, np.int64))
+        widths = np.full(row_count, DENSE_ROW_WIDTH, np.int16)
+        assert locate_vectors(0, address, byte_count, widths, references[-1], True)
     rows = np.tile(np.arange(row_count), host_count)
     return reduce_randomly(rng, rows, np.concatenate(references), DENSE_ROW_WIDTH)
 

@@ -173,7 +173,7 @@ class ParserFixture:
             list_queries(self.sender, self.batch, self.scope),
             GrowingBuffer(self.scope),
         )
-        builder = RequestBuilder(self.sender, 8, buffer, 1, 0, 1)
+        builder = RequestBuilder(self.sender, 8, buffer, 1)
         start, stop = builder.build_index(self.batch, True, queries, self.scope).message_ranges[0]
 
         def parse_requests(message, scope):
@@ -188,7 +188,7 @@ class ParserFixture:
         tables = tuple(replace(table, route="grid") for table in plan.tables)
         plan, layouts = replace(plan, tables=tables), self.receiver.store.layouts
         relay, sender = (self.create_routing(layouts, plan, host) for host in (0, 2))
-        builder = RequestBuilder(sender, 8, GrowingBuffer(self.scope), 1, 0, 1)
+        builder = RequestBuilder(sender, 8, GrowingBuffer(self.scope), 1)
         index = builder.build_index(self.batch, True, NO_QUERIES, self.scope)
         owners = [self.create_routing(layouts, plan, host) for host in (0, 1)]
 

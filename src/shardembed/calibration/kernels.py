@@ -150,6 +150,7 @@ def build_model_benchmark(context: WorkerContext, vector_rates: Sequence[float])
         initialize_locks(np.zeros((1, LOCK_BYTES), np.uint8)),
         np.zeros(1 + len(runner.layout.tensors), np.bool_),
         np.zeros(1),
+        np.zeros(len(runner.layout.tensors), np.bool_),
     )
 
     def time_model() -> list[float]:

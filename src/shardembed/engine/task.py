@@ -92,6 +92,10 @@ class Task:
             Address(self._worker + get_field_offset(WORKER, "temporary_blocks")),
         )
 
+    @property
+    def worker_address(self) -> Address:
+        return self._worker
+
     def read_address(self, address: Address, dtype: np.dtype, name: str) -> Address:
         return Address(self.read_field(address, dtype, name))
 

@@ -18,7 +18,7 @@ from shardembed.exchange.request_messages import Incoming, Outgoing
 from shardembed.exchange.routing import Routing
 from shardembed.exchange.sums.messages import Encoding
 from shardembed.exchange.task_arguments import COPY_LIST, VECTOR_LISTS
-from shardembed.numerics.codec import ABSENT_HEADER, MIN_BIT_COUNT
+from shardembed.numerics.codec import MIN_BIT_COUNT
 from shardembed.system.arena import Scope
 from shardembed.transport.mesh import Mesh
 
@@ -26,8 +26,6 @@ Dependencies = Sequence[Node | Dependency]
 
 # A frame stays in a core's L2 cache from its encoding to its system call.
 FRAME_BYTES = 2**18
-# Up to a fifth of the dense gradients' rows are zero, since they belong to inactive units.
-MIN_DENSE_BIT_COUNT = ABSENT_HEADER + 1
 
 
 class Priorities(NamedTuple):
@@ -71,11 +69,9 @@ def build_message_error(contents: str, iteration: int, host: int) -> Exception:
     return InvalidMessageError(f"host {host} sent {contents} that do not match the plan", host)
 
 
-def set_vector_lists(
-    task: Task, argument: Argument, outgoing: Outgoing, incoming: Incoming
-) -> None:
-    record = create_record(
-        task.scope,
+def create_vector_lists(scope: Scope, outgoing: Outgoing, incoming: Incoming) -> NDArray[Any]:
+    return create_record(
+        scope,
         VECTOR_LISTS,
         **outgoing.sums._asdict(),
         group_starts=outgoing.group_starts,
@@ -83,7 +79,12 @@ def set_vector_lists(
         incoming_widths=incoming.widths,
         incoming_group_starts=incoming.group_starts,
     )
-    task.set_argument(argument, record)
+
+
+def set_vector_lists(
+    task: Task, argument: Argument, outgoing: Outgoing, incoming: Incoming
+) -> None:
+    task.set_argument(argument, create_vector_lists(task.scope, outgoing, incoming))
 
 
 def set_copy_list(task: Task, argument: Argument, rows: CopyList) -> None:
@@ -134,7 +135,6 @@ class ExchangeGraph(Graph):
         sendable: Dependencies,
         is_reply: bool = False,
         is_gradient: bool = False,
-        is_dense: bool = False,
     ) -> Transfer:
         """Exchange the vectors of one round and route. `indexed` sets their lists.
 
@@ -143,14 +143,13 @@ class ExchangeGraph(Graph):
         routing, route = self.routing, self.routing.route_names[route_index]
         if routing.host_count == 1:
             return Transfer(self.add_node(f"send_{name}", [indexed, *sendable]), indexed)
-        min_bit_count = routing.features.row_bit_count or MIN_BIT_COUNT
         encoding = Encoding(
             routing.plan.is_packed,
-            MIN_DENSE_BIT_COUNT if is_dense else min_bit_count,
+            routing.features.row_bit_count or MIN_BIT_COUNT,
             routing.features.row_bit_count * is_reply,
             is_gradient,
         )
-        add_hop = functools.partial(self._add_hop, route, encoding, priorities)
+        add_hop = functools.partial(self.add_hop, route, encoding, priorities)
         first_group = round_index * routing.channel_count + route_index * routing.host_count
         sender = HopEnd(argument, first_group, [indexed, *sendable])
         receiver = HopEnd(argument, first_group, [indexed])
@@ -167,7 +166,7 @@ class ExchangeGraph(Graph):
         relay_end = HopEnd(lists.received, relay_group, [indexed, lists.receivable])
         first = add_hop(name, sender, relay_end, first_peers)
         # A sum can have addends of earlier rounds.
-        earlier = self.first_hops[name] if 0 < round_index < routing.round_count else []
+        earlier = self.first_hops[name] if round_index else []
         hops = self.first_hops[name] = [*earlier, first.received]
         relay_end = HopEnd(lists.sent, relay_group, [lists.sendable, *hops])
         second = add_hop(f"relayed_{name}", relay_end, receiver, second_peers)
@@ -272,7 +271,7 @@ class ExchangeGraph(Graph):
             messages=messages,
         )
 
-    def _add_hop(
+    def add_hop(
         self,
         route: Route,
         encoding: Encoding,
@@ -288,34 +287,24 @@ class ExchangeGraph(Graph):
         if peers:
             hosts = sorted(peers.destinations, key=lambda host: (host <= host_index, host))
             destinations = self.scope.copy_array(np.array(hosts, np.int64))
-        send_settings, receive_settings = (
-            create_record(
-                self.scope,
-                vector_tasks.ALL_TO_ALL,
-                argument=end.argument,
-                first_group=end.first_group,
-                peers=destinations,
-                peer_count=len(destinations),
-                frame_bytes=FRAME_BYTES,
-                # The baseline route emulates one message per pair of workers.
-                min_frame_count=self.worker_count**2 if route == "direct" else 1,
-                **encoding._asdict(),
-            )
-            for end in (sender, receiver)
+        settings = create_record(
+            self.scope,
+            vector_tasks.ALL_TO_ALL,
+            argument=sender.argument,
+            first_group=sender.first_group,
+            peers=destinations,
+            peer_count=len(destinations),
+            frame_bytes=FRAME_BYTES,
+            # The baseline route emulates one message per pair of workers.
+            min_frame_count=self.worker_count**2 if route == "direct" else 1,
+            **encoding._asdict(),
         )
-        build_error = functools.partial(build_message_error, "vectors")
         send = TaskKernel(
             vector_tasks.send_vectors,
             vector_tasks.count_send_tasks,
-            send_settings,
-            build_error,
+            settings,
+            functools.partial(build_message_error, "vectors"),
             batches_frames=True,
-        )
-        receive = TaskKernel(
-            vector_tasks.receive_vectors,
-            vector_tasks.count_single_task,
-            receive_settings,
-            build_error,
         )
         messages = Messages(
             len(peers.sources) if peers else host_count - 1,
@@ -327,8 +316,22 @@ class ExchangeGraph(Graph):
         )
         return Transfer(
             self.add_node(f"send_{name}", sender.dependencies, send, priority=priorities.task),
-            self.add_node(f"receive_{name}", receiver.dependencies, receive, messages=messages),
+            self.add_receiver(name, receiver, encoding, messages),
         )
+
+    def add_receiver(self, name: str, end: HopEnd, encoding: Encoding, messages: Messages) -> Node:
+        """Add the node that validates the frames of the previous node and locates their vectors."""
+        settings = create_record(
+            self.scope,
+            vector_tasks.ALL_TO_ALL,
+            argument=end.argument,
+            first_group=end.first_group,
+            **encoding._asdict(),
+        )
+        build_error = functools.partial(build_message_error, "vectors")
+        kernels = (vector_tasks.receive_vectors, vector_tasks.count_single_task)
+        receive = TaskKernel(*kernels, settings, build_error)
+        return self.add_node(f"receive_{name}", end.dependencies, receive, messages=messages)
 
     def _order_peers(self, mesh: Mesh, route: Route) -> NDArray[np.int64]:
         """Each host starts with its successor, so that they do not all send to the same peer."""

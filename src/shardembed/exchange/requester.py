@@ -115,8 +115,6 @@ class RequestBuilder:
     micro_batch_size: int
     vector_buffer: GrowingBuffer
     worker_count: int
-    dense_sums: int  # An arena offset.
-    trained_dense_row_count: int
 
     def build_index(
         self, batch: SampleBatch, is_training: bool, queries: RowQueries, scope: Scope
@@ -191,8 +189,7 @@ class RequestBuilder:
         )
         input_slices = create_sum_list(scope, int(input_slice_counts.sum()) + count, source_count)
         source_ranges = np.tile(get_starts(source_counts), (2, 1))
-        has_dense_gradients = is_training and count > 0
-        capacity = source_count + has_dense_gradients * self.trained_dense_row_count
+        capacity = source_count
         capacity += int(np.count_nonzero(queries.vacated_keys != requester_kernels.NO_KEY))
         request_list = create_request_list(temporary, capacity)
         rounds = np.arange(count) * routing.round_count // max(count, 1)
@@ -215,14 +212,6 @@ class RequestBuilder:
             input_slices,
             request_list,
         )
-        if has_dense_gradients:
-            requester_kernels.append_dense_requests(
-                routing.routes,
-                self.trained_dense_row_count,
-                self.dense_sums,
-                routing.round_count,
-                request_list,
-            )
         columns = (input_slice_starts, input_slice_starts + input_slice_counts, vector_starts)
         rows = np.stack([rounds, *columns, vector_starts + vector_sizes], axis=1).tolist()
         return [MicroBatchInput(*row) for row in rows], input_slices, source_ranges, request_list

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from shardembed.config.tables import DENSE_ROW_WIDTH
 from shardembed.jit import simd
+from shardembed.jit.addresses import view_memory
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.simd import LANE_COUNT, WIDE_LANE_COUNT
 from shardembed.numerics.codec import STREAM_PREFETCH_BYTES, load_floats, prefetch_range
@@ -22,6 +23,8 @@ from shardembed.numerics.expansions import (
     is_exact_sum,
     round_expansion,
 )
+
+TERM_BYTES = 8 * DENSE_ROW_WIDTH
 
 
 class Accumulator(NamedTuple):
@@ -46,6 +49,21 @@ class DenseSums(NamedTuple):
         shape = (row_count, DENSE_ROW_WIDTH)
         terms = np.zeros((compute_max_term_count(addend_count), *shape))
         return cls(terms, np.zeros(shape, np.uint8), np.zeros(row_count, np.bool_))
+
+    def clear_rows(self, start: int, stop: int) -> None:
+        self.terms[0, start:stop].view(np.uint8).fill(0)
+        if self.is_spilled[start:stop].any():
+            self.spill_counts[start:stop], self.is_spilled[start:stop] = 0, False
+
+    def move_rows(self, start: int, stop: int, target: "DenseSums", target_start: int) -> None:
+        """Copy rows to cleared rows of `target`, and clear them."""
+        rows, term_count = slice(target_start, target_start + stop - start), 1
+        if self.is_spilled[start:stop].any():
+            target.spill_counts[rows] = self.spill_counts[start:stop]
+            target.is_spilled[rows] = self.is_spilled[start:stop]
+            term_count += int(target.spill_counts[rows].max())
+        target.terms[:term_count, rows] = self.terms[:term_count, start:stop]
+        self.clear_rows(start, stop)
 
     def get_accumulator(self) -> Accumulator:
         terms, spill_counts, is_spilled = (array.ctypes.data for array in self)
@@ -139,32 +157,48 @@ def add_dense_values(values: NDArray[np.float32], sums: Accumulator, index: int)
 
 
 @inline_kernel
-def take_expansion(sums: DenseSums, row: int, terms: NDArray[np.float64]) -> int:
-    """Copy the expansion of `row` to `terms`, remove its later terms, and return its term count."""
-    term_count = 1 + int(np.int64(sums.spill_counts[row].max()))
+def view_spill_counts(sums: Accumulator, row: int) -> NDArray[np.uint8]:
+    return view_memory(sums.spill_counts + DENSE_ROW_WIDTH * row, DENSE_ROW_WIDTH, np.uint8)
+
+
+@inline_kernel
+def count_terms(sums: Accumulator, row: int) -> int:
+    is_spilled = simd.load_scalar(sums.is_spilled + row, np.uint8)
+    return 1 + int(np.int64(view_spill_counts(sums, row).max() if is_spilled else 0))
+
+
+@kernel
+def write_expansion(sums: Accumulator, row: int, term_count: int, target: int) -> None:
+    """Copy the terms of `row` to consecutive vectors at the address `target`."""
+    spill_counts = view_spill_counts(sums, row)
     for term in range(term_count):
+        source = sums.terms + 8 * term * sums.value_count + TERM_BYTES * row
         for column in range(DENSE_ROW_WIDTH):
-            is_defined = term <= sums.spill_counts[row, column]
-            terms[term, column] = sums.terms[term, row, column] if is_defined else 0.0
-    sums.spill_counts[row].fill(0)
-    sums.is_spilled[row] = False
-    return term_count
+            is_defined = term <= spill_counts[column]
+            value = simd.load_scalar(source + 8 * column, np.float64) if is_defined else 0.0
+            simd.store(target + TERM_BYTES * term + 8 * column, value)
+
+
+@inline_kernel
+def clear_spills(sums: Accumulator, row: int) -> None:
+    """Remove the terms of `row` after term 0."""
+    if simd.load_scalar(sums.is_spilled + row, np.uint8):
+        view_spill_counts(sums, row).fill(0)
+        simd.store(sums.is_spilled + row, np.uint8(0))
 
 
 @kernel
-def take_expansions(sums: DenseSums, rows: NDArray[np.int64], terms: NDArray[np.float64]) -> None:
-    """Call `take_expansion` for each of `rows`, and concatenate the results in `terms`."""
-    position = 0
-    for row in rows:
-        position += take_expansion(sums, row, terms[position:])
+def round_spilled_rows(sums: Accumulator) -> None:
+    terms = allocate_terms(DENSE_ROW_WIDTH)
+    for row in range(sums.value_count // DENSE_ROW_WIDTH):
+        term_count = count_terms(sums, row)
+        if term_count > 1:
+            write_expansion(sums, row, term_count, simd.get_address(terms))
+            round_expansion(terms, term_count, sums.terms + TERM_BYTES * row, terms.shape[1])
+            clear_spills(sums, row)
 
 
-@kernel
 def round_dense_sums(sums: DenseSums) -> NDArray[np.float64]:
     """Round each expansion to its term 0, and return that term."""
-    terms = allocate_terms(DENSE_ROW_WIDTH)
-    for row in range(len(sums.is_spilled)):
-        if sums.is_spilled[row]:
-            target = simd.get_address(sums.terms[0, row])
-            round_expansion(terms, take_expansion(sums, row, terms), target, terms.shape[1])
+    round_spilled_rows(sums.get_accumulator())
     return sums.terms[0]

@@ -1,8 +1,8 @@
 """The nodes that compute and send a step's gradients.
 
-Model tasks and gradients of different rounds overlap. After the last micro-batch, a summary and the
-dense gradients overtake the queued embedding gradients. From the summaries all hosts learn whether
-the gradients are finite, before any row is written.
+Model tasks and gradients of different rounds overlap. Once its dense sums are complete, a host
+sends a summary. From the summaries all hosts learn whether the gradients are finite, before any row
+is written.
 """
 
 import contextlib
@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from shardembed.data.batch import SampleBatch
 from shardembed.engine.graph import Node
 from shardembed.engine.task import Task
-from shardembed.exchange.dense_expansions import redirect_spilled_rows, select_group_sources
+from shardembed.exchange.dense.routing import DenseRouting
 from shardembed.exchange.graph import Dependencies, ExchangeGraph, Transfer
 from shardembed.models.layout import DenseLayout
 from shardembed.models.skipped_samples import count_empty_micro_batches
@@ -24,6 +24,7 @@ from shardembed.system.addresses import ArenaOffset
 from shardembed.training import priorities
 from shardembed.training.compiled_nodes import CompiledModelNodes
 from shardembed.training.deferred_products import DeferredProducts
+from shardembed.training.dense_gradients import DenseGradientNodes
 from shardembed.training.forward import ModelNodes
 from shardembed.training.hooks import CommitFlags
 from shardembed.training.indexing import IndexNodes
@@ -59,45 +60,46 @@ class StepOutcome(NamedTuple):
 
 class GradientNodes:
     def __init__(
-        self, graph: ExchangeGraph, state: GradientState, inputs: list[Dependencies]
+        self,
+        graph: ExchangeGraph,
+        state: GradientState,
+        inputs: list[Dependencies],
+        dense_routing: DenseRouting,
     ) -> None:
         self._state, index = state, state.indexing
-        self._routing, started = graph.routing, index.indexed
-        self._worker_count = graph.worker_count
+        started, products = index.indexed, state.deferred_products
         model_rounds, summed = self._add_model(graph, inputs)
         self.model_finished = model_rounds[-1]
         self.rounds: list[Transfer] = []
         for round_index, finished in enumerate(model_rounds):
             lists = ("gradients", index.gradients, round_index, priorities.GRADIENTS)
             self.rounds.append(graph.add_round(*lists, started, [finished], self.rounds))
+        self.dense = dense = DenseGradientNodes(
+            graph,
+            dense_routing,
+            state.dense_layout,
+            index.batch,
+            state.sums,
+            products,
+            clears_sums=state.compiled_model is None,
+        )
+        dense.products_sent.add_dependencies(summed)
         self.summaries = SummaryNodes(
             graph,
-            [summed, state.marked],
+            [dense.products_sent, state.marked],
             SCALAR_COUNT + len(state.sums.is_non_finite),
             self._take_summary,
             self._decide_step,
             state.balancer,
+            precedes_frames=not products and dense_routing.reaches_all_peers(),
         )
-        summarized, self.decided = self.summaries.sent, self.summaries.decided
-        dense = ("dense_gradients", index.gradients, len(inputs), 0, priorities.DENSE_GRADIENTS)
-        self.dense = graph.add_all_to_all(
-            *dense, started, [summarized], is_gradient=True, is_dense=True
-        )
-
-    def add_clearing(self, graph: ExchangeGraph, dependencies: Dependencies) -> Node:
-        """Compiled tasks overwrite the sums. Other tasks need them cleared."""
-        return graph.add_node(
-            "clear_dense_sums",
-            dependencies,
-            self._clear_dense_sums,
-            priority=priorities.CLEAR_DENSE_SUMS,
-            task_count=0 if self._state.compiled_model else graph.worker_count,
-        )
+        self.decided = self.summaries.decided
+        dense.sums_sent.add_dependencies(summed if products else self.summaries.sent)
 
     def _add_model(
         self, graph: ExchangeGraph, inputs: list[Dependencies]
     ) -> tuple[list[Node], Node]:
-        """Return the end of each round, and the node after which the dense sums are complete."""
+        """Return the end of each round, and the node after which the shared sums are complete."""
         state = self._state
         if state.compiled_model:
             rounds = state.compiled_model.add_micro_batches(graph, inputs)
@@ -112,7 +114,7 @@ class GradientNodes:
             inputs,
             self._train_merged if products and products.merges_micro_batches else None,
         ).rounds
-        return rounds, products.add_dense_sums(graph, rounds[-1]) if products else rounds[-1]
+        return rounds, rounds[-1]
 
     def _train_merged(
         self, task: Task, index: int, inputs: list[tuple[SampleBatch, NDArray[np.float32]]]
@@ -134,34 +136,15 @@ class GradientNodes:
                 task.context, batch, vectors, step_input.step, global_index, state.sums
             )
 
-    def _clear_dense_sums(self, task: Task) -> None:
-        rows, task_count = self._state.sums.dense_sums.terms[0], self._worker_count
-        start, stop = (len(rows) * part // task_count for part in (task.index, task.index + 1))
-        rows[start:stop].view(np.uint8).fill(0)
-
-    def _redirect_spilled_rows(self, task: Task) -> None:
-        """Each dense row is read once: for a message, or for an update on this host."""
-        index, sums = self._state.indexing, self._state.sums.dense_sums
-        dense_round = self._routing.round_count
-        for outgoing, groups_per_round in (
-            (task.get_result(index.requester).gradients, self._routing.channel_count),
-            (task.get_result(index.indexed).updates, 1),
-        ):
-            start = dense_round * groups_per_round
-            sources = select_group_sources(outgoing, start, start + groups_per_round)
-            redirect_spilled_rows(sums, sources, task.scope)
-
     def _take_summary(self, task: Task) -> StepSummary:
-        """Also complete the dense sums, all of whose readers depend on this task."""
         state, sums = self._state, self._state.sums
-        if sums.dense_sums.is_spilled.any():
-            self._redirect_spilled_rows(task)
         empty_count = 0
         if state.dense_layout.buffer_value_count:
             batch = task.get_result(state.indexing.batch)
             empty_count = count_empty_micro_batches(batch, state.micro_batch_size)
         loss_terms, flags = sum_losses(sums.loss_sums), task.get_result(state.marked)
         sums.loss_sums.fill(0)
+        sums.has_shared_addends.fill(False)
         return StepSummary(loss_terms, flags, sums.is_non_finite, empty_count)
 
     def _decide_step(self, task: Task) -> StepOutcome:

@@ -4,7 +4,8 @@ import numpy as np
 
 from shardembed.engine.graph import Node
 from shardembed.engine.task import Task
-from shardembed.exchange.dense_norm import sum_owned_squares
+from shardembed.exchange.dense.norm import sum_owned_squares
+from shardembed.exchange.dense.routing import DenseHop
 from shardembed.exchange.graph import Dependencies, ExchangeGraph, gather_words
 from shardembed.numerics.clipping import LIMB_COUNT, compute_clipped_divisor
 from shardembed.training import priorities
@@ -17,13 +18,14 @@ class ClippingNodes:
         self,
         graph: ExchangeGraph,
         state: UpdateState,
+        owned_sums: DenseHop,
         step_input: Node[StepInput],
         max_norm: float,
         dependencies: Dependencies,
     ) -> None:
         self._state, self._input, self._max_norm = state, step_input, max_norm
         self.scales = graph.scope.copy_array(state.scales)  # For the dense rows.
-        self._group = graph.routing.round_count
+        self._owned_sums = owned_sums
         self._task_limbs = graph.scope.create_array(np.int64, graph.worker_count, LIMB_COUNT)
         summed = graph.add_node(
             "sum_dense_squares",
@@ -37,8 +39,11 @@ class ClippingNodes:
         self.clipped = graph.add_node("clip_gradients", [], self._clip_gradients, messages=messages)
 
     def _sum_dense_squares(self, task: Task) -> None:
-        sums = self._state.select_sums(task, self._group, len(self._task_limbs))
-        sum_owned_squares(*sums, self._state.rules, self._task_limbs[task.index])
+        _, (sums, _), incoming = self._owned_sums
+        row_count, task_count = len(sums.widths), len(self._task_limbs)
+        start, stop = (row_count * part // task_count for part in (task.index, task.index + 1))
+        work = (task.arena.address, task.context.scratch, sums, incoming.references, start, stop)
+        sum_owned_squares(*work, self._state.rules, self._task_limbs[task.index])
 
     def _send_norm(self, task: Task) -> None:
         task.broadcast_array(self.clipped, self._task_limbs.sum(axis=0))

@@ -28,8 +28,6 @@ from shardembed.models.network import SeparateLayers
 from shardembed.numerics.dense_sums import Accumulator
 from shardembed.numerics.progress import round_loss
 from shardembed.system.arena import GrowingBuffer
-from shardembed.training import priorities
-from shardembed.training.compiled_nodes import count_weight_tasks
 from shardembed.training.dense_sums import add_shared_values
 from shardembed.training.micro_batches import GradientSums, add_gradients
 
@@ -65,8 +63,8 @@ class DeferredProducts:
         sums: GradientSums,
     ) -> None:
         self._requester, self._sums = requester, sums
-        self._indices = select_deferred_tensors(job, layout)
-        self._tensors = [layout.tensors[index] for index in self._indices]
+        self.tensor_indices = select_deferred_tensors(job, layout)
+        self._tensors = [layout.tensors[index] for index in self.tensor_indices]
         self._names = [tensor.name for tensor in self._tensors]
         self._network = network = SeparateLayers([tensor.shape for tensor in self._tensors])
         self._sample_count = size = min(job.training.micro_batch_size, job.training.batch_size)
@@ -75,20 +73,10 @@ class DeferredProducts:
         )
         self._micro_batch_bytes = network.count_activation_bytes(size)
         self._micro_batch_limit = MAX_SAMPLES_PER_WORKER * graph.worker_count // size
-        self._task_count = count_weight_tasks(network, graph.worker_count)
         self._records = graph.scope.copy_array(network.records)
         self._activations = GrowingBuffer(graph.scope)
         shape = (graph.worker_count, network.count_gradient_bytes(size))
         self._scratch = graph.scope.create_array(np.uint8, *shape)
-
-    def add_dense_sums(self, graph: ExchangeGraph, model_finished: Node) -> Node:
-        return graph.add_node(
-            "sum_dense_gradients",
-            [model_finished],
-            self._sum_dense_gradients,
-            priority=priorities.DENSE_SUMS,
-            task_count=self._task_count,
-        )
 
     @contextlib.contextmanager
     def defer_products(self, task: Task, micro_batch_index: int) -> Iterator[None]:
@@ -97,6 +85,7 @@ class DeferredProducts:
         from shardembed.models.linear_operands import record_operands
 
         if micro_batch_index >= self._micro_batch_limit:
+            self._sums.has_shared_addends[self.tensor_indices] = True
             yield
             return
         with record_operands(task.context.runner.module, self._names) as operands:
@@ -136,8 +125,12 @@ class DeferredProducts:
                 self._store_operands(tiles, layer, gradients.numpy(), inputs.numpy())
                 continue
             values = gradients.mm(inputs).numpy().ravel()
-            if not add_shared_values(values, *self._locate_sums(layer), self._sums.locks):
-                self._sums.is_non_finite[1 + self._indices[layer]] = True
+            tensor_index, sums = self.tensor_indices[layer], self._sums
+            first_index = self._tensors[layer].row_start * DENSE_ROW_WIDTH
+            sums.has_shared_addends[tensor_index] = True
+            accumulator = sums.dense_sums.get_accumulator()
+            if not add_shared_values(values, accumulator, first_index, sums.locks):
+                sums.is_non_finite[1 + tensor_index] = True
 
     def _store_operands(
         self, tiles: NDArray[np.uint8], layer: int, gradients: NDArray[Any], inputs: NDArray[Any]
@@ -151,20 +144,18 @@ class DeferredProducts:
             sample_mask = np.uint64(2 ** len(rows) - 1).view(np.int64)
             np.ndarray(layer + 1, BLOCK_ROWS, tile)[layer] = values.ctypes.data, 0, sample_mask
 
-    def _sum_dense_gradients(self, task: Task) -> None:
+    def add_rows(
+        self, task: Task, tensor_index: int, start: int, stop: int, sums: Accumulator, index: int
+    ) -> bool:
+        """Do as `add_dense_values` for the rows `[start, stop)` of all stored gradients."""
         network, scratch = self._network, self._scratch[task.context.worker_index].ctypes.data
         count = min(len(task.get_result(self._requester).micro_batches), self._micro_batch_limit)
         tile_count = count * self._micro_batch_bytes // network.tile_bytes
         activations = task.arena.address + self._activations.offset
         batch = MicroBatch(self._records.ctypes.data, 0, activations, scratch, self._sample_count)
-        total = sum(network.panel_row_counts)
-        start, stop = (total * part // self._task_count for part in (task.index, task.index + 1))
-        for layer, row_count in enumerate(network.panel_row_counts):
-            rows = (layer, start, stop, *self._locate_sums(layer))
-            if not add_weight_gradients(batch, tile_count, *rows, False):
-                self._sums.is_non_finite[1 + self._indices[layer]] = True
-            start, stop = start - row_count, stop - row_count
-
-    def _locate_sums(self, layer: int) -> tuple[Accumulator, int]:
-        first_index = self._tensors[layer].row_start * DENSE_ROW_WIDTH
-        return self._sums.dense_sums.get_accumulator(), first_index
+        layer, is_finite = self.tensor_indices.index(tensor_index), True
+        row_count, width = self._tensors[layer].shape
+        for first in range(0, network.panel_row_counts[layer], row_count):
+            rows = (layer, first + start, first + stop, sums, index - start * width)
+            is_finite &= add_weight_gradients(batch, tile_count, *rows, False)
+        return is_finite

@@ -33,7 +33,7 @@ class EvaluationGraph:
         function_count = sum(bool(each.function) for each in job.export.gate_metrics)
         self._output_count = len(job.data.label_names) + function_count
         size = job.training.micro_batch_size
-        builder = RequestBuilder(graph.routing, size, vectors, graph.worker_count, 0, 0)
+        builder = RequestBuilder(graph.routing, size, vectors, graph.worker_count)
         self._index = index = IndexNodes(
             graph, job, builder, SAMPLE_QUEUE, locations, is_training=False
         )

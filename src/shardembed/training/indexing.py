@@ -7,14 +7,12 @@ from shardembed.data.batch import SampleBatch
 from shardembed.data.sample_messages import SampleCodec
 from shardembed.engine.graph import Messages, Node
 from shardembed.engine.task import Task
-from shardembed.exchange.graph import ExchangeGraph, set_copy_list, set_vector_lists
+from shardembed.exchange.graph import ExchangeGraph, set_vector_lists
 from shardembed.exchange.owner import OwnerIndex, build_owner_index
 from shardembed.exchange.relocation.location_table import RowLocationTable
-from shardembed.exchange.replicas import list_copies
 from shardembed.exchange.request_lists import RowQueries
 from shardembed.exchange.requester import NO_QUERIES, RequestBuilder, RequesterIndex
 from shardembed.exchange.routing import Routing
-from shardembed.storage.row_keys import RowKeys
 from shardembed.training import priorities
 from shardembed.training.key_resolution import KeyNodes, ResetNodes
 from shardembed.training.load_balancing import LoadBalancer
@@ -34,7 +32,7 @@ def count_assembly_steps(routing: Routing) -> int:
 
 
 class IndexNodes:
-    """`indexed` sets all four arguments. `locations` is given if the plan relocates rows.
+    """`indexed` sets all three arguments. `locations` is given if the plan relocates rows.
 
     `assembled` has the samples that the plan gives this host, and `batch` those that it trains on.
     Training gives the `clock_offset` of its dynamic tables.
@@ -54,7 +52,7 @@ class IndexNodes:
         routing = self._routing = graph.routing
         self._builder, self._is_training, self._codec = builder, is_training, SampleCodec(job)
         self.replies, self.gradients = graph.create_argument(), graph.create_argument()
-        self.updates, self.replicated_rows = graph.create_argument(), graph.create_argument()
+        self.updates = graph.create_argument()
         # Each of these nodes gets one task per micro-batch of its round.
         self.model_nodes: list[tuple[int, Node]] = []
         self.input: Node[StepInput] = graph.add_node("read_samples", action=queue_name)
@@ -146,9 +144,4 @@ class IndexNodes:
         if self._is_training:
             set_vector_lists(task, self.gradients, requester.gradients, owner.gradients)
             set_vector_lists(task, self.updates, owner.updates, owner.gradients)
-            keys = owner.row_keys
-            if not routing.has_replicated_embeddings:
-                start, stop = owner.updates.group_starts[routing.round_count :][:2]
-                keys = RowKeys(keys[start:stop])
-            set_copy_list(task, self.replicated_rows, list_copies(routing, keys, task.scope))
         return owner

@@ -11,7 +11,8 @@ from shardembed.data.sample_loader import HostShare
 from shardembed.data.sample_messages import SampleCodec
 from shardembed.engine.worker import load_engine_kernels
 from shardembed.exchange import replica_tasks, row_tasks, vector_tasks
-from shardembed.exchange.dense_norm import sum_owned_squares
+from shardembed.exchange.dense import frames
+from shardembed.exchange.dense.norm import sum_owned_squares
 from shardembed.exchange.late_updates import divide_updates, select_split_updates
 from shardembed.exchange.owner import build_owner_index, take_early_replies
 from shardembed.exchange.relay import build_relay_index
@@ -26,7 +27,7 @@ from shardembed.exchange.sums.outputs import write_sums
 from shardembed.exchange.sums.updates import update_rows, write_block_squares
 from shardembed.jit.compilation import load_kernel
 from shardembed.numerics import clipping, optimizers
-from shardembed.numerics.dense_sums import DenseSums, take_expansions
+from shardembed.numerics.dense_sums import Accumulator
 from shardembed.numerics.gradients import build_feature_arrays, round_vector_gradients
 from shardembed.storage.plan import Plan, TablePlan
 from shardembed.storage.pre_images import load_pre_image_kernels
@@ -43,6 +44,7 @@ NO_SUMS = SumList(np.zeros(1, np.int32), NO_INTEGERS, np.empty(0, np.int16), NO_
 TASK_KERNELS = (
     *(vector_tasks.send_vectors, vector_tasks.count_send_tasks),
     *(vector_tasks.receive_vectors, vector_tasks.count_single_task),
+    *(frames.send_dense_sums, frames.count_dense_send_tasks),
     *(row_tasks.update_row_group, row_tasks.install_row_group, row_tasks.count_row_tasks),
     *(replica_tasks.publish_replicas, replica_tasks.count_publish_tasks),
     *(replica_tasks.install_replicas, replica_tasks.count_install_tasks),
@@ -85,7 +87,7 @@ def load_index_kernels() -> None:
         codec.encode_sample_range(batch, 0, 1, 0),
     )
     batch = share.assemble_batch(codec, [content], scope.create_array)
-    builder = RequestBuilder(routing, 1, GrowingBuffer(scope), 1, 0, 1)
+    builder = RequestBuilder(routing, 1, GrowingBuffer(scope), 1)
     queries, no_messages = list_queries(routing, batch, scope), np.zeros(2, np.int64)
     assert routing.slots
     locations = RowLocationTable(routing.slots, scope)
@@ -118,4 +120,4 @@ def load_worker_kernels() -> None:
     clipping.compute_clipped_divisor(np.zeros(clipping.LIMB_COUNT, np.int64), 1, 1.0)
     batch = slice_batch(create_empty_batch(MINIMAL_JOB), 0, 0)
     round_vector_gradients(NO_FLOATS, batch.offsets, 0, build_feature_arrays(MINIMAL_JOB))
-    load_kernel(take_expansions, DenseSums.create_zeros(1, 1), NO_INTEGERS, np.empty((0, 0)))
+    load_kernel(frames.send_dense_frame, 0, 0, Accumulator(0, 0, 0, 0, 0), 0, 0, True)

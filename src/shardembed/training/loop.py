@@ -3,6 +3,7 @@
 import time
 from collections.abc import Callable
 
+import numpy as np
 from msgspec.structs import replace
 
 from shardembed.config.progress import TrainingProgress
@@ -10,6 +11,7 @@ from shardembed.engine.engine import Engine, Request
 from shardembed.exchange.owner import OwnerIndex
 from shardembed.faults import reach_fault_point
 from shardembed.numerics.progress import advance_progress
+from shardembed.storage.row_keys import RowKeys
 from shardembed.training.backward import StepOutcome
 from shardembed.training.hooks import StepHooks, StepReport
 from shardembed.training.samples import SampleForwarder
@@ -66,11 +68,12 @@ class TrainingLoop:
         changes = None
         if index.relocation:
             changes = self._engine.get_result(index.relocation.located, iteration)
-        self._history.begin_step(self._owner.shard_row_counts, changes)
+        dense = self._nodes.dense_routing
+        self._history.begin_step(self._owner.shard_row_counts + dense.shard_row_counts, changes)
         if changes:
             self._hooks.record_moves(changes)
-        if len(self._owner.row_keys):
-            self._hooks.prepare_update(self._owner.row_keys)
+        if len(row_keys := np.concatenate([self._owner.row_keys, dense.row_keys])):
+            self._hooks.prepare_update(RowKeys(row_keys))
 
     def _finish_step(self, request: Request) -> StepOutcome:
         engine, nodes = self._engine, self._nodes

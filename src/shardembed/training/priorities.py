@@ -15,6 +15,9 @@ GRADIENT_NORM = Priorities(task=210, frame=210)
 # If they overtook dense gradients, the last owner would publish only after all the others.
 REPLICAS = Priorities(task=0, frame=220)
 GRADIENTS = Priorities(task=300, frame=300)
+# These fill the links for long, so row updates and replies should not wait for them.
+DEFERRED_GRADIENTS = Priorities(task=200, frame=320)
+DEFERRED_REPLICAS = Priorities(task=0, frame=330)
 BLOCK_SUMS = Priorities(task=350, frame=350)
 LATE_BLOCK_SUMS = Priorities(task=750, frame=360)
 EARLY_MOVES = Priorities(task=advance_priority(400, 1), frame=15, is_background=True)
@@ -23,7 +26,6 @@ DENSE_SUMS = 520
 EARLY_REPLIES = Priorities(task=advance_priority(550, 1), frame=30, is_background=True)
 DENSE_UPDATE = 250
 ROW_UPDATE = 700
-CLEAR_DENSE_SUMS = 600
 BALANCING = advance_priority(450, -1)
 
 SAMPLES = Priorities(task=advance_priority(800, 8), frame=advance_priority(800, 6))

@@ -5,6 +5,7 @@ import numpy as np
 from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
 from shardembed.engine.graph import Dependency, Node
+from shardembed.exchange.dense.routing import DenseRouting
 from shardembed.exchange.graph import Dependencies, ExchangeGraph
 from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.requester import RequestBuilder
@@ -48,14 +49,11 @@ class StepGraph:
             initialize_locks(scope.create_zeros(np.uint8, LOCK_COUNT, LOCK_BYTES)),
             scope.create_zeros(np.bool_, 1 + len(dense_layout.tensors)),
             scope.create_zeros(np.float64, micro_batch_count),
+            scope.create_zeros(np.bool_, len(dense_layout.tensors)),
         )
+        self.dense_routing = DenseRouting(graph.routing, dense_layout.constant_row_start)
         builder = RequestBuilder(
-            graph.routing,
-            job.training.micro_batch_size,
-            vectors,
-            worker_count,
-            scope.arena.get_offset(sums.dense_sums.terms),
-            dense_layout.constant_row_start,
+            graph.routing, job.training.micro_batch_size, vectors, worker_count
         )
         balancer = None
         if graph.routing.host_count >= MIN_HOST_COUNT:
@@ -94,7 +92,7 @@ class StepGraph:
             pause_flag=graph.create_flag(),
         )
         inputs, replies_received = self._add_model_inputs(job)
-        gradients = GradientNodes(graph, state, inputs)
+        gradients = GradientNodes(graph, state, inputs, self.dense_routing)
         self.decided = gradients.decided
         if balancer:
             phases = [replies_received, gradients.rounds[-1].received]
@@ -103,10 +101,11 @@ class StepGraph:
             )
             index.assembled.add_dependencies(balanced.get_earlier(balancer.lead_step_count))
         self.model_finished.add_dependencies(gradients.model_finished)
-        updates = UpdateNodes(graph, job, dense_layout, progress, index, gradients)
-        cleared = gradients.add_clearing(graph, [updates.dense_updated, gradients.dense.sent])
+        updates = UpdateNodes(
+            graph, job, dense_layout, progress, index, gradients, self.dense_routing.row_keys
+        )
         self._model_reusable.add_dependencies(
-            cleared,
+            gradients.dense.sums_sent,
             gradients.rounds[-1].sent,
             updates.replicas_installed,
             updates.gradients_read,

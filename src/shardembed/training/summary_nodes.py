@@ -1,7 +1,7 @@
 """The nodes that give every host the summary of a whole step.
 
 On the grid, each host merges the summaries of its column and sends the result along its row. These
-are the connections of the dense gradients, with whose first hop a summary shares its system call.
+are the connections of the dense gradients, with whose first hop a summary can share a system call.
 
 With a load balancer, a message also has the delay that its sender saw from its receiver, and the
 own delays of all hosts that it covers.
@@ -59,7 +59,10 @@ class SummaryHop:
 
 
 class SummaryNodes(Generic[Result]):
-    """`summarize` returns this host's summary of `word_count` words. `decide` is the last task."""
+    """`summarize` returns this host's summary of `word_count` words. `decide` is the last task.
+
+    `precedes_frames` says that a frame follows `sent` on each connection of the first hop.
+    """
 
     def __init__(
         self,
@@ -69,6 +72,7 @@ class SummaryNodes(Generic[Result]):
         summarize: Callable[[Task], StepSummary],
         decide: Callable[[Task], Result],
         balancer: LoadBalancer | None,
+        precedes_frames: bool,
     ) -> None:
         routing, priority = graph.routing, priorities.SUMMARY.frame
         self._summarize, self._balancer, self._word_count = summarize, balancer, word_count
@@ -78,7 +82,7 @@ class SummaryNodes(Generic[Result]):
             name: str, action: Callable[[Task], HopResult], peers: Peers, covered_count: int
         ) -> Node[HopResult]:
             previous = self._hops[-1].node if self._hops else self.sent
-            is_deferred, sources = not self._hops, peers.sources
+            is_deferred, sources = precedes_frames and not self._hops, peers.sources
             messages = Messages(len(sources), "host", priority, is_deferred, sources=sources)
             node = graph.add_node(name, [previous], action, messages=messages)
             count = word_count + (1 + covered_count) * bool(balancer)

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from shardembed.engine.graph import Node
 from shardembed.engine.task import Task
 from shardembed.exchange.owner import OwnerIndex
-from shardembed.exchange.sums.lists import SumList, get_task_range
+from shardembed.exchange.sums.lists import SumList
 from shardembed.system.addresses import Address
 
 
@@ -31,13 +31,3 @@ class UpdateState(NamedTuple):
 
     def get_owner_index(self, task: Task) -> OwnerIndex:
         return task.get_result(self.indexed)
-
-    def select_sums(self, task: Task, group: int, task_count: int) -> TaskSums:
-        """Return the share of `task` in a group of updated rows."""
-        owner = self.get_owner_index(task)
-        sums, group_starts = owner.updates
-        bounds = get_task_range(
-            sums.starts, group_starts[group], group_starts[group + 1], task.index, task_count
-        )
-        references = owner.gradients.references
-        return TaskSums(task.arena.address, task.context.scratch, sums, references, *bounds)

@@ -7,13 +7,14 @@ from numpy.typing import NDArray
 
 from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
-from shardembed.engine.graph import Node
 from shardembed.engine.task import Task
 from shardembed.exchange.block_sums import BlockSumLayout
-from shardembed.exchange.graph import ExchangeGraph
+from shardembed.exchange.graph import ExchangeGraph, set_copy_list
+from shardembed.exchange.replicas import list_copies
 from shardembed.exchange.routing import Routing
 from shardembed.models.layout import DenseLayout
 from shardembed.numerics import optimizers
+from shardembed.storage.row_keys import RowKeys
 from shardembed.training import priorities
 from shardembed.training.backward import GradientNodes
 from shardembed.training.clipping import ClippingNodes
@@ -58,6 +59,7 @@ class UpdateNodes:
         progress: TrainingProgress,
         index: IndexNodes,
         gradients: GradientNodes,
+        dense_keys: RowKeys,
     ) -> None:
         routing = self._routing = graph.routing
         self._training, self._first_step, self._input = job.training, progress.step, index.input
@@ -69,22 +71,21 @@ class UpdateNodes:
             index.indexed, graph.scope.copy_array(rules), graph.scope.create_zeros(np.float64, 2)
         )
         writable = graph.add_node("begin_updates", [decided], self._begin_updates)
-        dense_scales, dense_writable = state.scales, [writable, gradients.dense.received]
+        dense = gradients.dense
+        dense_scales, dense_writable = state.scales, [writable, dense.received]
         if (max_norm := job.training.max_gradient_norm) is not None:
-            clipping = ClippingNodes(graph, state, index.input, max_norm, dense_writable)
+            clipping = ClippingNodes(
+                graph, state, dense.owned_sums, index.input, max_norm, dense_writable
+            )
             dense_scales, dense_writable = clipping.scales, [clipping.clipped]
 
-        def add_group(group: int, scales: NDArray[Any], priority: int, after: list[Node]) -> Node:
-            rows = (index.updates, group, state.rules, scales)
-            return graph.add_row_updates(*rows, self._build_error, priority, after)
-
-        self.dense_updated = add_group(
-            routing.round_count, dense_scales, priorities.DENSE_UPDATE, dense_writable
-        )
-        groups = [self.dense_updated]
+        rows = (dense.updates, 0, state.rules, dense_scales, self._build_error)
+        dense_updated = graph.add_row_updates(*rows, priorities.DENSE_UPDATE, dense_writable)
+        groups = [dense_updated]
         for group, (_, received) in enumerate(gradients.rounds):
+            rows = (index.updates, group, state.rules, state.scales, self._build_error)
             priority = priorities.ROW_UPDATE + group
-            groups.append(add_group(group, state.scales, priority, [writable, received]))
+            groups.append(graph.add_row_updates(*rows, priority, [writable, received]))
         if index.resets:
             groups.append(index.resets.add_updates(graph, state.rules, writable))
         # All but those that need block sums.
@@ -101,10 +102,24 @@ class UpdateNodes:
         if split_rows:
             self.gradients_read = split_rows.gradients_read
             self.finished = graph.add_node("updates_finished", [self.updated, split_rows.finished])
-        published = self.updated if routing.has_replicated_embeddings else self.dense_updated
-        self.replicas_installed = graph.add_publication(
-            index.replicated_rows, priorities.REPLICAS, [published], decided
+        published = self.updated if routing.has_replicated_embeddings else dense_updated
+        self._replicated_rows = graph.create_argument()
+        self._dense_keys = RowKeys(graph.scope.copy_array(dense_keys))
+        listed = graph.add_node(
+            "list_replicated_rows",
+            [index.indexed],
+            self._list_replicated_rows,
+            priority=priorities.OWNER_INDEX,
         )
+        self.replicas_installed = graph.add_publication(
+            self._replicated_rows, dense.replica_priorities, [published, listed], decided
+        )
+
+    def _list_replicated_rows(self, task: Task) -> None:
+        keys = self._dense_keys
+        if self._routing.has_replicated_embeddings:
+            keys = RowKeys(np.concatenate([keys, self._state.get_owner_index(task).row_keys]))
+        set_copy_list(task, self._replicated_rows, list_copies(self._routing, keys, task.scope))
 
     def _begin_updates(self, task: Task) -> None:
         step_input, training = task.get_result(self._input), self._training

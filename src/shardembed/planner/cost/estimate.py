@@ -6,8 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec import Struct
 
-from shardembed.config.host_grid import HostGrid
-from shardembed.planner.cost import keys, memory, relays
+from shardembed.planner.cost import keys, memory
 from shardembed.planner.cost.access_profile import (
     COMMIT_INTERVAL_SECONDS,
     LOOKUPS,
@@ -124,16 +123,6 @@ class CostModel(TimeModel):
         """Return the counts that each host reports per step, by field of HostEstimate."""
         profile, loads, shares = self.profile, self.loads, self.profile.sample_shares
         is_trained = ~profile.is_frozen[self.shapes.table_indices]
-        dense_rows = self.dense_row_counts
-        dense_requests = (shares > 0) * dense_rows.sum()
-        served_dense_rows = (shares > 0).sum() * dense_rows
-        if self.plan.control_route == "grid":  # Each relay, and the owner, has one request per row.
-            has_samples = (shares > 0).astype(np.float64)
-            peer_counts = relays.sum_by_column(has_samples) - has_samples
-            relay_count = np.count_nonzero(
-                (peer_counts + has_samples)[: HostGrid(len(shares)).width]
-            )
-            served_dense_rows = (relay_count + has_samples * (peer_counts > 0)) * dense_rows
         is_first_column = np.array(
             [
                 index % table.column_block_count == 0
@@ -148,11 +137,9 @@ class CostModel(TimeModel):
         added_rows = (loads.lookup_counts * is_trained - served_rows) * is_local
         return {
             "lookup_count": profile.access_counts[:, LOOKUPS].sum() * shares,
-            "request_count": (request_counts.sum() + self.sum_by_host(added_requests)) * shares
-            + dense_requests,
+            "request_count": (request_counts.sum() + self.sum_by_host(added_requests)) * shares,
             "served_row_count": self.sum_by_host(served_rows)
-            + self.sum_by_host(added_rows) * shares
-            + served_dense_rows,
+            + self.sum_by_host(added_rows) * shares,
             "updated_row_count": self.sum_by_host(loads.updated_row_counts * is_first_column),
         }
 
