@@ -15,15 +15,12 @@ import torch
 from torch import Tensor
 
 from shardembed.jit.compilation import load_kernel
-from shardembed.models.kernels.matrix_product import (
-    MAX_CHAIN_LENGTH,
-    SCRATCH_BYTES,
-    multiply_matrices,
-)
 from shardembed.models.kernels.tiles import HAS_AVX512
+from shardembed.models.products.blocks import multiply_float32
+from shardembed.models.products.operators import multiply as multiply_tensors
 from shardembed.models.vectors import ALIGNMENT_BYTES
-from shardembed.system.addresses import Address
 
+MAX_CHAIN_LENGTH = 192
 MIN_DIMENSION = 32
 MIN_MULTIPLICATION_COUNT = 2**20
 # A comparison takes as long as the kernel saves in about MIN_USE_COUNT products. A model with
@@ -74,13 +71,9 @@ def multiply_in_pytorch(bias: Tensor | None, left: Tensor, right: Tensor, **scal
 
 
 def multiply_in_kernel(
-    layout: ProductLayout, chain_length: int, bias: Tensor | None, left: Tensor, right: Tensor
+    chain_length: int, bias: Tensor | None, left: Tensor, right: Tensor
 ) -> Tensor:
-    output, scratch = left.new_empty(layout.shape[::2]), left.new_empty(SCRATCH_BYTES // 4)
-    inputs = (0 if bias is None else bias.data_ptr(), left.data_ptr(), right.data_ptr())
-    addresses = (*inputs, output.data_ptr(), scratch.data_ptr())
-    multiply_matrices(tuple(map(Address, addresses)), layout.shape, layout.strides, chain_length)
-    return output
+    return multiply_tensors(left, right, bias, chain_word_count=chain_length)
 
 
 def draw_operands(layout: ProductLayout, seed: int) -> tuple[Tensor | None, Tensor, Tensor]:
@@ -99,7 +92,7 @@ def draw_operands(layout: ProductLayout, seed: int) -> tuple[Tensor | None, Tens
 
 @functools.cache
 def find_chain_length(layout: ProductLayout) -> int | None:
-    """Return the `chain_length` with which `multiply_matrices` gives PyTorch's bits, if any."""
+    """Return the `chain_length` with which our kernel gives PyTorch's bits, if any."""
     lengths = {MAX_CHAIN_LENGTH, min(-(-layout.shape[1] // 2), MAX_CHAIN_LENGTH)}
     for seed in range(TRIAL_COUNT):
         operands = draw_operands(layout, seed)
@@ -107,7 +100,7 @@ def find_chain_length(layout: ProductLayout) -> int | None:
         lengths = {
             length
             for length in lengths
-            if multiply_in_kernel(layout, length, *operands).view(torch.int32).equal(expected)
+            if multiply_in_kernel(length, *operands).view(torch.int32).equal(expected)
         }
     return max(lengths, default=None)
 
@@ -122,8 +115,7 @@ def multiply_row_blocks(bias: Tensor | None, left: Tensor, right: Tensor, size: 
     """Return the bits of PyTorch's products of each `size` rows, in one pass if that is known."""
     layout = get_layout(bias, left[:size], right) if len(left) % size == 0 else None
     if layout and is_kernel_faster() and (chain_length := find_chain_length(layout)):
-        layout = layout._replace(shape=(len(left), *layout.shape[1:]))
-        return multiply_in_kernel(layout, chain_length, bias, left, right)
+        return multiply_in_kernel(chain_length, bias, left, right)
     blocks = left.split(size)
     return torch.cat([b.mm(right) if bias is None else bias.addmm(b, right) for b in blocks])
 
@@ -132,7 +124,7 @@ class FastProducts:
     """Replaces the CPU kernels of `mm` and `addmm` in this process while it is referenced."""
 
     def __init__(self) -> None:
-        load_kernel(multiply_matrices, (0,) * 5, (0,) * 3, (0,) * 4, 0)
+        load_kernel(multiply_float32, 0, 0, 0, 0, 0, 0)
         chain_lengths = self.chain_lengths = dict[ProductLayout, int | None]()
         use_counts = collections.Counter[ProductLayout]()
 
@@ -146,7 +138,7 @@ class FastProducts:
             if layout and layout not in chain_lengths and is_comparison_due(layout):
                 chain_lengths[layout] = find_chain_length(layout)
             if layout and (chain_length := chain_lengths.get(layout)):
-                return multiply_in_kernel(layout, chain_length, bias, left, right)
+                return multiply_in_kernel(chain_length, bias, left, right)
             return multiply_in_pytorch(bias, left, right, **scales)
 
         self._library = torch.library.Library("aten", "IMPL")

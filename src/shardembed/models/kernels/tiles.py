@@ -4,11 +4,12 @@ Each output is one chain of fused multiply-adds in ascending depth order. The ti
 affects only speed, and the bits are the same on every CPU and at every address.
 """
 
+import os
 from typing import Any
 
-import llvmlite.binding
 from llvmlite import ir
 from numba.core import cgutils, types
+from numba.core.codegen import get_host_cpu_features
 
 from shardembed.jit.simd import (
     INT32,
@@ -28,10 +29,11 @@ TILE_WIDTH = TILE_VECTOR_COUNT * LANE_COUNT
 TILE_ROW_BYTES = 4 * TILE_WIDTH
 VECTOR_BYTES = 4 * LANE_COUNT
 
+CPU_FEATURES = os.environ.get("NUMBA_CPU_FEATURES", get_host_cpu_features()).split(",")
 # Without the 32 registers of AVX-512, the accumulators of a tile or a row take several passes.
-HAS_AVX512 = bool(llvmlite.binding.get_host_cpu_features().get("avx512f"))
+HAS_AVX512, HAS_BFLOAT16 = (f"+{name}" in CPU_FEATURES for name in ("avx512f", "avx512bf16"))
 PASS_VECTOR_COUNT = 4 if HAS_AVX512 else 1
-get_tile_lanes, get_half_tile_lanes = define_lanes(TILE_WIDTH), define_lanes(TILE_WIDTH // 2)
+get_tile_lanes = define_lanes(TILE_WIDTH)
 get_accumulator_lanes = define_lanes(128 if HAS_AVX512 else 64)
 
 FLOAT_VECTOR = ir.VectorType(ir.FloatType(), LANE_COUNT)
@@ -121,6 +123,23 @@ def add_tile_product(
     return types.int64(lanes, *[types.int64] * 9), generate
 
 
+def emit_transposition(builder: Any, rows: list[Any]) -> list[Any]:
+    half = LANE_COUNT // 2
+    interleavings = [
+        ir.VectorType(INT32, LANE_COUNT)(
+            [start + lane // 2 + lane % 2 * LANE_COUNT for lane in range(LANE_COUNT)]
+        )
+        for start in (0, half)
+    ]
+    for _ in range(4):  # Each round rotates the 8 bits of (row, lane) by one.
+        rows = [
+            builder.shuffle_vector(rows[row], rows[row + half], indices)
+            for row in range(half)
+            for indices in interleavings
+        ]
+    return rows
+
+
 @intrinsic
 def transpose_block(
     typing_context: Any, source: Any, source_stride: Any, last_row: Any, panel: Any
@@ -132,24 +151,12 @@ def transpose_block(
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
         source, source_stride, last_row, panel = arguments
-        half, rows = LANE_COUNT // 2, []
+        rows = []
         for row in range(LANE_COUNT):
             clamped = emit_call(builder, "llvm.smin.i64", INT64, INT64(row), last_row)
             pointer = emit_pointer(builder, source, builder.mul(source_stride, clamped))
             rows.append(builder.load(pointer, align=1))
-        interleavings = [
-            ir.VectorType(INT32, LANE_COUNT)(
-                [start + lane // 2 + lane % 2 * LANE_COUNT for lane in range(LANE_COUNT)]
-            )
-            for start in (0, half)
-        ]
-        for _ in range(4):  # Each round rotates the 8 bits of (row, lane) by one.
-            rows = [
-                builder.shuffle_vector(rows[row], rows[row + half], indices)
-                for row in range(half)
-                for indices in interleavings
-            ]
-        for row, vector in enumerate(rows):
+        for row, vector in enumerate(emit_transposition(builder, rows)):
             builder.store(vector, emit_pointer(builder, panel, row * TILE_ROW_BYTES), align=1)
 
     return types.void(*[types.int64] * 4), generate

@@ -1,0 +1,203 @@
+"""Cuts a product into blocks that fit in the L2 cache. See journal/pytorch-products.md.
+
+The depth is cut into chains of multiply-adds, which are added to the bias in ascending order.
+Nothing else affects a result, so its bits are equal for all strides, row counts and CPUs.
+"""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from shardembed.jit.compilation import inline_kernel, kernel
+from shardembed.jit.records import Record, define_record, view_record
+from shardembed.jit.simd import CACHE_LINE_BYTES, LANE_COUNT
+from shardembed.models.kernels.tiles import HAS_AVX512, TILE_ROW_BYTES, TILE_WIDTH
+from shardembed.models.products.packing import (
+    Block,
+    count_word_values,
+    count_words,
+    list_lines,
+    pack_panels,
+    pack_rows,
+)
+from shardembed.models.products.tiles import GROUP_ROW_COUNT, PanelProduct, multiply_tiles
+
+CHAIN_WORD_COUNT = 256
+BLOCK_ROW_COUNT = 6 * GROUP_ROW_COUNT
+GROUP_ROW_BYTES = 4 * GROUP_ROW_COUNT
+PASS_WIDTH = TILE_WIDTH if HAS_AVX512 else LANE_COUNT
+# With a longer stride, the rows of a block compete for few sets of the caches.
+MAX_UNPACKED_STRIDE, MAX_UNPACKED_BYTES = 1024, 2**16
+# A smaller right operand stays in the L2 cache from one block of rows to the next.
+MAX_CACHED_BYTES = 2**18
+
+# Scratch memory has a packed block of the left operand, a panel of the right one, zeros, and the
+# addresses of the next ones' cache lines.
+PANEL_OFFSET = BLOCK_ROW_COUNT * (4 * CHAIN_WORD_COUNT + CACHE_LINE_BYTES)
+ZEROS_OFFSET = PANEL_OFFSET + CHAIN_WORD_COUNT * TILE_ROW_BYTES
+LINES_OFFSET = ZEROS_OFFSET + TILE_ROW_BYTES
+SCRATCH_BYTES = LINES_OFFSET + 2**18
+
+# Strides are in bytes. Each operand has a stride of 4 in one of its last two dimensions.
+PRODUCT = define_record(
+    *("outer_count", "inner_count", "row_count", "depth", "column_count", "chain_word_count"),
+    *("left_outer", "left_inner", "left_row", "left_depth"),
+    *("right_outer", "right_inner", "right_depth", "right_column"),
+    *("output_outer", "output_inner", "output_row"),
+)
+
+
+class Position(NamedTuple):
+    """The indices of a block's first element."""
+
+    outer: int
+    inner: int
+    row: int
+    depth: int
+
+
+@kernel
+def multiply_panel(word: Any, product: PanelProduct) -> None:
+    multiply_tiles(word, product)
+
+
+@inline_kernel
+def multiply_passes(
+    word: Any, left: Any, right: Any, initial: Any, output: Any, shape: Any, lines: Any
+) -> None:
+    """The arguments are the fields of a `PanelProduct`, and the start and end of its lines."""
+    pass_count = (shape[2] + PASS_WIDTH - 1) // PASS_WIDTH if PASS_WIDTH < TILE_WIDTH else 1
+    line_count = (lines[1] - lines[0]) // 8 // pass_count
+    for index in range(pass_count):
+        offset = 4 * PASS_WIDTH * index
+        product = PanelProduct(  # type: ignore[call-arg]
+            *left,
+            *(right[0] + offset, right[1], initial[0] + offset, initial[1]),
+            *(output[0] + offset, output[1], shape[0], shape[1]),
+            min(shape[2] - PASS_WIDTH * index, PASS_WIDTH),
+            *(lines[0] + 8 * line_count * index, line_count),
+        )
+        multiply_panel(word, product)
+
+
+@inline_kernel
+def advance_position(product: Record, position: Position, chain_length: int) -> Position:
+    outer, inner, row, depth = position
+    if depth + chain_length < product.depth:
+        return Position(outer, inner, row, depth + chain_length)
+    if row + BLOCK_ROW_COUNT < product.row_count:
+        return Position(outer, inner, row + BLOCK_ROW_COUNT, 0)
+    is_last = inner + 1 == product.inner_count
+    return Position(outer + is_last, 0 if is_last else inner + 1, 0, 0)
+
+
+@inline_kernel
+def get_left_block(product: Record, left: int, position: Position, chain_length: int) -> Block:
+    left += position.outer * product.left_outer + position.inner * product.left_inner
+    left += position.row * product.left_row + position.depth * product.left_depth
+    count = min(product.row_count - position.row, BLOCK_ROW_COUNT)
+    depth = min(product.depth - position.depth, chain_length)
+    return Block(left, product.left_row, product.left_depth, count, depth)
+
+
+@inline_kernel
+def get_right_block(
+    product: Record, right: int, position: Position, column: int, chain_length: int
+) -> Block:
+    right += position.outer * product.right_outer + position.inner * product.right_inner
+    right += column * product.right_column + position.depth * product.right_depth
+    count = min(product.column_count - column, TILE_WIDTH)
+    depth = min(product.depth - position.depth, chain_length)
+    return Block(right, product.right_column, product.right_depth, count, depth)
+
+
+@inline_kernel
+def prepare_left_block(
+    word: Any, block: Block, is_reused: bool, target: int
+) -> tuple[int, int, int, int]:
+    """Return the first four fields of a `PanelProduct`."""
+    is_sparse = max(block.stride, block.depth_stride) > MAX_UNPACKED_STRIDE
+    if count_word_values(word) == 1 and not (is_sparse and is_reused):
+        return block.address, block.stride, block.depth_stride, GROUP_ROW_COUNT * block.stride
+    word_count = count_words(word, block.depth) + LANE_COUNT - 1 & -LANE_COUNT
+    if block.depth_stride == 4:
+        row_bytes = 4 * word_count | CACHE_LINE_BYTES
+        pack_rows(word, block, target, row_bytes)
+        return target, row_bytes, 4, GROUP_ROW_COUNT * row_bytes
+    group_bytes = word_count * GROUP_ROW_BYTES
+    width = int(np.int64(GROUP_ROW_COUNT))  # A literal would compile another kernel.
+    pack_panels(word, block, target, width, 4 * width, group_bytes)
+    return target, 4, GROUP_ROW_BYTES, group_bytes
+
+
+@inline_kernel
+def prepare_right_block(word: Any, block: Block, target: int) -> tuple[int, int]:
+    row_bytes = 4 * (block.size + LANE_COUNT - 1 & -LANE_COUNT)
+    is_aligned = (block.address | block.depth_stride | 4 * block.size) % CACHE_LINE_BYTES == 0
+    is_compact = block.stride == 4 and block.depth_stride * block.depth <= MAX_UNPACKED_BYTES
+    if count_word_values(word) == 1 and is_aligned and is_compact:
+        return block.address, block.depth_stride
+    pack_panels(word, block, target, row_bytes // 4, row_bytes, row_bytes * block.depth)
+    return target, row_bytes
+
+
+@inline_kernel
+def multiply_blocks(
+    word: Any, product: Record, left: int, right: int, bias: int, output: int, scratch: int
+) -> None:
+    chain_length = product.chain_word_count * count_word_values(word)
+    panel_count, lines = -(-product.column_count // TILE_WIDTH), scratch + LINES_OFFSET
+    is_right_small = 4 * product.depth * product.column_count <= MAX_CACHED_BYTES
+    zero = int(np.int64(0))
+    position = Position(zero, zero, zero, zero)
+    while position.outer < product.outer_count:
+        upcoming = advance_position(product, position, chain_length)
+        has_upcoming = upcoming.outer < product.outer_count
+        left_block = get_left_block(product, left, position, chain_length)
+        rows = prepare_left_block(word, left_block, panel_count > 1, scratch)
+        target = (
+            output + position.outer * product.output_outer + position.inner * product.output_inner
+        )
+        target += position.row * product.output_row
+        for panel in range(panel_count):
+            column, end = panel * TILE_WIDTH, lines
+            block = get_right_block(product, right, position, column, chain_length)
+            columns = prepare_right_block(word, block, scratch + PANEL_OFFSET)
+            is_last = panel + 1 == panel_count
+            next_position = upcoming if is_last else position
+            if (has_upcoming or not is_last) and not (is_right_small and next_position.row):
+                next_column = 0 if is_last else column + TILE_WIDTH
+                next_block = get_right_block(
+                    product, right, next_position, next_column, chain_length
+                )
+                end = list_lines(end, next_block, 0, 1)
+            if has_upcoming:
+                next_block = get_left_block(product, left, upcoming, chain_length)
+                end = list_lines(end, next_block, panel, panel_count)
+            initial = outputs = (target + 4 * column, product.output_row)
+            if position.depth == 0:
+                initial = (bias + 4 * column if bias else scratch + ZEROS_OFFSET, zero)
+            shape = (left_block.size, count_words(word, block.depth), block.size)
+            multiply_passes(word, rows, columns, initial, outputs, shape, (lines, end))
+        position = upcoming
+
+
+@kernel
+def multiply_float32(
+    product: int, left: int, right: int, bias: int, output: int, scratch: int
+) -> None:
+    """Write `bias + left @ right`. All arguments are addresses, the first of a PRODUCT.
+
+    No size is 0. `bias` may be 0. `scratch` has SCRATCH_BYTES, which were zero at first.
+    """
+    multiply_blocks(
+        np.float32(0), view_record(product, PRODUCT), left, right, bias, output, scratch
+    )
+
+
+@kernel
+def multiply_bfloat16(
+    product: int, left: int, right: int, bias: int, output: int, scratch: int
+) -> None:
+    """Do as `multiply_float32`, with `left` and `right` rounded to bfloat16."""
+    multiply_blocks(np.uint32(0), view_record(product, PRODUCT), left, right, bias, output, scratch)

@@ -1,0 +1,170 @@
+"""Copies blocks of an operand to the order in which the tiles read their words."""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+from llvmlite import ir
+from numba.core import types
+
+from shardembed.jit import simd
+from shardembed.jit.compilation import inline_kernel, kernel
+from shardembed.jit.simd import CACHE_LINE_BYTES, INT32, LANE_COUNT, Lowering, VectorType, intrinsic
+from shardembed.models.kernels.tiles import FLOAT_VECTOR, INT64, emit_pointer, emit_transposition
+from shardembed.models.products.tiles import BFLOAT_VECTOR
+
+HALF_VECTOR = ir.VectorType(ir.IntType(16), 2 * LANE_COUNT)
+LINE_OFFSETS = CACHE_LINE_BYTES * np.arange(LANE_COUNT)
+
+
+class Block(NamedTuple):
+    """Rows of a left operand or columns of a right one. One stride is 4 bytes."""
+
+    address: int
+    stride: int
+    depth_stride: int
+    size: int
+    depth: int
+
+
+@intrinsic
+def count_word_values(typing_context: Any, word: Any) -> Lowering:
+    return types.int64(word), lambda *_: INT64(1 if word == types.float32 else 2)
+
+
+@inline_kernel
+def count_words(word: Any, depth: int) -> int:
+    return (depth + count_word_values(word) - 1) // count_word_values(word)
+
+
+def emit_masked_load(context: Any, builder: Any, address: Any, offset: Any, count: Any) -> Any:
+    mask = simd.emit_prefix_mask(context, builder, count, LANE_COUNT)
+    operands = (emit_pointer(builder, address, offset), INT32(1), mask, FLOAT_VECTOR(None))
+    return simd.emit_call(builder, "llvm.masked.load.v16f32.p0", FLOAT_VECTOR, *operands)
+
+
+def emit_rounding(builder: Any, low: Any, high: Any) -> Any:
+    """Return both vectors as bfloat16, in one."""
+    name = "llvm.x86.avx512bf16.cvtne2ps2bf16.512"
+    return builder.bitcast(simd.emit_call(builder, name, BFLOAT_VECTOR, high, low), FLOAT_VECTOR)
+
+
+def emit_words(context: Any, builder: Any, word: Any, address: Any, count: Any) -> Any:
+    low = emit_masked_load(context, builder, address, 0, count)
+    if word == types.float32:
+        return low
+    high_count = builder.sub(count, INT64(LANE_COUNT))
+    high = emit_masked_load(context, builder, address, 4 * LANE_COUNT, high_count)
+    return emit_rounding(builder, low, high)
+
+
+@intrinsic
+def load_words(typing_context: Any, word: Any, address: Any, count: Any) -> Lowering:
+    """Return 16 words from at most `count` values that are consecutive in depth, and then zeros."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return emit_words(context, builder, word, *arguments[1:])
+
+    return VectorType(types.float32)(word, types.int64, types.int64), generate
+
+
+@intrinsic
+def combine_depths(typing_context: Any, word: Any, first: Any, second: Any) -> Lowering:
+    """Return the words of 16 values at one depth, and of those at the next if words have two."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        if word == types.float32:
+            return arguments[1]
+        halves = builder.bitcast(emit_rounding(builder, *arguments[1:]), HALF_VECTOR)
+        indices = [lane // 2 + lane % 2 * LANE_COUNT for lane in range(2 * LANE_COUNT)]
+        return builder.bitcast(simd.emit_shuffle(builder, halves, indices), FLOAT_VECTOR)
+
+    return first(word, first, second), generate
+
+
+@intrinsic
+def transpose_words(
+    typing_context: Any,
+    word: Any,
+    source: Any,
+    source_stride: Any,
+    last_row: Any,
+    count: Any,
+    target: Any,
+    target_stride: Any,
+) -> Lowering:
+    """Transpose `load_words` of 16 rows. Row `last_row` is read in place of all later rows."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        _, source, source_stride, last_row, count, target, target_stride = arguments
+        rows = []
+        for row in range(LANE_COUNT):
+            clamped = simd.emit_call(builder, "llvm.smin.i64", INT64, INT64(row), last_row)
+            address = builder.add(source, builder.mul(source_stride, clamped))
+            rows.append(emit_words(context, builder, word, address, count))
+        for row, vector in enumerate(emit_transposition(builder, rows)):
+            offset = builder.mul(target_stride, INT64(row))
+            builder.store(vector, emit_pointer(builder, target, offset), align=1)
+
+    return types.void(word, *[types.int64] * 6), generate
+
+
+@kernel
+def pack_panels(
+    word: Any, block: Block, target: int, width: int, row_bytes: int, panel_bytes: int
+) -> None:
+    """Write each `width` rows or columns as a panel, which has `row_bytes` for each word in depth.
+
+    Panels are padded to whole vectors, and in depth to 16 words.
+    """
+    value_count = count_word_values(word)
+    if block.depth_stride == 4 and block.stride != 4:
+        for start in range(0, block.size, LANE_COUNT):
+            source = block.address + start * block.stride
+            panel = target + start // width * panel_bytes + 4 * (start % width)
+            for index in range(0, count_words(word, block.depth), LANE_COUNT):
+                depth = index * value_count
+                rows = (source + 4 * depth, block.stride, block.size - 1 - start)
+                transpose_words(
+                    word, *rows, block.depth - depth, panel + index * row_bytes, row_bytes
+                )
+        return
+    for index in range(count_words(word, block.depth)):
+        source = block.address + index * value_count * block.depth_stride
+        has_second = value_count == 2 and 2 * index + 1 < block.depth
+        row, offset = target + index * row_bytes, 0
+        for start in range(0, block.size, LANE_COUNT):
+            address, count = source + 4 * start, block.size - start
+            first = load_words(np.float32(0), address, count)
+            second = load_words(np.float32(0), address + block.depth_stride, count * has_second)
+            simd.store(row + offset, combine_depths(word, first, second))
+            offset += 4 * LANE_COUNT
+            if offset == 4 * width:
+                row, offset = row + panel_bytes, 0
+
+
+@inline_kernel
+def pack_rows(word: Any, block: Block, target: int, row_bytes: int) -> None:
+    """Copy the words of a `block` whose `depth_stride` is 4."""
+    for row in range(block.size):
+        for index in range(0, count_words(word, block.depth), LANE_COUNT):
+            depth = index * count_word_values(word)
+            words = load_words(
+                word, block.address + row * block.stride + 4 * depth, block.depth - depth
+            )
+            simd.store(target + row * row_bytes + 4 * index, words)
+
+
+@inline_kernel
+def list_lines(lines: int, block: Block, part: int, part_count: int) -> int:
+    """Write the addresses of a part of the cache lines of `block`. Return the end of `lines`."""
+    stride, run_count, run_bytes = block.stride, block.size, 4 * block.depth
+    if block.stride == 4:
+        stride, run_count, run_bytes = block.depth_stride, block.depth, 4 * block.size
+    offsets = simd.load(simd.get_address(LINE_OFFSETS), np.int64)
+    for run in range(run_count * part // part_count, run_count * (part + 1) // part_count):
+        first, last = block.address + run * stride, block.address + run * stride + run_bytes - 1
+        line_count = (last >> 6) - (first >> 6) + 1
+        for index in range(0, line_count, LANE_COUNT):
+            simd.store(lines + 8 * index, offsets + (first + index * CACHE_LINE_BYTES))
+        lines += 8 * line_count
+    return lines
