@@ -9,6 +9,8 @@ import struct
 import subprocess
 from pathlib import Path
 
+from shardembed.system.durability import fsync_directory
+
 DISK_BYTES = 2**28
 # Only fsync commits the ext4 journal within this time.
 MOUNT_OPTIONS = "loop,commit=600"
@@ -97,6 +99,7 @@ class LoopDisk:
 
     def delete_filler(self):
         (self._mount_path / FILLER_NAME).unlink()
+        fsync_directory(self._mount_path)  # Otherwise a power loss fills the disk again.
 
     def corrupt_files(self, rng, pattern="commits/*"):
         """Flip a bit in, truncate or delete each matching file, with a probability of 3 in 4."""
