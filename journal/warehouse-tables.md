@@ -46,6 +46,11 @@ alone refuse `dt >= X` on a table with a retention. The lineage has both, and th
 the files that match both filters in the recorded partitions. It also refuses rows that arrived after the earlier
 night in its partition and filter, since nothing distinguishes them from compacted ones.
 
+## Rate
+
+The same 8 files of `marketplace`, five alternating runs on a busy machine, in microseconds of CPU per sample: plain 6.5
+(6.2 to 7.6), Delta 6.4 (5.9 to 8.2), Iceberg 6.9 (5.9 to 8.2). The spread exceeds the differences.
+
 ## Wrong guesses
 
 - pyiceberg's `MappedField` has a length, so a mapping without children is false. Every imported column was null.

@@ -1,5 +1,6 @@
 """The settings that determine the trained model. Resuming with other values is refused."""
 
+import functools
 import os
 from collections.abc import Iterator, Mapping
 from typing import Any
@@ -43,12 +44,31 @@ IGNORED_SETTINGS = frozenset(
         "warm_start",
     }
 )
+# Any other setting is described only if it has another value than its default. A new one thus
+# changes no stored run key, and no rollback marker.
+ALWAYS_DESCRIBED_SETTINGS = frozenset(
+    f"{section}{name}"
+    for section, names in {
+        "": "seed tables",
+        "data.": "label sample_weight dense_features dense_transform eval_fraction shuffle "
+        "shuffle_buffer_size format delimiter header quoting backslash_escapes column_names "
+        "list_separator na_is_null",
+        "training.": "batch_size micro_batch_size micro_batch_order warmup_steps lr_schedule "
+        "max_gradient_norm portable_arithmetic exchange_bits",
+        "model.": "name factory kwargs loss group_count hidden_sizes bottom_sizes "
+        "cross_layer_count cross_rank",
+        "optimizer.sparse.": "name lr eps betas weight_decay",
+        "optimizer.dense.": "name lr eps betas weight_decay",
+    }.items()
+    for name in names.split()
+)
 IGNORED_TABLE_SETTINGS = frozenset({"name", "sharding", "scheme", "route", "hot_rows"})
 TABLE_FIELDS = [
     field
     for field in msgspec.structs.fields(TableConfig)
     if field.name not in IGNORED_TABLE_SETTINGS
 ]
+get_fields = functools.cache(msgspec.structs.fields)
 MAX_SHOWN_VALUE_LENGTH = 200
 UNRECORDED_VALUES = {"data.na_is_null": '"unrecorded"', "data.sequence_nulls": "unset"}
 
@@ -58,13 +78,14 @@ def format_value(value: Any) -> str:
 
 
 def iterate_settings(section: msgspec.Struct, prefix: str) -> Iterator[tuple[str, str]]:
-    for name, value in msgspec.structs.asdict(section).items():
-        if prefix + name in IGNORED_SETTINGS:
+    for field in get_fields(type(section)):
+        key, value = prefix + field.name, getattr(section, field.name)
+        if key in IGNORED_SETTINGS:
             continue
         if isinstance(value, msgspec.Struct):
-            yield from iterate_settings(value, f"{prefix}{name}.")
-        else:
-            yield prefix + name, format_value(value)
+            yield from iterate_settings(value, f"{key}.")
+        elif key in ALWAYS_DESCRIBED_SETTINGS or value not in (field.default, {}):
+            yield key, format_value(value)
 
 
 def describe_arithmetic(job: Job) -> dict[str, str]:

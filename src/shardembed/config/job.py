@@ -6,6 +6,7 @@ from typing import Annotated, Any, Literal
 from msgspec import Meta, Struct, field
 
 from shardembed.config.table_source import InputSources
+from shardembed.config.transforms import Transform, resolve_transforms
 
 PositiveInt = Annotated[int, Meta(gt=0)]
 NonNegativeInt = Annotated[int, Meta(ge=0)]
@@ -59,6 +60,7 @@ class DataConfig(Section, frozen=True, kw_only=True):
     eval_negative_sampling_rate: SamplingRate = 1.0
     dense_features: tuple[str, ...] = ()
     dense_transform: Literal["none", "signed_log1p"] = "none"
+    transforms: tuple[Transform, ...] = ()
     # The share of the rows at the end of `train` that is held out for evaluation.
     eval_fraction: Annotated[float, Meta(gt=0, lt=1)] | None = None
     shuffle: bool = False
@@ -413,6 +415,10 @@ class Job(Section, frozen=True, kw_only=True, dict=True):
 
     def get_column_names(self, has_labels: bool = True) -> list[str]:
         """Return the distinct input columns that the job reads."""
+        return resolve_transforms(self.data.transforms, self.get_model_column_names(has_labels))[1]
+
+    def get_model_column_names(self, has_labels: bool = True) -> list[str]:
+        """Return the distinct columns that the model gets, after `data.transforms`."""
         names = [
             *((*self.data.label_names, self.data.sample_weight) if has_labels else ()),
             *self.data.dense_features,

@@ -24,6 +24,7 @@ from shardembed.config.job import (
 from shardembed.config.suggestions import suggest_name
 from shardembed.config.table_source import TableSource, list_sources, validate_table_source
 from shardembed.config.tables import DENSE_TABLE_NAME, KEY_TABLE_NAME
+from shardembed.config.transform_uses import validate_transforms
 from shardembed.errors import InvalidJobError
 
 # SampleBatch.offsets has one int32 entry per feature and sample.
@@ -131,7 +132,7 @@ def validate_job(job: Job) -> None:
         validate_table(table)
     for name in job.export.unchecked_columns:
         require(
-            name in job.get_column_names(),
+            name in job.get_model_column_names(),
             f"export.unchecked_columns has {name!r}, which is no label or feature of the job.",
         )
     require(
@@ -143,6 +144,7 @@ def validate_job(job: Job) -> None:
         'plan.relocation = true cannot be combined with plan.route = "direct".',
     )
     validate_columns(job)
+    validate_transforms(job)
     validate_training(job)
     validate_gate_metrics(job)
     validate_model_sizes(job.model)

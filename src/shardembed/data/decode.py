@@ -35,6 +35,7 @@ from shardembed.data.kernels import arrow_bags
 from shardembed.data.kernels.bags import Bags
 from shardembed.data.kernels.keys import apply_signed_log1p
 from shardembed.data.list_text import split_text
+from shardembed.data.transforms import ColumnTransformer, TransformError
 from shardembed.errors import InvalidInputError
 
 get_capsule_pointer = ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.py_object, ctypes.c_char_p)(
@@ -115,12 +116,32 @@ def append_nested_columns(job: Job, names: Sequence[str], rows: RawRows) -> RawR
     return rows._replace(batch=pa.record_batch(arrays, array_names))
 
 
+def append_transforms(transformer: ColumnTransformer, rows: RawRows) -> RawRows:
+    if not transformer.transforms:
+        return rows
+    check_columns(transformer.source_names, rows.batch.schema.names, rows.source)
+    try:
+        return rows._replace(batch=transformer.transform_batch(rows.batch))
+    except TransformError as error:
+        subject = f"column {error.column_name!r}"
+        if error.index < 0:  # Its type is invalid.
+            raise InvalidInputError(f"{rows.source}: {subject} {error}.") from None
+        raise rows.describe_error(error.index, subject, str(error)) from None
+
+
 def check_schema(job: Job, schema: pa.Schema, source: str, has_labels: bool) -> None:
     """Raise InvalidInputError if a column of `job` is missing or has an unsupported type."""
-    names = job.get_column_names(has_labels)
-    if nested_names := nested.select_nested_names(names):
-        empty_batch = nested.create_empty_record_batch(schema)
-        schema = append_nested_columns(job, nested_names, RawRows(empty_batch, source)).batch.schema
+    nested_names = nested.select_nested_names(job.get_column_names(has_labels))
+    if nested_names or job.data.transforms:
+        rows = RawRows(nested.create_empty_record_batch(schema), source)
+        rows = append_nested_columns(job, nested_names, rows)
+        schema = append_transforms(ColumnTransformer(job, has_labels), rows).batch.schema
+    check_model_schema(job, schema, source, has_labels)
+
+
+def check_model_schema(job: Job, schema: pa.Schema, source: str, has_labels: bool) -> None:
+    """`schema` has the struct fields, the vector elements and the results of transforms."""
+    names = job.get_model_column_names(has_labels)
     check_columns(names, schema.names, source)
     scalar_names = {*job.data.label_names, job.data.sample_weight, *job.data.dense_features}
     weight_names = {feature.weight_column for feature in job.features}
@@ -171,6 +192,7 @@ class SampleDecoder:
         # Leaves the keys of hashed tables in `ids`, for `hash_bags`. Set it before any decoding.
         self.defers_hashing = False
         self.nested_names = nested.select_nested_names(job.get_column_names(has_labels))
+        self.transformer = ColumnTransformer(job, has_labels)
         data = job.data
         weight_names = [data.sample_weight] if data.sample_weight else []
         target_names = [*data.label_names, *weight_names] if has_labels else []
@@ -190,6 +212,9 @@ class SampleDecoder:
         if rows.parse_error:
             raise InvalidInputError(rows.parse_error)
         rows = append_nested_columns(self.job, self.nested_names, rows)
+        return self.decode_model_columns(append_transforms(self.transformer, rows))
+
+    def decode_model_columns(self, rows: RawRows) -> SampleBatch:
         schema, is_text = rows.batch.schema, rows.line_numbers is not None
         plan = self.plan
         if plan is None or plan.is_text != is_text or not plan.schema.equals(schema):
@@ -213,7 +238,7 @@ class SampleDecoder:
         for index in np.flatnonzero(self.descriptors["needs_conversion"]):
             self.converted_names.add(self.job.features[index].name)
         self.plan = None
-        return self.decode(rows)
+        return self.decode_model_columns(rows)
 
     def decode_table(
         self, table: pa.Table | pa.RecordBatch, source: str = "The input", first_row: int = 0
@@ -227,7 +252,7 @@ class SampleDecoder:
         return concatenate_batches(batches)
 
     def plan_schema(self, schema: pa.Schema, is_text: bool, source: str) -> SchemaPlan:
-        check_schema(self.job, schema, source, self.has_labels)
+        check_model_schema(self.job, schema, source, self.has_labels)
         plan = SchemaPlan(schema, is_text, [], [])
         data = self.job.data
         separator = data.list_separator

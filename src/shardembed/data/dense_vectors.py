@@ -62,7 +62,8 @@ def read_vector_widths(location: FileLocation, data: DataConfig, widths: dict[st
         list_names = {
             field.name for field in schema if columns.is_any_list(columns.unwrap_type(field.type))
         }
-        unknown_names = list_names.intersection(data.dense_features).difference(widths)
+        dense_names = set(data.dense_features) - {each.name for each in data.transforms}
+        unknown_names = list_names.intersection(dense_names).difference(widths)
         for name in unknown_names if row_count else ():
             leaves = select_leaves([name], source.layout.column_paths)
             for rows in source.read_rows(leaves, 0, row_count, False):
@@ -75,7 +76,7 @@ def read_vector_widths(location: FileLocation, data: DataConfig, widths: dict[st
         # So can one that was added to a table after this file.
         null_names = {each.name for each in schema if each.type == pa.null()}
         if location.table_file:
-            missing_names = source.select_missing_names(data.dense_features)
+            missing_names = source.select_missing_names(dense_names)
             null_names |= {*missing_names} - location.table_file.constants.keys()
-        unknown_names |= null_names.intersection(data.dense_features)
+        unknown_names |= null_names & dense_names
         return row_count > 0 and unknown_names.issubset(widths)

@@ -3,7 +3,7 @@
 import numpy as np
 
 from shardembed.data.batch import allocate_bags
-from shardembed.data.kernels import arrow_bags, parquet_pages
+from shardembed.data.kernels import arrow_bags, parquet_pages, transforms
 from shardembed.data.kernels.bags import gather_bags, slice_bags
 from shardembed.data.kernels.keys import hash_bags
 from shardembed.data.listing import Listing
@@ -24,6 +24,12 @@ def load_arrow_kernels() -> None:
     bags = allocate_bags(0, 0, False)
     load_kernel(arrow_bags.convert_bags, 0, FEATURES, 0, *bags, *bags[:2])
     load_kernel(arrow_bags.count_elements, 0, FEATURES, 0)
+
+
+def load_transform_kernels() -> None:
+    keys, values = np.empty(0, np.int64), np.empty(0, np.float32)
+    load_kernel(transforms.write_combined_keys, keys, keys, keys)
+    load_kernel(transforms.write_buckets, values, values, keys)
 
 
 def load_page_kernels() -> None:
@@ -66,4 +72,5 @@ def load_input_kernels(*listings: Listing) -> None:
     if any(run[0] >= MIN_ROW_COUNT for file in files for run in file.extent_runs):
         load_page_kernels()
     load_arrow_kernels()
+    load_transform_kernels()
     load_statistics_kernels()

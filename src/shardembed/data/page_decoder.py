@@ -19,7 +19,8 @@ from shardembed.data.batch import (
     trim_masks,
 )
 from shardembed.data.columns import is_list
-from shardembed.data.decode import RawRows, SampleDecoder, append_nested_columns, check_schema
+from shardembed.data.decode import RawRows, SampleDecoder, check_schema
+from shardembed.data.feature_subsets import merge_features, select_features
 from shardembed.data.kernels import parquet_pages
 from shardembed.data.kernels.snappy import SLACK_BYTES
 from shardembed.data.nested import select_leaves
@@ -43,18 +44,19 @@ MAX_REMOTE_READ_COUNT = 4
 class ColumnPlan(NamedTuple):
     """The leaf columns that a job reads from files of one layout."""
 
-    number_leaves: list[int]
+    arrow_leaves: list[int]
     feature_leaves: list[int]
     columns: NDArray  # Of `parquet_pages.COLUMN_DTYPE`.
     features: NDArray  # Of `arrow_bags.FEATURE_DTYPE`.
 
 
-def plan_columns(decoder: SampleDecoder, source: ParquetSource) -> ColumnPlan | None:
-    """Return None unless all features are top-level integers or lists of them, without weights."""
+def plan_columns(
+    decoder: SampleDecoder, source: ParquetSource, arrow_names: list[str]
+) -> ColumnPlan | None:
+    """Return None unless all features are top-level integers or lists of them."""
     job, schema = decoder.job, source.get_schema()
-    check_schema(job, schema, source.url, decoder.has_labels)
     indices = [schema.get_field_index(feature.name) for feature in job.features]
-    if decoder.weighted_features or not decoder.number_names or min(indices) < 0:
+    if not arrow_names or min(indices) < 0:
         return None
     paths = source.layout.column_paths
     leaves = {path[0]: index for index, path in enumerate(paths)}
@@ -73,7 +75,7 @@ def plan_columns(decoder: SampleDecoder, source: ParquetSource) -> ColumnPlan | 
         value_bytes = VALUE_BYTES[column.physical_type]
         columns.append((value_bytes, *levels, levels[0] - has_null_elements, declines_nulls))
     return ColumnPlan(
-        select_leaves(decoder.number_names, paths),
+        select_leaves(arrow_names, paths),
         feature_leaves,
         np.array(columns, parquet_pages.COLUMN_DTYPE),
         decoder.describe_features(schema, indices),
@@ -120,10 +122,17 @@ def read_chunks(file: pa.NativeFile, chunks: NDArray, is_remote: bool) -> NDArra
 
 
 class PageDecoder:
-    """One thread at a time may use it."""
+    """One thread at a time may use it. Arrow reads the numbers and the inputs of transforms."""
 
     def __init__(self, decoder: SampleDecoder) -> None:
-        self._decoder = decoder
+        self._decoder, job = decoder, decoder.job
+        result_names = {each.name for each in job.data.transforms}
+        self._is_stored = [feature.name not in result_names for feature in job.features]
+        self._stored_decoder, self._arrow_decoder = (
+            SampleDecoder(select_features(job, mask), decoder.has_labels, decoder.skips_unseen_ids)
+            for mask in (self._is_stored, [not each for each in self._is_stored])
+        )
+        self._is_usable = any(self._is_stored) and not decoder.weighted_features
         self._layout: ParquetLayout | None = None
         self._plan: ColumnPlan | None = None
         # A declined row group may be read twice, so consecutive failures back off exponentially.
@@ -145,6 +154,8 @@ class PageDecoder:
         row_count = source.group_starts[group + 1] - source.group_starts[group]
         if not MIN_ROW_COUNT <= row_count <= MAX_LEVEL_COUNT // len(self._decoder.job.features):
             return None
+        if not self._is_usable:
+            return None
         if self._skip_count:
             self._skip_count -= 1
             return None
@@ -152,12 +163,20 @@ class PageDecoder:
         with contextlib.suppress(InvalidInputError):
             if self._layout != source.layout:
                 self._layout, self._plan = source.layout, None
-                self._plan = plan_columns(self._decoder, source)
+                self._plan = self._plan_layout(source)
             if self._plan:
                 batch = self._decode_columns(source, self._plan, group, row_count)
         self._skip_count = 0 if batch else 2**self._failure_count - 1
         self._failure_count = 0 if batch else self._failure_count + 1
         return batch
+
+    def _plan_layout(self, source: ParquetSource) -> ColumnPlan | None:
+        decoder = self._decoder
+        check_schema(decoder.job, source.get_schema(), source.url, decoder.has_labels)
+        for subset_decoder in (self._stored_decoder, self._arrow_decoder):
+            subset_decoder.defers_hashing = decoder.defers_hashing
+        arrow_names = self._arrow_decoder.job.get_column_names(decoder.has_labels)
+        return plan_columns(self._stored_decoder, source, arrow_names)
 
     def _decode_columns(
         self, source: ParquetSource, plan: ColumnPlan, group: int, row_count: int
@@ -166,23 +185,23 @@ class PageDecoder:
             source.chunk_tables.append(read_chunk_table(source))
         if (chunk_table := source.chunk_tables[0]) is None:
             return None
-        chunks, decoder = chunk_table[group, plan.feature_leaves], self._decoder
+        chunks, decoder = chunk_table[group, plan.feature_leaves], self._stored_decoder
         if not supports_chunks(chunks, row_count, source.size):
             return None
-        with source.open_chunks(plan.number_leaves, [group]) as file:
+        with source.open_chunks(plan.arrow_leaves, [group]) as file:
             if (
                 content := read_chunks(file, chunks, source.filesystem.type_name != "local")
             ) is None:
                 return None
             reader = source.create_arrow_reader(file)
             try:
-                table = reader.read_row_group(group, plan.number_leaves, use_threads=False)
+                table = reader.read_row_group(group, plan.arrow_leaves, use_threads=False)
             except (OSError, pa.ArrowException) as error:
                 if is_outage(error):
                     raise
                 return None  # `ParquetSource.read_rows` names the column.
         level_counts = chunks["level_count"]
-        offsets, ids, id_weights = allocate_bags(len(chunks) * row_count, level_counts.sum(), False)
+        offsets, ids, _ = allocate_bags(len(chunks) * row_count, level_counts.sum(), False)
         mask_counts = level_counts[decoder.job.masked_feature_indices]
         masks = allocate_bags(len(mask_counts) * row_count, mask_counts.sum(), False)
         page_buffer = allocate_array(np.uint8, chunks["uncompressed_size"].max() + SLACK_BYTES)
@@ -201,9 +220,12 @@ class PageDecoder:
         if unseen_id_count < 0 or table.num_rows != row_count:
             return None
         rows = RawRows(source.rename_columns(table.combine_chunks().to_batches()[0]), source.url)
-        labels, weights, dense, dense_nulls = decoder.decode_numbers(
-            append_nested_columns(decoder.job, decoder.nested_names, rows)
+        self._arrow_decoder.unseen_id_count = 0
+        arrow_batch = self._arrow_decoder.decode(rows)
+        self._decoder.unseen_id_count += unseen_id_count + self._arrow_decoder.unseen_id_count
+        batch = arrow_batch._replace(
+            offsets=offsets, ids=ids[: offsets[-1]], sequence_masks=trim_masks(masks)
         )
-        decoder.unseen_id_count += unseen_id_count
-        bags = offsets, ids[: offsets[-1]], id_weights
-        return SampleBatch(labels, weights, dense, *bags, trim_masks(masks), dense_nulls)
+        if all(self._is_stored):
+            return batch
+        return merge_features(self._decoder.job, (arrow_batch, batch), self._is_stored)

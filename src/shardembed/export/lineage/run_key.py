@@ -10,29 +10,10 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from shardembed.config.identity import describe_arithmetic
-from shardembed.config.job import DataConfig, Job
+from shardembed.config.job import Job
 from shardembed.data.listing import Listing, get_content_key
 from shardembed.export.provenance import Provenance, hash_document
 from shardembed.models.layout import DenseLayout
-
-# Any other setting counts only if it differs from its default, so a new one changes no stored key.
-ALWAYS_HASHED_SETTINGS = frozenset(
-    f"{section}{name}"
-    for section, names in {
-        "": "seed tables",
-        "data.": "label sample_weight dense_features dense_transform eval_fraction shuffle "
-        "shuffle_buffer_size format delimiter header quoting backslash_escapes column_names "
-        "list_separator na_is_null",
-        "training.": "batch_size micro_batch_size micro_batch_order warmup_steps lr_schedule "
-        "max_gradient_norm exchange_bits",
-        "model.": "name factory kwargs loss group_count hidden_sizes bottom_sizes "
-        "cross_layer_count cross_rank",
-        "optimizer.sparse.": "name lr eps betas weight_decay",
-        "optimizer.dense.": "name lr eps betas weight_decay",
-    }.items()
-    for name in names.split()
-)
 
 
 class RunInputs(NamedTuple):
@@ -53,13 +34,8 @@ def hash_samples(listing: Listing) -> str:
 
 
 def select_hashed_settings(arithmetic: dict[str, str]) -> dict[str, str]:
-    defaults = describe_arithmetic(Job(data=DataConfig(train=()), tables=()))
-    return {
-        key: value
-        for key, value in arithmetic.items()
-        if key in ALWAYS_HASHED_SETTINGS or value != defaults.get(key)
-        if key != "training.portable_arithmetic"  # A retry on other CPU types enables it.
-    }
+    """A retry on other CPU types enables `training.portable_arithmetic`."""
+    return {key: text for key, text in arithmetic.items() if key != "training.portable_arithmetic"}
 
 
 def hash_initial_values(inputs: RunInputs, initial_values: NDArray[np.float32]) -> str | None:
