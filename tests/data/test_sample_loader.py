@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from shardembed.config.loader import load_job
-from shardembed.data import parquet
+from shardembed.data import columnar, parquet
 from shardembed.data import sample_loader as loader_module
 from shardembed.data.batch import concatenate_batches, permute_batch
 from shardembed.data.decode import decode_table
@@ -27,7 +27,7 @@ from tests.support.samples import convert_to_lists, list_bags, read_split
 
 @pytest.fixture(autouse=True)
 def use_small_extents(monkeypatch):
-    monkeypatch.setattr(parquet, "MIN_EXTENT_ROW_COUNT", 10)
+    monkeypatch.setattr(columnar, "MIN_EXTENT_ROW_COUNT", 10)
 
 
 @pytest.fixture

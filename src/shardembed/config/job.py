@@ -65,7 +65,7 @@ class DataConfig(Section, frozen=True, kw_only=True):
     eval_fraction: Annotated[float, Meta(gt=0, lt=1)] | None = None
     shuffle: bool = False
     shuffle_buffer_size: PositiveInt = 32768
-    format: Literal["auto", "parquet", "csv", "tsv"] = "auto"
+    format: Literal["auto", "parquet", "orc", "csv", "tsv"] = "auto"
     # "auto" refuses directories that are named like those of a transactional Hive table.
     directory_format: Literal["auto", "plain"] = "auto"
     delimiter: str | None = None

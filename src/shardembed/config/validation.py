@@ -179,8 +179,8 @@ def validate_data(data: DataConfig) -> None:
             'break. Write a tab as "\\t", in double quotes.',
         )
     require(
-        data.format != "parquet" or not (data.delimiter or data.column_names),
-        'data.delimiter and data.column_names do not apply to data.format = "parquet".',
+        data.format not in ("parquet", "orc") or not (data.delimiter or data.column_names),
+        f'data.delimiter and data.column_names do not apply to data.format = "{data.format}".',
     )
 
 

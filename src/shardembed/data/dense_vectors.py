@@ -47,16 +47,16 @@ def find_vector_widths(job: Job, on_progress: Callable[[], None]) -> dict[str, i
         for file in find_source_files(job, source, on_progress):
             location = locate_file(job, source, file.name)
             if file.size and (
-                not location.is_parquet(job.data) or read_vector_widths(location, job.data, widths)
+                not location.is_columnar or read_vector_widths(location, job.data, widths)
             ):
                 return widths
     return widths
 
 
 def read_vector_widths(location: FileLocation, data: DataConfig, widths: dict[str, int]) -> bool:
-    """Add the widths that a Parquet file determines to `widths`. Return whether all are known."""
+    """Add the widths that a columnar file determines to `widths`. Return whether all are known."""
     with translate_read_errors(location.url):
-        source = location.open_parquet(create_handle(location.url))
+        source = location.open_columnar(create_handle(location.url))
         schema = append_struct_fields(create_empty_record_batch(source.get_schema())).schema
         row_count = sum(source.get_extent_row_counts())
         list_names = {
@@ -65,7 +65,7 @@ def read_vector_widths(location: FileLocation, data: DataConfig, widths: dict[st
         dense_names = set(data.dense_features) - {each.name for each in data.transforms}
         unknown_names = list_names.intersection(dense_names).difference(widths)
         for name in unknown_names if row_count else ():
-            leaves = select_leaves([name], source.layout.column_paths)
+            leaves = select_leaves([name], source.get_column_paths())
             for rows in source.read_rows(leaves, 0, row_count, False):
                 lists = columns.unwrap_values(append_struct_fields(rows.batch)[name])
                 lengths = pc.list_value_length(lists)

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from shardembed.config.job import Job
 from shardembed.config.table_source import InputSource, TableSource
+from shardembed.data.columnar import ColumnarSource, LeafSelector
 from shardembed.data.decode import check_schema
 from shardembed.data.files import (
     SIGNATURE_BYTES,
@@ -21,7 +22,6 @@ from shardembed.data.files import (
 )
 from shardembed.data.handles import InputHandle
 from shardembed.data.input_storage import create_handle
-from shardembed.data.parquet import LeafSelector, ParquetSource
 from shardembed.data.partitions import format_constants, parse_hive_partitions
 from shardembed.data.sources import locate_file
 from shardembed.data.text import TextSource
@@ -103,17 +103,17 @@ class FileDescriber:
         location = locate_file(self._job, entry.source, entry.name)
         with translate_read_errors(location.url):
             handle = create_handle(location.url, self._on_progress)
-            if not location.is_parquet(self._job.data):
+            if not location.is_columnar:
                 self._check_signature(handle)
                 return self._describe_text_file(file, handle)
             try:
-                return self._describe_parquet_file(file, location.open_parquet(handle))
+                return self._describe_columnar_file(file, location.open_columnar(handle))
             except InvalidInputError:
                 self._check_signature(handle)
                 raise
 
     def _find_constants(
-        self, source: ParquetSource | TextSource
+        self, source: ColumnarSource | TextSource
     ) -> tuple[tuple[str, str | None], ...]:
         defaults = self._job.data.column_defaults
         return format_constants(source.find_constants(self._column_names, defaults))
@@ -122,7 +122,7 @@ class FileDescriber:
         with handle.open_file() as file:
             check_signature(handle.url, self._job.data, file.read(SIGNATURE_BYTES))
 
-    def _describe_parquet_file(self, file: InputFile, source: ParquetSource) -> InputFile:
+    def _describe_columnar_file(self, file: InputFile, source: ColumnarSource) -> InputFile:
         if not (row_counts := source.get_extent_row_counts()):
             return file
         schema = source.get_schema()

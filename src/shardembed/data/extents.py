@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from shardembed.config.job import Job
 from shardembed.config.table_source import InputSource
 from shardembed.data.batch import SampleBatch
+from shardembed.data.columnar import ColumnarSource, FooterCache
 from shardembed.data.decode import RawRows, SampleDecoder
 from shardembed.data.files import InputFile, translate_read_errors
 from shardembed.data.group_decoder import GroupDecoder
@@ -17,7 +18,7 @@ from shardembed.data.handles import InputHandle
 from shardembed.data.input_storage import create_handle
 from shardembed.data.listing import Listing, get_patterns
 from shardembed.data.page_decoder import PageDecoder
-from shardembed.data.parquet import ParquetFileCache, ParquetSource
+from shardembed.data.parquet import ParquetSource
 from shardembed.data.partitions import append_constant_columns, format_constants
 from shardembed.data.read_errors import FileKey, attach_file_key
 from shardembed.data.sources import FileLocation, locate_file
@@ -64,7 +65,7 @@ class InputReader:
         self.extra_columns = extra_columns
         self.decoder = SampleDecoder(job, has_labels, skips_unseen_ids)
         self.column_names = list(dict.fromkeys([*job.get_column_names(has_labels), *extra_columns]))
-        self.parquet_files = ParquetFileCache(self.column_names)
+        self.footers = FooterCache(self.column_names)
         self.page_decoder = PageDecoder(self.decoder)
         # With it, a row whose value of `evaluation.group_column` is invalid is an invalid row.
         self.group_decoder: GroupDecoder | None = None
@@ -109,8 +110,8 @@ class InputReader:
             # The unseen IDs of a batch that is read again must count once.
             self.decoder.unseen_id_count -= unconfirmed_id_count
             unconfirmed_id_count = 0
-            source = self.parquet_files.open_file(handle, file, location.open_parquet)[0]
-            if source.selected_rows is not None:
+            source = self.footers.open_file(handle, file, location.open_columnar)[0]
+            if not isinstance(source, ParquetSource) or source.selected_rows is not None:
                 return
             while start < stop and not self.may_have_invalid_groups(source):
                 end = min(stop, source.group_starts[source.find_groups(start, stop).start + 1])
@@ -125,7 +126,7 @@ class InputReader:
                 start, unconfirmed_id_count = end, 0
 
         location = locate_file(self.job, self.patterns[file.pattern_index], file.name)
-        if location.is_parquet(self.job.data):
+        if location.format == "parquet":
             yield from self.read_listed_file(location, file, decode_pages, (start, stop))
         if start < stop:
             yield from map(decode or self.decode_rows, self.read_raw_rows(file, start, stop))
@@ -157,7 +158,7 @@ class InputReader:
         return index < 0 or not pa.types.is_integer(schema.field(index).type)
 
     def get_partition_values(
-        self, file: InputFile, source: ParquetSource | TextSource
+        self, file: InputFile, source: ColumnarSource | TextSource
     ) -> dict[str, str | None]:
         """The listing has only the columns of the job that made it, which may be another one."""
         values = dict(file.partition_values)
@@ -171,8 +172,8 @@ class InputReader:
 
         def read_rows(handle: InputHandle) -> Iterator[RawRows]:
             nonlocal start
-            if location.is_parquet(self.job.data):
-                source, leaves = self.parquet_files.open_file(handle, file, location.open_parquet)
+            if location.is_columnar:
+                source, leaves = self.footers.open_file(handle, file, location.open_columnar)
                 partition_values = self.get_partition_values(file, source)
                 rows = source.read_rows(leaves, start, stop, self.uses_threads)
             else:

@@ -15,10 +15,17 @@ from shardembed.config.job import DataConfig
 from shardembed.errors import InvalidInputError, RecoverableError
 from shardembed.outages import is_outage
 
-FileFormat = Literal["parquet", "csv", "tsv"]
+FileFormat = Literal["parquet", "orc", "csv", "tsv"]
 
 COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
-TEXT_FORMATS: dict[str, FileFormat] = {".csv": "csv", ".tsv": "tsv", ".tab": "tsv"}
+COLUMNAR_FORMATS = ("parquet", "orc")
+FORMATS_BY_EXTENSION: dict[str, FileFormat] = {
+    ".parquet": "parquet",
+    ".orc": "orc",
+    ".csv": "csv",
+    ".tsv": "tsv",
+    ".tab": "tsv",
+}
 UNSUPPORTED_COMPRESSIONS = {
     ".7z": "7-Zip",
     ".br": "Brotli",
@@ -43,7 +50,8 @@ COMPRESSION_SIGNATURES = {
 UNSUPPORTED_FORMAT_SIGNATURES = {
     rb"\xfd7zXZ": "is compressed with XZ, which is not supported. Decompress it",
     rb"PK\x03\x04": "is a compressed ZIP or Excel file. Extract it, or save it as CSV",
-    rb"Obj\x01|ARROW1\x00|ORC[^ -~]": "is an Avro, Arrow IPC or ORC file. Convert it to Parquet",
+    rb"Obj\x01|ARROW1\x00": "is an Avro or Arrow IPC file. Convert it to Parquet",
+    rb"ORC[^ -~]": 'is an ORC file. Name it *.orc, or set data.format = "orc"',
 }
 SIGNATURE_BYTES = 16
 
@@ -117,8 +125,8 @@ def get_file_format(data: DataConfig, url: str) -> FileFormat:
         return data.format
     stem = posixpath.splitext(url)[0] if get_compression(url) else url
     extension = posixpath.splitext(stem)[1].lower()
-    is_text = (data.delimiter or data.column_names) and extension != ".parquet"
-    return TEXT_FORMATS.get(extension, "csv" if is_text else "parquet")
+    is_text = data.delimiter or data.column_names
+    return FORMATS_BY_EXTENSION.get(extension, "csv" if is_text else "parquet")
 
 
 def get_change_time(filesystem: fs.FileSystem, info: fs.FileInfo) -> int:
@@ -143,11 +151,13 @@ def check_signature(url: str, data: DataConfig, head: bytes) -> None:
     """Raise InvalidInputError if `head`, the first bytes of a file, show why it cannot be read."""
     if head.startswith(b"PAR1"):  # It may be named after its codec, as in a.parquet.snappy.
         return
+    if head.startswith(b"ORC") and get_file_format(data, url) == "orc":
+        return
     check_compression(url)
     for signature, problem in UNSUPPORTED_FORMAT_SIGNATURES.items():
         if re.match(signature, head):
             raise InvalidInputError(f"{url} {problem}.")
-    is_text = get_file_format(data, url) != "parquet"
+    is_text = get_file_format(data, url) not in COLUMNAR_FORMATS
     for signature, extension in COMPRESSION_SIGNATURES.items():
         if re.match(signature, head) and not (is_text and url.lower().endswith(extension)):
             raise InvalidInputError(

@@ -1,43 +1,31 @@
 """Listing and reading Parquet files."""
 
-import bisect
 import collections
-import copy
-import functools
 import itertools
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
-from typing import Any, NamedTuple
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
 
-import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import xxhash
 from numpy.typing import NDArray
 
-from shardembed.data import nested
+from shardembed.data.columnar import MAX_BATCH_ROW_COUNT, ColumnarSource
 from shardembed.data.decode import RawRows
-from shardembed.data.files import InputFile, create_changed_file_error
 from shardembed.data.handles import ByteRange, InputHandle
 from shardembed.data.input_storage import create_handle
 from shardembed.data.parquet_schema import find_unsupported_column
-from shardembed.data.partitions import select_path_constants
 from shardembed.errors import InvalidInputError
 from shardembed.outages import is_outage
 
 MAGIC = b"PAR1"
 TRAILER_BYTES = 8
-# Smaller row groups are merged into one extent, because each extent has a fixed cost per column.
-MIN_EXTENT_ROW_COUNT = 4096
-MAX_BATCH_ROW_COUNT = 8192
 MAX_BATCH_BYTES = 64 << 20
 # Larger reads are streamed through one buffer per column, so that memory does not grow with them.
 MAX_PREBUFFERED_BYTES = 128 << 20
 MIN_STREAM_BUFFER_BYTES = 64 << 10
 # A loader cannot buffer several such extents, so Arrow decodes their columns in parallel instead.
 MIN_THREADED_ROW_COUNT = 65536
-# The extents of a shuffle window may be in different files.
-CACHED_FOOTER_COUNT = 8
-HASH_READ_BYTES = 8 << 20
 # Reading a shorter gap between two column chunks is cheaper than another request. Gaps that are
 # read are hashed too, so this value is part of the content checksums in commits.
 MAX_HASHED_GAP_BYTES = 256 << 10
@@ -52,13 +40,11 @@ class ParquetLayout(NamedTuple):
     arrow_schema: pa.Schema
 
 
-class ParquetSource:
+class ParquetSource(ColumnarSource):
     """The footer of a Parquet file. The file is open only during a read."""
 
     def __init__(self, url: str, handle: InputHandle | None = None) -> None:
-        self.url = url
-        self.handle = handle or create_handle(url)
-        self.filesystem, self.path = self.handle.filesystem, self.handle.path
+        super().__init__(handle or create_handle(url))
         with self.handle.open_file() as file:
             self.size = file.size()
             self.footer = footer = self.read_footer(file)
@@ -79,8 +65,6 @@ class ParquetSource:
         self.group_byte_counts = [group.total_byte_size for group in groups]
         # Filled by `data.page_decoder`, and shared by the copies of this object.
         self.chunk_tables: list[NDArray | None] = []
-        # Set if the file's table deletes rows or its filter excludes some.
-        self.selected_rows: NDArray[np.bool_] | None = None
 
     def read_footer(self, file: pa.NativeFile) -> bytes:
         trailer = file.read_at(TRAILER_BYTES, max(0, self.size - TRAILER_BYTES))
@@ -93,27 +77,11 @@ class ParquetSource:
             )
         return file.read_at(length, self.size - length)
 
+    def get_column_paths(self) -> list[list[str]]:
+        return self.layout.column_paths
+
     def get_schema(self) -> pa.Schema:
         return self.layout.arrow_schema
-
-    def get_extent_row_counts(self) -> list[int]:
-        row_counts = []
-        start = 0
-        for stop in self.group_starts:
-            if stop - start >= MIN_EXTENT_ROW_COUNT or start < stop == self.group_starts[-1]:
-                row_counts.append(stop - start)
-                start = stop
-        return row_counts
-
-    def hash_content(self, selector: "LeafSelector") -> int:
-        """Return a checksum of the selected columns' bytes. The footer does not determine them."""
-        checksum = xxhash.xxh3_64()
-        with self.handle.open_file() as file:
-            for start, stop in self.find_byte_ranges(selector.select_leaves(self)):
-                for offset in range(start, stop, HASH_READ_BYTES):
-                    checksum.update(file.read_at(min(HASH_READ_BYTES, stop - offset), offset))
-                    self.handle.on_progress()
-        return checksum.intdigest()
 
     def find_byte_ranges(self, leaves: list[int]) -> list[ByteRange]:
         """Return ranges of the file that include all column chunks of `leaves`."""
@@ -133,22 +101,6 @@ class ParquetSource:
     def open_chunks(self, leaves: list[int], groups: Iterable[int]) -> pa.NativeFile:
         """Open the file to read these column chunks completely."""
         return self.handle.open_file(lambda: merge_ranges(self.iterate_chunks(leaves, groups)))
-
-    def select_missing_names(self, names: Collection[str]) -> list[str]:
-        if not (names := [name for name in names if name not in self._stored_names]):
-            return []
-        return [name for name in names if nested.get_vector_name(name) not in self._stored_names]
-
-    @functools.cached_property
-    def _stored_names(self) -> set[str]:
-        return set(
-            itertools.chain.from_iterable(map(nested.list_prefixes, self.layout.column_paths))
-        )
-
-    def find_constants(self, names: Collection[str], defaults: Mapping[str, Any]) -> dict[str, Any]:
-        """Return the value of each of `names` that the file lacks, if it has a known one."""
-        values = select_path_constants(self.path, names, defaults)
-        return {name: values[name] for name in self.select_missing_names(values)}
 
     def rename_columns(self, batch: pa.RecordBatch) -> pa.RecordBatch:
         """Give a batch that Arrow has read the names of `layout`."""
@@ -204,10 +156,6 @@ class ParquetSource:
                     return
         raise pa.ArrowInvalid(f"the data ends at row {row}, before the end in the footer.")
 
-    def find_groups(self, start: int, stop: int) -> range:
-        first = bisect.bisect_right(self.group_starts, start) - 1
-        return range(first, bisect.bisect_left(self.group_starts, stop))
-
     def create_arrow_reader(self, file: pa.NativeFile, buffer_bytes: int = 0) -> pq.ParquetReader:
         reader = pq.ParquetReader()
         reader.open(
@@ -241,47 +189,3 @@ def parse_footer(url: str, footer: bytes) -> pq.FileMetaData:
             "of every column, even of an unused one. Write the file without that column, or with "
             "another library."
         ) from None
-
-
-class LeafSelector:
-    """Finds the leaf indices of columns, once for consecutive files of the same paths."""
-
-    def __init__(self, column_names: list[str]) -> None:
-        self.column_names = set(column_names)
-        self.cached: tuple[list[list[str]], list[int]] | None = None
-
-    def select_leaves(self, source: ParquetSource) -> list[int]:
-        cached = self.cached  # Other threads may replace it.
-        paths = source.layout.column_paths
-        if cached is None or cached[0] != paths:
-            self.cached = cached = (paths, nested.select_leaves(self.column_names, paths))
-        return cached[1]
-
-
-class ParquetFileCache:
-    """The footers of recently read files, with the leaf indices of the job's columns."""
-
-    def __init__(self, column_names: list[str]) -> None:
-        self.leaf_selector = LeafSelector(column_names)
-        self.footers: dict[tuple[str, int, int], tuple[ParquetSource, list[int]]] = {}
-
-    def open_file(
-        self,
-        handle: InputHandle,
-        file: InputFile,
-        open_source: Callable[[InputHandle, int], ParquetSource],
-    ) -> tuple[ParquetSource, list[int]]:
-        """Raise InvalidInputError if the footer of `handle` is not that of the listed `file`."""
-        key = (handle.url, handle.change_time, file.pattern_index)
-        if (cached := self.footers.pop(key, None)) is None:
-            source = open_source(handle, file.row_count)
-            cached = (source, self.leaf_selector.select_leaves(source))
-        if (cached[0].size, cached[0].checksum) != (file.size, file.checksum):
-            raise create_changed_file_error(handle.url)
-        self.footers[key] = cached
-        if len(self.footers) > CACHED_FOOTER_COUNT:
-            del self.footers[next(iter(self.footers))]
-        # Other extents of this file may be open, each with its own handle.
-        source = copy.copy(cached[0])
-        source.handle = handle
-        return source, cached[1]

@@ -3,10 +3,12 @@
 from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, NamedTuple
 
-from shardembed.config.job import DataConfig, Job
+from shardembed.config.job import Job
 from shardembed.config.table_source import InputSource, TableSource
-from shardembed.data.files import get_file_format
+from shardembed.data.columnar import ColumnarSource
+from shardembed.data.files import COLUMNAR_FORMATS, FileFormat, get_file_format
 from shardembed.data.handles import InputHandle
+from shardembed.data.orc import OrcSource
 from shardembed.data.parquet import ParquetSource
 from shardembed.data.patterns import FoundFile, find_files, join_url, split_pattern
 from shardembed.data.warehouse.tables import find_table_files, get_table_files
@@ -17,13 +19,17 @@ if TYPE_CHECKING:  # It needs one of the extras.
 
 class FileLocation(NamedTuple):
     url: str
+    format: FileFormat
     table_file: "TableFile | None" = None
 
-    def is_parquet(self, data: DataConfig) -> bool:
-        return self.table_file is not None or get_file_format(data, self.url) == "parquet"
+    @property
+    def is_columnar(self) -> bool:
+        return self.format in COLUMNAR_FORMATS
 
-    def open_parquet(self, handle: InputHandle, row_count: int | None = None) -> ParquetSource:
+    def open_columnar(self, handle: InputHandle, row_count: int | None = None) -> ColumnarSource:
         """`row_count` is that of the file in a listing."""
+        if self.format == "orc":
+            return OrcSource(handle)
         if self.table_file is None:
             return ParquetSource(handle.url, handle)
         from shardembed.data.warehouse.table_parquet import TableParquetSource
@@ -42,5 +48,6 @@ def find_source_files(
 def locate_file(job: Job, source: InputSource, name: str) -> FileLocation:
     if isinstance(source, TableSource):
         table_file = get_table_files(source)[name]
-        return FileLocation(table_file.url, table_file)
-    return FileLocation(join_url(split_pattern(source, job.base_directory)[0], name))
+        return FileLocation(table_file.url, "parquet", table_file)
+    url = join_url(split_pattern(source, job.base_directory)[0], name)
+    return FileLocation(url, get_file_format(job.data, url))

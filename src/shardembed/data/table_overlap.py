@@ -76,6 +76,7 @@ def find_common_file(
             for file in list_candidate_files(source, selection):
                 with translate_read_errors(file.url):
                     handle = create_handle(file.url, on_progress)
-                    if FileLocation(file.url, file).open_parquet(handle).get_extent_row_counts():
+                    location = FileLocation(file.url, "parquet", file)
+                    if location.open_columnar(handle).get_extent_row_counts():
                         return file.url
     return None

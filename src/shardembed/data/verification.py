@@ -7,13 +7,13 @@ from typing import TypeVar
 import pyarrow as pa
 
 from shardembed.config.job import Job
+from shardembed.data.columnar import LeafSelector
 from shardembed.data.files import (
     InputFile,
     InputUnavailableError,
     create_changed_file_error,
 )
 from shardembed.data.handles import InputHandle
-from shardembed.data.parquet import LeafSelector
 from shardembed.data.sources import FileLocation
 from shardembed.data.text import TextSource
 from shardembed.errors import ShardembedError
@@ -38,7 +38,7 @@ def check_version(
     if file.text_blocks:
         TextSource(handle, job.data).check_blocks(file.text_blocks)
     elif file.content_checksum is not None:
-        source = location.open_parquet(handle, file.row_count)
+        source = location.open_columnar(handle, file.row_count)
         checksum = source.hash_content(LeafSelector(job.get_column_names(has_labels)))
         if (source.checksum, checksum) != (file.checksum, file.content_checksum):
             raise create_changed_file_error(handle.url)

@@ -8,10 +8,10 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shardembed.config.job import Job
+from shardembed.data.columnar import LeafSelector
 from shardembed.data.files import InputFile, translate_read_errors
 from shardembed.data.input_storage import create_handle
 from shardembed.data.listing import Listing, get_content_key, get_patterns, locate_listed_file
-from shardembed.data.parquet import LeafSelector
 from shardembed.data.partitions import format_constants
 from shardembed.data.sources import FileLocation
 from shardembed.data.table_overlap import find_common_file, list_selections
@@ -53,7 +53,7 @@ def hash_columns(
 ) -> bytes:
     """Return the content hash that a run with `column_names` has for this Parquet file."""
     with translate_read_errors(location.url):
-        source = location.open_parquet(create_handle(location.url, on_progress), file.row_count)
+        source = location.open_columnar(create_handle(location.url, on_progress), file.row_count)
         constants = source.find_constants(column_names, job.data.column_defaults)
         file = replace(
             file,
