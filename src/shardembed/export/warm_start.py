@@ -14,6 +14,7 @@ from shardembed.config.identity import format_value
 from shardembed.config.job import Job, TableConfig
 from shardembed.config.redaction import redact_text
 from shardembed.config.tables import TableLayout
+from shardembed.config.transform_uses import find_changed_feature
 from shardembed.errors import InvalidJobError
 from shardembed.export.baseline import has_same_code
 from shardembed.export.directory import ExportDirectory
@@ -72,7 +73,9 @@ def format_entries(title: str, entries: Sequence[WarmStartEntry]) -> list[str]:
     ]
 
 
-def compare_table(table: TableConfig, stored: TableConfig | None) -> WarmStartEntry:
+def compare_table(
+    table: TableConfig, stored: TableConfig | None, changed_feature: str | None
+) -> WarmStartEntry:
     """Raise InvalidJobError unless each stored row keeps its meaning in `table`."""
     if stored is None:
         return WarmStartEntry("table", table.name, "initialized", "not in the export")
@@ -83,6 +86,10 @@ def compare_table(table: TableConfig, stored: TableConfig | None) -> WarmStartEn
     elif table.dynamic != stored.dynamic:
         reason = f"dynamic is {table.dynamic} but {stored.dynamic} in the export".lower()
         reason += ", so IDs would select other rows"
+    elif changed_feature:
+        reason = (
+            f"the transforms of {changed_feature!r} differ, so its values would select other rows"
+        )
     elif table.hash != stored.hash:
         reason = f"hash is {table.hash} but {stored.hash} in the export".lower()
         reason += ", so IDs would select other rows"
@@ -261,7 +268,8 @@ class WarmStart:
     def _match_tables(self, job: Job) -> Iterator[WarmStartEntry]:
         stored_tables = {table.name: table for table in self._index.job.tables}
         for table_index, table in enumerate(job.tables):
-            entry = compare_table(table, stored_tables.pop(table.name, None))
+            changed_feature = find_changed_feature(job, self._index.job, table)
+            entry = compare_table(table, stored_tables.pop(table.name, None), changed_feature)
             self._has_state[table_index] = entry.action != "initialized"
             yield entry
         for name in stored_tables:

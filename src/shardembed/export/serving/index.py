@@ -17,6 +17,7 @@ from shardembed.config.job import (
     TableConfig,
     TrainingConfig,
 )
+from shardembed.config.transforms import Transform
 
 INDEX_FILE_NAME = "serving.json"
 PROGRAM_FILE_NAME = "dense.pt2"
@@ -77,6 +78,7 @@ class ServingIndex(Struct, frozen=True, dict=True):
     data_format: Literal["auto", "parquet", "csv", "tsv"] = "auto"
     id_notations: Literal["0.4.1", "unrecorded"] = "unrecorded"
     sequence_nulls: SequenceNulls | None = "unrecorded"
+    transforms: tuple[Transform, ...] = ()
 
     @cached_property
     def job(self) -> Job:
@@ -110,6 +112,7 @@ class ServingIndex(Struct, frozen=True, dict=True):
             id_notations=self.id_notations,
             sequence_nulls=self.sequence_nulls,
             format=self.data_format,
+            transforms=self.transforms,
         )
         training = TrainingConfig(exchange_bits=self.exchange_bits)
         return Job(data=data, tables=tables, training=training)

@@ -6,6 +6,7 @@ import numpy as np
 import pyarrow as pa
 
 from shardembed.config.job import DataConfig, Job, TableConfig
+from shardembed.config.transforms import Transform
 from shardembed.data.batch import remove_missing_rows, slice_batch
 from shardembed.export.requests import RequestDecoder
 from shardembed.export.serving.loaded_keys import find_loaded_rows
@@ -22,7 +23,10 @@ from shardembed.numerics.pooling import pool_rows
 @functools.cache
 def load_serving_kernels() -> None:
     table = TableConfig(name="id", num_embeddings=1, embedding_dim=1, hash=True, pooling="mean")
-    data = DataConfig(train=(), dense_features=("x",), dense_transform="signed_log1p")
+    transforms = (Transform(name="x", boundaries=(0,)), Transform(name="id", cross=("id", "id")))
+    data = DataConfig(
+        train=(), dense_features=("x",), dense_transform="signed_log1p", transforms=transforms
+    )
     job = Job(data=data, tables=(table,))
     request = pa.concat_tables([pa.table({"id": [" a"], "x": [1.0]})] * 2)
     (batch,) = RequestDecoder(job).decode_request(request)

@@ -70,7 +70,8 @@ def write_serving_export(
         dense_transform=job.data.dense_transform,
         list_separator=job.data.list_separator,
         na_is_null=bool(job.data.na_is_null),
-        data_format=job.data.format,
+        data_format="parquet" if job.data.format == "orc" else job.data.format,
+        transforms=job.data.transforms,
         id_notations=job.data.id_notations,
         sequence_nulls=job.data.sequence_nulls,
         exchange_bits=job.training.exchange_bits,
@@ -95,7 +96,7 @@ def select_format(job: Job) -> str:
     """A running server decodes an update with its own code, so it must refuse newer ID rules."""
     if job.dynamic_table_indices:
         return DYNAMIC_FORMAT
-    if job.masked_feature_indices:
+    if job.masked_feature_indices or job.data.transforms:
         return MASKED_FORMAT
     has_new_hashes = has_current_notations(job.data) and any(table.hash for table in job.tables)
     return FORMAT if has_new_hashes or job.data.list_separator else PREVIOUS_FORMAT
