@@ -65,6 +65,8 @@ inject_faults() {
 } &
 inject_faults random --job-count 14 --fault-count 38
 inject_faults features --first-seed 21 --job-count 7 --fault-count 15 --features
+inject_faults dynamic-tables --first-seed 56 --job-count 7 --fault-count 10 --features \
+    --feature=dynamic_tables
 # Ten hosts are an incomplete grid. Seed 37 deduplicates at the relays, and seed 40 pools.
 for seed in 37 40; do
     inject_faults "grid-$seed" --first-seed "$seed" --job-count 1 --host-count 10 --worker-count 1 \
@@ -74,4 +76,4 @@ inject_faults killed-workers --first-seed 49 --job-count 7 --host-count 4 --no-e
     --scenario=kill_workers_rapidly{,,}
 wait
 cat "$directory/results.txt"
-[[ $(grep -c ': passed' "$directory/results.txt") == 18 ]]
+[[ $(grep -c ': passed' "$directory/results.txt") == 19 ]]

@@ -3,6 +3,8 @@
 from typing import NamedTuple
 
 REQUEST_LOG = "request_log"
+# After a name of `shardembed generate`: the same samples with 64-bit IDs, in dynamic tables.
+DYNAMIC_SUFFIX = "_dynamic"
 MLPERF_DCN = (
     "model.name=dcn_v2",
     "model.cross_layer_count=3",
@@ -52,6 +54,7 @@ CASES = {
     "marketplace": Case("marketplace", 33_000, Targets(3.8)),
     "marketplace_unlimited": Case("marketplace", 50_000, Targets(2), "none"),
     "marketplace_8_workers": create_full_host_case("marketplace", 100_000, Targets(2)),
+    "marketplace_dynamic": Case(f"marketplace{DYNAMIC_SUFFIX}", 33_000),
     "multihot": Case("multihot", 100_000, Targets(2)),
     "uniform": Case("uniform", 28_000, Targets(2)),
     "uniform_8_workers": create_full_host_case("uniform", 80_000, Targets(2, 2.1)),

@@ -24,7 +24,15 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks.throughput.cases import CASE_GROUPS, CASES, REQUEST_LOG, Case, Targets
+from benchmarks.throughput.cases import (
+    CASE_GROUPS,
+    CASES,
+    DYNAMIC_SUFFIX,
+    REQUEST_LOG,
+    Case,
+    Targets,
+)
+from benchmarks.throughput.dynamic_workload import write_dynamic_workload
 from benchmarks.throughput.report import (
     CHECKOUT_NAME,
     PRODUCT_NAME,
@@ -102,6 +110,11 @@ def prepare_workload(workload: str, directory: Path, arguments: argparse.Namespa
         print(f"Generating {workload} with seed {arguments.seed}.", file=sys.stderr)
         if workload == REQUEST_LOG:
             write_request_log(path.parent, arguments.seed)
+        elif workload.endswith(DYNAMIC_SUFFIX):
+            static_path = prepare_workload(
+                workload.removesuffix(DYNAMIC_SUFFIX), directory, arguments
+            )
+            write_dynamic_workload(static_path, path)
         else:
             generate_workload(workload, path.parent, rows=arguments.rows, seed=arguments.seed)
     return path.absolute()

@@ -45,6 +45,8 @@ WRITE_POINTS = tuple(
     f"worker.task:{name}"
     for name in ("update_rows", "install_rows", "publish_replicas", "install_replicas")
 )
+# Only jobs with the feature `dynamic_tables` reach these.
+KEY_POINTS = ("worker.task:resolve_keys", "worker.keys_resolved", "worker.rows_reset")
 UNDO_POINTS = ("undo.started", "undo.block", "undo.finished")
 SNAPSHOT_POINTS = ("local_snapshot.begin", "local_snapshot.swept", "local_snapshot.stored")
 SNAPSHOT_LOAD_POINTS = ("local_snapshot.loading", "local_snapshot.loaded", "commit.synced")
@@ -113,6 +115,9 @@ class Scenarios(FaultInjector):
         if host.disarm_trigger():
             self.record_fault(f"{action}_worker_in_task", host, point=point)
             self.testbed.wait_for_recovery(start_time)
+
+    def kill_worker_in_key_task(self):
+        self.kill_worker_in_task(KEY_POINTS)
 
     def kill_worker_after_first_update(self):
         self.kill_worker_in_task(["worker.task:publish_replicas"], ["kill"])

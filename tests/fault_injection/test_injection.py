@@ -46,6 +46,15 @@ def test_short_fault_injection_has_no_violation(tmp_path):
     assert len(result["fault_counts"]) == len(scenario_names)
 
 
+def test_dynamic_tables_survive_faults_and_changes_of_members(tmp_path):
+    scenario_names = ("kill_worker_in_key_task", "fail_during_commit_on_failure", "preempt_hosts")
+    features = ("dynamic_tables", "evaluation", "local_snapshots", "pre_images")
+    result = run_fault_injection(
+        tmp_path, 1, 4, scenario_names, *(f"--feature={n}" for n in features)
+    )
+    assert result["violations"] == []
+
+
 @pytest.mark.parametrize(
     ("injected_bug", "scenario_name", "expected_promises"),
     [

@@ -51,6 +51,14 @@ FEATURES = {
     "local_snapshots": ("commit.local_snapshot_seconds=0.05",),
     "join_rounds": (),
     "pre_images": ("commit.pre_images=true",),
+    # These capacities are so small that every step evicts.
+    "dynamic_tables": (
+        *(f"tables.{name}.dynamic=true" for name in ("user", "item", "shop")),
+        "tables.user.num_embeddings=1009",
+        "tables.item.num_embeddings=1500",
+        "tables.item.admission_threshold=2",
+        "tables.shop.ttl_steps=2",
+    ),
 }
 
 
