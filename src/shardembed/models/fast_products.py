@@ -105,21 +105,6 @@ def find_chain_length(layout: ProductLayout) -> int | None:
     return max(lengths, default=None)
 
 
-def is_single_chain(left: Tensor, right: Tensor) -> bool:
-    """Return whether PyTorch computes each value of `left @ right` as one chain."""
-    layout = get_layout(None, left, right)
-    return layout is not None and (find_chain_length(layout) or 0) >= len(right)
-
-
-def multiply_row_blocks(bias: Tensor | None, left: Tensor, right: Tensor, size: int) -> Tensor:
-    """Return the bits of PyTorch's products of each `size` rows, in one pass if that is known."""
-    layout = get_layout(bias, left[:size], right) if len(left) % size == 0 else None
-    if layout and is_kernel_faster() and (chain_length := find_chain_length(layout)):
-        return multiply_in_kernel(chain_length, bias, left, right)
-    blocks = left.split(size)
-    return torch.cat([b.mm(right) if bias is None else bias.addmm(b, right) for b in blocks])
-
-
 class FastProducts:
     """Replaces the CPU kernels of `mm` and `addmm` in this process while it is referenced."""
 

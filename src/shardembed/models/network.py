@@ -51,15 +51,42 @@ def iterate_panels(widths: list[int], first_block: int) -> Iterator[tuple[int, i
         start = stop
 
 
-class NetworkRecords:
+class Network:
     """`records` is one NETWORK record followed by its arrays. It may be copied to any address."""
 
-    def __init__(self, layer_count: int, block_count: int) -> None:
-        self.layers, self._header = np.zeros(layer_count, LAYER), np.zeros(1, NETWORK)
+    def __init__(self, job: Job) -> None:
+        widths = [feature.embedding_dim for feature in job.features]
+        output_widths = [*job.model.hidden_sizes, len(job.data.label_names)]
+        self.group_count = 0 if job.model.name == "mlp" else job.model.group_count
+        self.layers, self._header = np.zeros(len(output_widths), LAYER), np.zeros(1, NETWORK)
         self._blocks, self._panels = list[tuple[int, ...]](), list[tuple[int, ...]]()
         self.panel_row_counts: list[int] = []  # Of each layer.
         self.tile_bytes, self._max_width = 0, PANEL_WIDTH
+        block_count = (self.group_count or len(widths)) + len(output_widths)
         self._reserve_bytes(block_count * BLOCK_ROWS.itemsize)
+        dense_width, header, float_index = len(job.data.dense_features), self._header, 0
+        inputs = [(width, -1, 4 * width) for width in widths]
+        if self.group_count:
+            inputs = [self._reserve_rows(widths[0], 4 * widths[0]) for _ in range(self.group_count)]
+            header["totals"] = self._reserve_bytes(4 * widths[0] * MASK_BITS)
+            header["squares"] = self._reserve_bytes(4 * LANE_COUNT * MASK_BITS)
+        header["group_count"], header["dense_block"] = self.group_count, len(inputs)
+        inputs.append(self._reserve_rows(dense_width, 4 * dense_width))
+        for output_width in output_widths:
+            layer = self._add_layer(inputs, output_width)
+            for name, value_count in (("weight", layer["input_width"]), ("bias", 1)):
+                layer[name] = float_index
+                float_index += count_rows(value_count * output_width) * DENSE_ROW_WIDTH
+            padded_bytes = 4 * round_up(output_width, TILE_WIDTH)
+            # One more cache line keeps the rows from competing for the same cache sets.
+            inputs = [self._reserve_rows(output_width, padded_bytes + CACHE_LINE_BYTES)]
+            _, layer["outputs"], layer["row_bytes"] = inputs[0]
+            layer["bias_gradient"] = self._reserve_bytes(padded_bytes)
+
+    @property
+    def retains_vectors(self) -> bool:
+        """Whether the weight gradients need the vectors, so their gradients cannot replace them."""
+        return not self.group_count
 
     @functools.cached_property
     def records(self) -> NDArray[np.int64]:
@@ -105,47 +132,3 @@ class NetworkRecords:
 
     def _reserve_rows(self, width: int, row_bytes: int) -> InputBlock:
         return width, self._reserve_bytes(row_bytes * MASK_BITS), row_bytes
-
-
-class Network(NetworkRecords):
-    """The whole model of `mlp` or `deepfm`."""
-
-    def __init__(self, job: Job) -> None:
-        widths = [feature.embedding_dim for feature in job.features]
-        output_widths = [*job.model.hidden_sizes, len(job.data.label_names)]
-        self.group_count = 0 if job.model.name == "mlp" else job.model.group_count
-        super().__init__(len(output_widths), (self.group_count or len(widths)) + len(output_widths))
-        dense_width, header, float_index = len(job.data.dense_features), self._header, 0
-        inputs = [(width, -1, 4 * width) for width in widths]
-        if self.group_count:
-            inputs = [self._reserve_rows(widths[0], 4 * widths[0]) for _ in range(self.group_count)]
-            header["totals"] = self._reserve_bytes(4 * widths[0] * MASK_BITS)
-            header["squares"] = self._reserve_bytes(4 * LANE_COUNT * MASK_BITS)
-        header["group_count"], header["dense_block"] = self.group_count, len(inputs)
-        inputs.append(self._reserve_rows(dense_width, 4 * dense_width))
-        for output_width in output_widths:
-            layer = self._add_layer(inputs, output_width)
-            for name, value_count in (("weight", layer["input_width"]), ("bias", 1)):
-                layer[name] = float_index
-                float_index += count_rows(value_count * output_width) * DENSE_ROW_WIDTH
-            padded_bytes = 4 * round_up(output_width, TILE_WIDTH)
-            # One more cache line keeps the rows from competing for the same cache sets.
-            inputs = [self._reserve_rows(output_width, padded_bytes + CACHE_LINE_BYTES)]
-            _, layer["outputs"], layer["row_bytes"] = inputs[0]
-            layer["bias_gradient"] = self._reserve_bytes(padded_bytes)
-
-    @property
-    def retains_vectors(self) -> bool:
-        """Whether the weight gradients need the vectors, so their gradients cannot replace them."""
-        return not self.group_count
-
-
-class SeparateLayers(NetworkRecords):
-    """Only what `add_weight_gradients` needs, for weights of the given shapes."""
-
-    def __init__(self, shapes: list[tuple[int, ...]]) -> None:
-        super().__init__(len(shapes), len(shapes))
-        self.input_offsets: list[int] = []
-        for output_width, input_width in shapes:
-            self.input_offsets.append(self.tile_bytes)
-            self._add_layer([self._reserve_rows(input_width, 4 * input_width)], output_width)

@@ -2,7 +2,7 @@
 
 import contextlib
 import math
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection
 from typing import NamedTuple
 
 import numpy as np
@@ -25,14 +25,12 @@ from shardembed.models.compiled import (
 from shardembed.models.embedding_batch import EmbeddingBatch
 from shardembed.models.factory import build_module
 from shardembed.models.input_recording import record_inputs
-from shardembed.models.linear_operands import Operands
 from shardembed.models.loss import (
     LossFunction,
     backpropagate_loss,
     compute_default_loss,
     extract_logits,
 )
-from shardembed.models.merged_passes import compute_parameter_gradient, run_merged_passes
 from shardembed.models.module_state import ModuleState, allocate_dense_values
 from shardembed.models.skipped_samples import (
     find_placeholders,
@@ -201,33 +199,6 @@ class DenseRunner:
         pooled.finish_gradients()
         gradients += self.state.collect_buffer_changes()
         return MicroBatchResult(loss_sum, gradient_output, gradients, pooled.is_rounded)
-
-    def train_merged_micro_batches(
-        self, inputs: list[tuple[SampleBatch, NDArray[np.float32]]], deferred_names: list[str]
-    ) -> Iterator[tuple[MicroBatchResult, dict[int, Operands]]]:
-        """Do as `train_micro_batch` in `record_operands`, for consecutive ones of `dcn_v2`.
-
-        Each input has a micro-batch and its vectors, which are replaced by their gradients.
-        """
-        parts = [
-            PooledVectors(self.spec, batch, vectors, vectors, ReusableBuffer())
-            for batch, vectors in inputs
-        ]
-        self._prepare_module(True, "merged")
-        results = run_merged_passes(self.module, parts)
-        for (_, vectors), part, result in zip(inputs, parts, results, strict=True):
-            part.finish_gradients()
-            gradients: list[DenseGradient] = [
-                NO_VALUES
-                if tensor.name in deferred_names
-                else compute_parameter_gradient(result, tensor.name).numpy().ravel()
-                for tensor in self.layout.tensors
-            ]
-            operands = (result.operands[name.removesuffix(".weight")] for name in deferred_names)
-            yield (
-                MicroBatchResult(result.loss_sum, vectors, gradients),
-                dict(enumerate(operands)),
-            )
 
     def accumulate_gradients(
         self,

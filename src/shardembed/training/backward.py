@@ -5,8 +5,7 @@ sends a summary. From the summaries all hosts learn whether the gradients are fi
 is written.
 """
 
-import contextlib
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,7 +18,7 @@ from shardembed.exchange.graph import Dependencies, ExchangeGraph, Transfer
 from shardembed.models.layout import DenseLayout
 from shardembed.models.skipped_samples import count_empty_micro_batches
 from shardembed.numerics.gradients import check_finite_gradients
-from shardembed.numerics.progress import sum_losses
+from shardembed.numerics.progress import round_loss, sum_losses
 from shardembed.system.addresses import ArenaOffset
 from shardembed.training import priorities
 from shardembed.training.compiled_nodes import CompiledModelNodes
@@ -29,10 +28,13 @@ from shardembed.training.forward import ModelNodes
 from shardembed.training.hooks import CommitFlags
 from shardembed.training.indexing import IndexNodes
 from shardembed.training.load_balancing import LoadBalancer
-from shardembed.training.micro_batches import GradientSums, compute_gradients
+from shardembed.training.micro_batches import GradientSums, add_gradients
 from shardembed.training.samples import StepInput
 from shardembed.training.summary import SCALAR_COUNT, StepSummary
 from shardembed.training.summary_nodes import SummaryNodes
+
+if TYPE_CHECKING:  # The agent imports this module, but not torch.
+    from shardembed.models.runner import MicroBatchResult
 
 
 class GradientState(NamedTuple):
@@ -104,7 +106,6 @@ class GradientNodes:
         if state.compiled_model:
             rounds = state.compiled_model.add_micro_batches(graph, inputs)
             return rounds, state.compiled_model.add_dense_sums(graph, rounds[-1])
-        products = state.deferred_products
         rounds = ModelNodes(
             graph,
             "train_micro_batch",
@@ -112,29 +113,31 @@ class GradientNodes:
             state.indexing,
             state.vector_buffer,
             inputs,
-            self._train_merged if products and products.merges_micro_batches else None,
         ).rounds
         return rounds, rounds[-1]
-
-    def _train_merged(
-        self, task: Task, index: int, inputs: list[tuple[SampleBatch, NDArray[np.float32]]]
-    ) -> None:
-        assert self._state.deferred_products
-        step = task.get_result(self._state.indexing.input).step
-        self._state.deferred_products.train_merged_micro_batches(task, step, index, inputs)
 
     def _train_micro_batch(
         self, task: Task, index: int, batch: SampleBatch, vectors: NDArray[np.float32]
     ) -> None:
-        state = self._state
-        step_input: StepInput = task.get_result(state.indexing.input)
-        products = state.deferred_products
-        deferral = products.defer_products(task, index) if products else contextlib.nullcontext()
-        global_index = index + state.indexing.get_first_position(task) // state.micro_batch_size
-        with deferral:
-            state.sums.loss_sums[index] = compute_gradients(
-                task.context, batch, vectors, step_input.step, global_index, state.sums
-            )
+        runner, (step, global_index) = task.context.runner, self._locate_micro_batch(task, index)
+        bit_count = runner.features.gradient_bit_count
+        result = runner.train_micro_batch(batch, vectors, step, global_index, vectors, bit_count)
+        self._add_result(task, index, batch, result, step)
+
+    def _locate_micro_batch(self, task: Task, index: int) -> tuple[int, int]:
+        """Return the step, and the index in the global batch of one of the host's micro-batches."""
+        indexing = self._state.indexing
+        step_input: StepInput = task.get_result(indexing.input)
+        first_index = indexing.get_first_position(task) // self._state.micro_batch_size
+        return step_input.step, first_index + index
+
+    def _add_result(
+        self, task: Task, index: int, batch: SampleBatch, result: "MicroBatchResult", step: int
+    ) -> None:
+        if products := self._state.deferred_products:
+            result = products.store_operands(task, index, result)
+        add_gradients(task.context, batch, result, step, self._state.sums)
+        self._state.sums.loss_sums[index] = round_loss(result.loss_sum)
 
     def _take_summary(self, task: Task) -> StepSummary:
         state, sums = self._state, self._state.sums

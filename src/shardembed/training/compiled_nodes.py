@@ -19,7 +19,7 @@ from shardembed.exchange.requester import RequesterIndex
 from shardembed.faults import has_fault_handlers, reach_fault_point
 from shardembed.jit.compilation import load_kernel
 from shardembed.models.kernels.network import MASK_BITS
-from shardembed.models.network import Network, NetworkRecords, has_compiled_tasks
+from shardembed.models.network import Network, has_compiled_tasks
 from shardembed.models.specification import ModelSpec
 from shardembed.system.addresses import ArenaOffset
 from shardembed.system.arena import GrowingBuffer
@@ -56,7 +56,7 @@ def load_compiled_tasks(job: Job) -> None:
         load_kernel(function, 0)
 
 
-def count_weight_tasks(network: NetworkRecords, worker_count: int) -> int:
+def count_weight_tasks(network: Network, worker_count: int) -> int:
     count = sum(network.panel_row_counts) // (PANEL_ROWS_PER_TASK * worker_count)
     return worker_count * min(max(count, MIN_TASKS_PER_WORKER), MAX_TASKS_PER_WORKER)
 

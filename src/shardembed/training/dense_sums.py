@@ -14,6 +14,7 @@ from shardembed.jit.compilation import inline_kernel, kernel, load_kernel
 from shardembed.models.compiled import DenseGradient, WeightGradient, compute_gradient_values
 from shardembed.models.kernels.network import MicroBatch, count_tiles, get_layer
 from shardembed.models.kernels.weight_gradients import add_weight_gradients, count_panel_rows
+from shardembed.models.products.gradients import load_product_kernels
 from shardembed.numerics.dense_sums import Accumulator, DenseSums, add_dense_values
 from shardembed.numerics.expansions import compute_max_term_count
 from shardembed.system.arena import Scope
@@ -85,5 +86,5 @@ def load_shared_sum_kernels(job: Job) -> None:
     load_kernel(add_shared_values, np.empty(0, np.float32), sums, 0, NO_LOCKS)
     if job.model.is_compiled:
         load_kernel(add_shared_product, batch, 0, sums, 0, NO_LOCKS)
-    elif job.model.factory is None:  # For `deferred_products`.
-        load_kernel(add_weight_gradients, batch, 0, 0, 0, 0, sums, 0, False)
+    else:
+        load_product_kernels("float32")
