@@ -4,9 +4,6 @@ A deferred weight gradient is computed in ranges. The task that has summed a ran
 cache also sends it, so the links carry earlier ranges while later ones are computed.
 """
 
-import itertools
-from collections.abc import Iterator
-
 import numpy as np
 
 from shardembed.config.tables import DENSE_ROW_WIDTH
@@ -14,13 +11,8 @@ from shardembed.data.batch import SampleBatch
 from shardembed.engine.graph import Messages, Node, TaskKernel
 from shardembed.engine.task import Task, create_record
 from shardembed.exchange.dense import frames
-from shardembed.exchange.dense.routing import (
-    FRAME_ROW_COUNT,
-    BlockRange,
-    DenseHop,
-    DenseRouting,
-    list_frames,
-)
+from shardembed.exchange.dense.ranges import DenseSchedule, get_matrix_rows
+from shardembed.exchange.dense.routing import DenseHop, DenseRouting
 from shardembed.exchange.graph import (
     Dependencies,
     ExchangeGraph,
@@ -29,61 +21,12 @@ from shardembed.exchange.graph import (
     create_vector_lists,
 )
 from shardembed.exchange.sums.messages import Encoding
-from shardembed.models.layout import DenseLayout, DenseTensor, count_rows
+from shardembed.models.layout import DenseLayout, count_rows
 from shardembed.system.addresses import Address
 from shardembed.training import priorities
 from shardembed.training.compiled_nodes import build_task_error
 from shardembed.training.deferred_products import DeferredProducts
 from shardembed.training.micro_batches import GradientSums
-
-# Each range of a matrix reads all of the layer's stored inputs, which fewer rows would not repay.
-MATRIX_ROW_UNIT, PREFERRED_MATRIX_ROW_COUNT = 48, 192
-MIN_RANGE_VALUE_COUNT, MAX_RANGE_VALUE_COUNT = 2**18, 2**20
-RANGES_PER_WORKER = 4
-
-
-def get_matrix_rows(tensor: DenseTensor, rows: range) -> range:
-    """Return the rows of the matrix `tensor` that have a value in the dense `rows`."""
-    start, stop = (DENSE_ROW_WIDTH * (row - tensor.row_start) for row in (rows.start, rows.stop))
-    return range(start // tensor.shape[1], min(-(-stop // tensor.shape[1]), tensor.shape[0]))
-
-
-def cut_matrix(tensor: DenseTensor, rows: range, max_value_count: int) -> Iterator[range]:
-    """Cut dense rows into ranges of which most cover a multiple of MATRIX_ROW_UNIT matrix rows."""
-    width = tensor.shape[1]
-    value_count = max(PREFERRED_MATRIX_ROW_COUNT * width, MIN_RANGE_VALUE_COUNT)
-    unit_count = max(1, min(value_count, max_value_count) // (MATRIX_ROW_UNIT * width))
-    while rows:
-        covered = get_matrix_rows(tensor, rows)
-        remaining_count = -(-len(covered) // MATRIX_ROW_UNIT)
-        range_count = -(-remaining_count // unit_count)
-        matrix_stop = covered.start + MATRIX_ROW_UNIT * -(-remaining_count // range_count)
-        stop = max(tensor.row_start + matrix_stop * width // DENSE_ROW_WIDTH, rows.start + 1)
-        stop = rows.stop if range_count == 1 else min(stop, rows.stop)
-        yield range(rows.start, stop)
-        rows = range(stop, rows.stop)
-
-
-def list_ranges(
-    routing: DenseRouting, tensors: dict[int, DenseTensor], worker_count: int
-) -> tuple[list[BlockRange], list[BlockRange]]:
-    """Return the ranges of the shared sums, and those of the deferred `tensors`."""
-    value_count = DENSE_ROW_WIDTH * sum(each.row_stop - each.row_start for each in tensors.values())
-    max_value_count = min(value_count // (RANGES_PER_WORKER * worker_count), MAX_RANGE_VALUE_COUNT)
-    shared, deferred = [], []
-    for block in routing.blocks:
-        start, gaps = block.rows.start, []
-        for index, tensor in sorted(tensors.items()):
-            if rows := range(max(start, tensor.row_start), min(block.rows.stop, tensor.row_stop)):
-                parts = cut_matrix(tensor, rows, max_value_count)
-                deferred += [BlockRange(block, part, index) for part in parts]
-                gaps.append(range(start, rows.start))
-                start = rows.stop
-        for rows in filter(None, [*gaps, range(start, block.rows.stop)]):
-            count = -(-len(rows) // FRAME_ROW_COUNT)
-            bounds = (rows.start + len(rows) * part // count for part in range(count + 1))
-            shared += [BlockRange(block, range(*pair)) for pair in itertools.pairwise(bounds)]
-    return routing.order_ranges(shared), routing.order_ranges(deferred)
 
 
 class DenseGradientNodes:
@@ -103,20 +46,17 @@ class DenseGradientNodes:
         self._batch, self._sums, self._products = batch, sums, products
         indices = products.tensor_indices if products else []
         self._tensors = {index: layout.tensors[index] for index in indices}
-        shared, deferred = list_ranges(routing, self._tensors, graph.worker_count)
-        records, starts = list_frames([*shared, *deferred])
-        self._frames, self._frame_starts = scope.copy_array(records), starts[len(shared) :]
-        self._ranges = [(item.tensor_index, item.rows) for item in deferred]
+        host = (graph.routing.host_index, graph.worker_count)
+        schedule = DenseSchedule(routing.blocks, self._tensors, *host)
+        records, self._frame_bounds = schedule.list_frames()
+        self._frames, self._ranges = scope.copy_array(records), schedule.deferred
         self._priorities = priorities.DEFERRED_GRADIENTS if products else priorities.DENSE_GRADIENTS
         self.replica_priorities = priorities.DEFERRED_REPLICAS if products else priorities.REPLICAS
         self._sample_count, self.updates = graph.create_argument(), graph.create_argument()
         described = graph.add_node(
             "describe_dense_sums", [batch], self._describe_sums, priority=priorities.REQUESTS.task
         )
-        row_stops = np.cumsum([len(item.rows) for item in shared], dtype=np.int64)
-        task_starts = np.append(
-            0, np.flatnonzero(np.diff(row_stops // FRAME_ROW_COUNT, append=-1)) + 1
-        )
+        task_starts = schedule.list_shared_task_starts()
         settings = create_record(
             scope,
             frames.DENSE_SENDER,
@@ -135,7 +75,7 @@ class DenseGradientNodes:
             [],
             self._send_products,
             priority=priorities.DENSE_SUMS,
-            task_count=len(deferred),
+            task_count=len(self._ranges),
         )
         kernels = (frames.send_dense_sums, frames.count_dense_send_tasks)
         action = TaskKernel(*kernels, settings, build_task_error, batches_frames=True)
@@ -178,23 +118,20 @@ class DenseGradientNodes:
             task.set_argument(argument, lists)
 
     def _send_products(self, task: Task) -> None:
-        tensor_index, rows = self._ranges[task.index]
+        rows, tensor_index = self._ranges[task.index]
         assert self._products and tensor_index is not None
         tensor, shared = self._tensors[tensor_index], self._sums.dense_sums
         matrix_rows, width = get_matrix_rows(tensor, rows), tensor.shape[1]
-        first_row, index = divmod(matrix_rows.start * width, DENSE_ROW_WIDTH)
-        first_row, row_count = (
-            tensor.row_start + first_row,
-            count_rows(index + len(matrix_rows) * width),
-        )
-        sums = task.context.get_zero_sums(row_count)
+        first_index = tensor.row_start * DENSE_ROW_WIDTH + matrix_rows.start * width
+        first_row, index = divmod(first_index, DENSE_ROW_WIDTH)
+        sums = task.context.get_zero_sums(count_rows(index + len(matrix_rows) * width))
         if self._sums.has_shared_addends[tensor_index]:
             shared.move_rows(rows.start, rows.stop, sums, rows.start - first_row)
         accumulator, bounds = sums.get_accumulator(), (matrix_rows.start, matrix_rows.stop)
         if not self._products.add_rows(task, tensor_index, *bounds, accumulator, index):
             self._sums.is_non_finite[1 + tensor_index] = True
         rest = (accumulator, first_row, self._first_hop.index, self._is_packed)
-        for frame in range(*self._frame_starts[task.index : task.index + 2]):
+        for frame in range(*self._frame_bounds[task.index : task.index + 2]):
             frames.send_dense_frame(
                 task.worker_address, Address(self._frames[frame:].ctypes.data), *rest
             )

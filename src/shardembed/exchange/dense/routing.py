@@ -1,24 +1,18 @@
 """Which hosts add a range of the dense gradients, and the lists with which they do."""
 
-import collections
-import itertools
-from collections.abc import Iterable, Sequence
-from typing import Any, NamedTuple
+from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.host_grid import HostGrid
 from shardembed.config.tables import DENSE_ROW_WIDTH
-from shardembed.exchange.dense.frames import DENSE_FRAME
 from shardembed.exchange.request_messages import Incoming, Outgoing
 from shardembed.exchange.routing import Routing
 from shardembed.exchange.sums.lists import SumList
 from shardembed.storage.row_keys import RowKeys, build_row_keys
 from shardembed.system.arena import Scope
-
-# At about 5 bytes per value, a frame stays in a core's L2 cache until its system call.
-FRAME_ROW_COUNT = 384
 
 
 class DenseBlock(NamedTuple):
@@ -28,12 +22,6 @@ class DenseBlock(NamedTuple):
     rows: range
     first_hop: int  # The owner, or its relay in this host's column.
     first_item: int  # In the message for `first_hop`.
-
-
-class BlockRange(NamedTuple):
-    block: DenseBlock
-    rows: range
-    tensor_index: int | None = None  # If the rows are of a deferred weight gradient.
 
 
 class DenseHop(NamedTuple):
@@ -118,32 +106,3 @@ class DenseRouting:
             SumList(*(scope.copy_array(np.asarray(each)) for each in sums)), group_starts
         )
         return DenseHop(sources, outgoing, incoming)
-
-    def order_ranges(self, ranges: Iterable[BlockRange]) -> list[BlockRange]:
-        """Return the order in which to send `ranges`: to each host in turn, and to this one last.
-
-        Each host starts with its successor, so that they do not all send to the same peer.
-        """
-
-        def get_position(item: BlockRange) -> tuple[bool, int, int]:
-            block, rows = item.block, item.rows
-            distance = (block.first_hop - self._host_index) % self._host_count
-            return distance == 0, block.first_item + rows.start - block.rows.start, distance
-
-        return sorted(ranges, key=get_position)
-
-
-def list_frames(ranges: Sequence[BlockRange]) -> tuple[NDArray[Any], list[int]]:
-    """Cut `ranges`, which cover all blocks, into DENSE_FRAME. Also return the first of each."""
-    records, starts, counts = [], [0], collections.Counter[int]()
-    for block, rows, _ in ranges:
-        frame_count, hop = -(-len(rows) // FRAME_ROW_COUNT), block.first_hop
-        bounds = [rows.start + len(rows) * i // frame_count for i in range(frame_count + 1)]
-        for start, stop in itertools.pairwise(bounds):
-            first_item = block.first_item + start - block.rows.start
-            records.append((start, stop, hop, first_item, counts[hop], 0))
-            counts[hop] += 1
-        starts.append(len(records))
-    frames = np.array(records, DENSE_FRAME)
-    frames["count"] = [counts[hop] for hop in frames["destination"].tolist()]
-    return frames, starts
