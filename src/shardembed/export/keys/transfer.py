@@ -39,6 +39,26 @@ class RebuiltTable(NamedTuple):
     target_rows: NDArray[np.int64]  # Of each stored row, or NO_ROW if it is not loaded.
 
 
+class RangeMap:
+    """Moves each of the disjoint `ranges` of rows to its element of `starts`."""
+
+    def __init__(self, ranges: Sequence[range], starts: Sequence[int]) -> None:
+        entries = sorted((x.start, x.stop, start) for x, start in zip(ranges, starts, strict=True))
+        self._firsts, self._stops, self._starts = np.array([(-1, -1, 0), *entries]).T.copy()
+
+    def map_rows(self, rows: NDArray[np.int64]) -> NDArray[np.int64]:
+        """Return NO_ROW for a row outside the ranges."""
+        indices = self._firsts.searchsorted(rows, "right") - 1
+        moved = rows - self._firsts[indices] + self._starts[indices]
+        return np.where(rows < self._stops[indices], moved, NO_ROW)
+
+
+def build_range_map(matches: Sequence[TableMatch]) -> RangeMap:
+    return RangeMap(
+        [each.stored_buckets for each in matches], [each.buckets.start for each in matches]
+    )
+
+
 def has_same_seeded_values(layout: TableLayout, stored: TableLayout) -> bool:
     fields = ("initializer", "initializer_scale", "initializer_key")
     return all(getattr(layout, name) == getattr(stored, name) for name in fields)
@@ -78,6 +98,10 @@ class KeyTransfer:
                 self._continued.append(match)
             else:
                 self._changed[table_index] = match
+        self._continued_map = build_range_map(self._continued)
+        self._counter_map = build_range_map(
+            [each for each in self._continued if each.table.admission_threshold > 1]
+        )
         step_count = index.progress.clock_offset + index.progress.step
         self.clock_offset = step_count if self._continued or self._changed else 0
 
@@ -95,18 +119,20 @@ class KeyTransfer:
             if len(self._rebuilt) == len(self._changed):
                 return
             reader = self._readers[KEY_TABLE_NAME]
-            sources = {
-                table_index: np.empty((len(match.stored_buckets), reader.layout.width), np.uint32)
-                for table_index, match in self._changed.items()
-            }
+            stored_ranges = [match.stored_buckets for match in self._changed.values()]
+            starts = np.cumsum([0, *map(len, stored_ranges)])
+            range_map = RangeMap(stored_ranges, starts[:-1].tolist())
+            source = np.empty((starts[-1], reader.layout.width), np.uint32)
             for row_ids, words in map_lazily(self._read_buckets, reader.iterate_block_ranges()):
-                for table_index, match in self._changed.items():
-                    rows = select_range(row_ids, match.stored_buckets)
-                    sources[table_index][row_ids[rows] - match.stored_buckets.start] = words[rows]
+                rows = range_map.map_rows(row_ids)
+                source[rows[rows != NO_ROW]] = words[rows != NO_ROW]
                 on_progress()
-            for table_index, match in self._changed.items():
-                source = sources.pop(table_index)
-                self._rebuilt[table_index] = self._rebuild_table(match, source, on_progress)
+            self._rebuilt = {
+                table_index: self._rebuild_table(match, buckets, on_progress)
+                for (table_index, match), buckets in zip(
+                    self._changed.items(), np.split(source, starts[1:-1]), strict=True
+                )
+            }
 
     def iterate_chunks(self, region: Region) -> Iterator[RowChunk]:
         """Yield the buckets of `region`, if it belongs to the key table."""
@@ -118,9 +144,11 @@ class KeyTransfer:
             chunks = map_lazily(lambda bounds: self._continue_buckets(region, bounds), ranges)
             yield from (chunk for chunk in chunks if chunk is not None)
         self.rebuild_tables()
-        own_rows = list_region_rows(region, layout)
+        own_rows = np.sort(list_region_rows(region, layout))
         for table_index, match in self._changed.items():
-            row_ids = own_rows[select_range(own_rows, match.buckets)]
+            row_ids = own_rows[
+                slice(*own_rows.searchsorted([match.buckets.start, match.buckets.stop]))
+            ]
             for start in range(0, len(row_ids), BLOCK_BUCKET_COUNT):
                 block = row_ids[start : start + BLOCK_BUCKET_COUNT]
                 words = self._rebuilt[table_index].buckets[block - match.buckets.start]
@@ -140,15 +168,10 @@ class KeyTransfer:
         )
 
     def _continue_buckets(self, region: Region, bounds: tuple[int, int]) -> RowChunk | None:
-        layout, stored_ids = (
-            self._layouts[self._key_index],
-            self._readers[KEY_TABLE_NAME].get_row_ids(*bounds),
-        )
-        row_ids, keeps_counters = np.full(len(stored_ids), NO_ROW), np.zeros(len(stored_ids), bool)
-        for table, buckets, stored_buckets in self._continued:
-            rows = select_range(stored_ids, stored_buckets)
-            row_ids[rows] = stored_ids[rows] + (buckets.start - stored_buckets.start)
-            keeps_counters[rows] = table.admission_threshold > 1
+        layout, reader = self._layouts[self._key_index], self._readers[KEY_TABLE_NAME]
+        stored_ids = reader.get_row_ids(*bounds)
+        row_ids = self._continued_map.map_rows(stored_ids)
+        keeps_counters = self._counter_map.map_rows(stored_ids) != NO_ROW
         if not (is_selected := select_rows(region, layout, row_ids)).any():
             return None
         stored = self._read_buckets(bounds)[1][is_selected, : layout.width]
@@ -178,7 +201,3 @@ class KeyTransfer:
         for _ in map_lazily(load_block, range(0, bucket_count, block_size)):
             on_progress()
         return RebuiltTable(buckets, target_rows)
-
-
-def select_range(values: NDArray[np.int64], bounds: range) -> NDArray[np.intp]:
-    return np.flatnonzero((values >= bounds.start) & (values < bounds.stop))
