@@ -33,6 +33,11 @@ from shardembed.data.sample_loader import SampleLoader
 from shardembed.data.synthetic import generate_workload
 
 CRITEO_JOB = Path(__file__).parents[2] / "examples/criteo/job.toml"
+HASHING_OVERRIDES = (
+    "tables.*.hash=true",
+    "tables.*.dynamic=false",
+    "tables.*.admission_threshold=1",
+)
 WARMUP_SAMPLE_COUNT = 64
 
 
@@ -94,7 +99,7 @@ def write_jobs(directory: Path, sample_count: int) -> dict[str, Job]:
         "multihot": load_job(paths["multihot"]),
         "long_bags": load_job(paths["long_bags"]),
     } | {
-        name: load_with_file(CRITEO_JOB, name, "training.batch_size=4096")
+        name: load_with_file(CRITEO_JOB, name, "training.batch_size=4096", *HASHING_OVERRIDES)
         for name in ("criteo.parquet", "criteo.tsv", "criteo.tsv.gz")
     }
 

@@ -202,7 +202,8 @@ class JobHarness:
             assert summary[key] == expected[key], key
         for key in ("train_loss", "eval_auc", "eval_sample_count"):
             assert summary[key] == expected[key], key
-        assert summary.get("input_statistics") == expected.get("input_statistics")
+        for key in ("input_statistics", "dynamic_tables"):
+            assert summary.get(key) == expected.get(key), key
         assert expected["model_digest"] in (self.output_directory / "model.json").read_text()
         self.check_history()
         return summary

@@ -1,7 +1,7 @@
 """The occupancy of dynamic tables, and what a job has admitted and evicted."""
 
 import heapq
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import TYPE_CHECKING
 
 from msgspec import Struct
@@ -60,6 +60,12 @@ def summarize_tables(job: Job, usages: Sequence["TableUsage"], step: int) -> Dyn
         job.tables[index].name: summarize_table(job.tables[index], usage, step)
         for index, usage in zip(job.dynamic_table_indices, usages, strict=True)
     }
+
+
+def sum_host_usages(hosts: Iterable[Sequence["TableUsage"]]) -> list["TableUsage"]:
+    """Each of `hosts` has the usage of its own buckets of each table."""
+    tables = zip(*hosts, strict=True)
+    return [parts[0]._make(map(sum, zip(*parts, strict=True))) for parts in tables]
 
 
 def select_fullest_tables(tables: DynamicTables, count: int) -> DynamicTables:

@@ -14,6 +14,7 @@ from shardembed.export.provenance import Provenance
 from shardembed.planner.cluster import KernelTimes, LinkDescription
 from shardembed.planner.correction import Correction
 from shardembed.planner.statistics import Statistics
+from shardembed.telemetry.dynamic_tables import DynamicTables
 
 
 class ClusterState(Struct, frozen=True):
@@ -33,6 +34,7 @@ class ClusterState(Struct, frozen=True):
     correction: Correction = Correction()
     provenance: Provenance | None = None
     deadline: Deadline | None = None
+    dynamic_tables: DynamicTables = {}
 
 
 def decode_cluster_state(manifest: Manifest) -> ClusterState:

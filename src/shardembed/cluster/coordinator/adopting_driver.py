@@ -57,6 +57,7 @@ class AdoptingDriver(GenerationDriver):
                 confirmed_head=head,
                 is_redundant=commits.is_redundant,
                 skipped_rows=committed_state.skipped_rows,
+                dynamic_tables=committed_state.dynamic_tables,
                 committed_disk_ids=record.cluster_state.disk_ids,
                 commit_count=commit_count,
             )

@@ -607,7 +607,7 @@ class Coordinator:
             self._host,
             connected,
             monitor,
-            generation,
+            state.last_monitor.state if state.last_monitor else None,
             self._get_head(),
             waiting_for,
             self._stragglers.list_stragglers(),

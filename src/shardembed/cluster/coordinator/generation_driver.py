@@ -83,11 +83,17 @@ from shardembed.replication.events import RepairRequested
 from shardembed.storage.plan import Plan
 from shardembed.storage.shards import has_same_placement
 from shardembed.system.cancellation import Cancellation
+from shardembed.telemetry.dynamic_tables import (
+    describe_small_tables,
+    sum_host_usages,
+    summarize_tables,
+)
 from shardembed.telemetry.events import (
     InputMeasuredEvent,
     PhaseStartedEvent,
     PlanChosenEvent,
     RowSkippedEvent,
+    TablesMeasuredEvent,
 )
 from shardembed.telemetry.outcome import Outcome
 from shardembed.telemetry.status import Phase
@@ -179,7 +185,7 @@ class GenerationDriver:
                 self._repeat_commit(commits, previous_state)
             return outcome
         self._update_state(deadline=self._publisher.deadline)
-        self._check_skipped_rows(previous_state)
+        self._restore_counts(previous_state)
         self._planning.reserved_bytes = self._publisher.get_scoring_bytes()
         hardware, placement = self._choose_placement(manifest, previous_state)
         plan = placement.result.plan
@@ -272,7 +278,7 @@ class GenerationDriver:
 
     def _repeat_commit(self, commits: CommitCoordinator, previous_state: ClusterState) -> None:
         """Commit the head's step again. A job that has nothing to do makes no other commit."""
-        self._check_skipped_rows(previous_state)
+        self._restore_counts(previous_state)
         self._update_state(has_live_state=False)
         hardware, placement = self._choose_placement(commits.manifest, previous_state)
         progress, results = self._restore_shards(commits, placement.result.plan, None)
@@ -292,11 +298,14 @@ class GenerationDriver:
         self._update_state(committed_disk_ids=cluster_state.disk_ids)
         return cluster_state
 
-    def _check_skipped_rows(self, previous_state: ClusterState | None) -> None:
+    def _restore_counts(self, previous_state: ClusterState | None) -> None:
+        """Raise an error if the committed steps have skipped more rows than the job now allows."""
         prepared = self._host.get_prepared_job()
         skipped_rows = previous_state.skipped_rows if previous_state else SkippedRows()
         empty_files = list_empty_files(prepared.listing, prepared.eval_listing)
         self._update_state(skipped_rows=skipped_rows, empty_file_count=len(empty_files))
+        if previous_state:
+            self._update_state(dynamic_tables=previous_state.dynamic_tables)
         skipped_rows.check_limit(self._host.job)
 
     def _choose_placement(
@@ -446,6 +455,8 @@ class GenerationDriver:
         self._update_state(progress=progress)
         if statistics := summarize_input(self._publisher.input_statistics):
             self._host.events.append(InputMeasuredEvent(progress.step, statistics))
+        if tables := self._state.dynamic_tables:
+            self._host.events.append(TablesMeasuredEvent(progress.step, tables))
         self._update_state(totals=tuple(self._run_command(ReportTotals(), HostTotals)))
 
         if progress.step >= prepared.step_count:
@@ -707,9 +718,16 @@ class GenerationDriver:
         host_commits = [part.commit for part in parts]
         skipped_rows = self._add_skipped_samples(parts)
         self._publisher.count_input(commits.head, parts)
-        provenance = self._record_end_reason(host_commits[0].progress.step)
+        provenance = self._record_end_reason(step := host_commits[0].progress.step)
+        usages = sum_host_usages(part.table_usage for part in parts)
+        tables = summarize_tables(self._host.job, usages, step)
         content = msgspec.msgpack.encode(
-            msgspec.structs.replace(cluster_state, skipped_rows=skipped_rows, provenance=provenance)
+            msgspec.structs.replace(
+                cluster_state,
+                skipped_rows=skipped_rows,
+                provenance=provenance,
+                dynamic_tables=tables,
+            )
         )
         head = commits.write_manifest(
             host_commits, self._host.job, dense_layout, content, self._run_id
@@ -717,7 +735,7 @@ class GenerationDriver:
         self._update_state(pending_head=head)
         self._cancellation.wait_until(lambda: self._publishable_head == head)
         self._publish_head(head)
-        self._update_state(skipped_rows=skipped_rows)
+        self._update_state(skipped_rows=skipped_rows, dynamic_tables=tables)
         commits.confirm_commit(head)
         self._update_state(
             confirmed_head=head,
@@ -774,6 +792,10 @@ class GenerationDriver:
         if deadline and training.stop_at_deadline:
             seconds = max(0.0, time.time() - get_stop_time(training, deadline.time))
             outcome = outcome.add_reserve_usage(seconds, training.deadline_reserve_seconds or 0)
+        if warning := describe_small_tables(self._state.dynamic_tables):
+            outcome = msgspec.structs.replace(
+                outcome, message=f"{outcome.message} {warning}".lstrip()
+            )
         self._enter_phase("finished")
         return outcome
 

@@ -8,9 +8,9 @@ import msgspec
 
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.cluster.common.host import Host
-from shardembed.cluster.common.job_metadata import GenerationRecord
 from shardembed.cluster.common.messages import Heartbeat
 from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor
+from shardembed.cluster.coordinator.generation_state import GenerationState
 from shardembed.telemetry.dynamic_tables import select_fullest_tables
 from shardembed.telemetry.resource_usage import Straggler
 from shardembed.telemetry.status import HostStatus, JobStatus, StepTimes
@@ -32,13 +32,14 @@ def build_job_status(
     host: Host,
     connected: Sequence[Heartbeat],
     monitor: GenerationMonitor | None,
-    generation: GenerationRecord | None,
+    state: GenerationState | None,
     head: CommitHead | None,
     waiting_for: str,
     stragglers: tuple[Straggler, ...],
     exclusion_reasons: Mapping[str, str],
 ) -> JobStatus:
-    """`monitor` has the running generation. `generation` is the latest one, running or not."""
+    """`monitor` has the running generation. `state` is of the latest one, running or not."""
+    generation = state.generation if state else None
     agent_ids = monitor.driver.agent_ids if monitor else ()
     indices = {agent_id: index for index, agent_id in enumerate(agent_ids)}
     hosts = [
@@ -96,7 +97,7 @@ def build_job_status(
         recovery_count=generation.recovery_count if generation else 0,
         recovery_reason=request.pause_reason if request and request.is_recovery else "",
         evaluations=max(evaluations, key=lambda events: events[-1].time, default=()),
-        dynamic_tables=monitor.state.dynamic_tables if monitor else {},
+        dynamic_tables=state.dynamic_tables if state else {},
         slow_hosts=tuple(each.name for each in stragglers if each.is_degraded),
         stragglers=stragglers,
         hosts=tuple(hosts),

@@ -1,0 +1,58 @@
+# Dynamic tables
+
+Users and items are open sets of strings and 64-bit integers. They had to be hashed into a table that cannot grow.
+
+## Quality
+
+Hashing costs 0.004 to 0.009 of AUC at 0.5 to 1 live IDs per row, and more with each week of churn, because a new ID inherits a
+trained row. `benchmarks.micro.id_churn` gives these differences from a table without collisions, as the mean and the range of three seeds:
+
+| Table | 7 nights | 28 nights |
+|---|---|---|
+| Hashed, 0.5 live IDs per row | -0.0045 (-0.0049 to -0.0042) | -0.0057 (-0.0065 to -0.0043) |
+| Dynamic, 0.5 | -0.0001 (-0.0003 to 0) | -0.0001 (-0.0004 to +0.0002) |
+| Hashed, 1 | -0.0079 (-0.0086 to -0.0070) | -0.0087 (-0.0106 to -0.0075) |
+| Dynamic, 1 | -0.0013 (-0.0016 to -0.0011) | -0.0021 (-0.0030 to -0.0006) |
+| Hashed, 4 | -0.0186 (-0.0205 to -0.0169) | -0.0218 (-0.0237 to -0.0203) |
+| Dynamic, 4 | -0.0213 (-0.0224 to -0.0207) | -0.0239 (-0.0273 to -0.0196) |
+| Dynamic, 4, threshold 2 | -0.0174 (-0.0183 to -0.0166) | -0.0190 (-0.0223 to -0.0138) |
+
+The target was 0.001 at 0.5. The expectation that a dynamic table always beats hashing was wrong: at 4 IDs per row, a key is evicted after
+27 unused steps, before it has learned anything. The Criteo sample has 0.7329, 0.7356 and 0.7317 hashed, 0.7345, 0.7356 and 0.7315 dynamic,
+and 0.7360, 0.7371 and 0.7334 with a threshold of 2, which its example uses.
+
+At 0.5 IDs per row, 39% of the IDs share one, and they cost about 0.005. `validate --full` therefore warns from 10% on.
+
+## When a table is too small
+
+| Sign | Verdict |
+|---|---|
+| Occupancy | Every LRU table fills up with dead keys. The one at 0.5 above is 97% full after 28 nights |
+| Any eviction | That table evicts 4,700 keys a night, after 3,900 unused steps |
+| More admissions than the input has distinct IDs | The estimate has an error of 3% to 9%, and covers only part of a large input |
+| Deferrals, and evictions at a mean age below `ttl_steps` or the job's steps (chosen) | In jobs of 196 steps, it flags the tables at 4 IDs per row (ages 27 and 43), and not those at 1 (331) or 0.5 |
+
+## Warm starts
+
+The specification drops expired keys at every warm start. An uninterrupted job keeps such a key until its bucket's sweep, and
+for good if it occurs before then, so the two would differ. A table whose capacity and TTL are unchanged therefore keeps them.
+
+Buckets are permuted across hosts like any rows, so finding the row of every key means reading the whole key table on every host. That is
+needed only if rows move, or if a free row's seeded value changes. Otherwise a host copies its own buckets, and loads rows as for a static table.
+
+## Exports and serving
+
+An export stores the key table as the hosts have it, so the digest and `verify` cover it, and `load_model` maps it. A serving export
+instead has a key and a tag beside each row: 9 bytes instead of 13.5, without timestamps. With those, an update would contain nearly every
+bucket. The existing comparison of rows then finds admissions and evictions too.
+
+One table of 12.8 million rows of 32 values at 80% load, on 4 cores of a busy AMD EPYC, from the page cache. CPU seconds of single runs:
+
+| Operation | Hashed | Dynamic |
+|---|---|---|
+| `read_rows` of a million IDs | 0.15 to 0.18 | 0.26 to 0.27 |
+| `list_keys` | | 0.31 |
+| Reading a warm start | 0.9 to 1.2 | 1.4 to 1.5 |
+| Into twice and half the capacity | | 4.0 and 2.9 |
+| `export-serving --dtype int8`, and an update | 5.1 and 4.2 | 4.2 and 5.5 |
+| `ServingModel.predict` of a million rows | 0.86 | 1.07 |
