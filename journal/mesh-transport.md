@@ -183,3 +183,43 @@ that the engine cannot have. `flush_connections` fixes its list's length before 
 list after it. In the variant a flush can also read, and so relay a frame and append to that list. The
 entry is dropped while its flag stays set, and that worker never flushes the connection again. A counter
 for this event stayed at zero in our runs, so it remains a hypothesis. A flush must not read.
+
+## The CPU time per byte
+
+On 4 hosts of 8 workers, sockets took 1.3 to 1.5 microseconds per kB. The roofline is a C program of 4 processes with one
+core each, which exchange frames over loopback (EPYC of family 26, busy machine, microseconds per kB):
+
+| Frames | Fill and hash | Send | Receive and hash | Total |
+|---|---|---|---|---|
+| 256 KiB, from one reused buffer | 0.06 | 0.17 | 0.11 | **0.34** |
+| The same from a ring of 16 MiB | 0.10 | 0.23 | 0.13 | 0.45 |
+| The same with `sendfile` | 0.10 | 0.21 | 0.14 | 0.45 |
+| 64, 128 and 512 KiB, one buffer | 0.06 | 0.21, 0.18, 0.16 | 0.13, 0.11, 0.10 | 0.40, 0.34, 0.31 |
+
+A checksum of bytes in the L2 cache takes 0.012, so merging it into the encoder could not gain more. In a profile of the
+workers, entering the kernel and `epoll_wait` took 6% of the socket time. That is all that io_uring could save, and its
+requests would outlive a killed worker, so it was not built. The rest is two copies, the zeroing of socket pages, and TCP.
+
+The excess on full hosts had three causes. The variants below alternated every 8 steps within a run of `uniform` without
+packing or relocation, at 106 kB per sample, on an idle EPYC of family 25. Microseconds of a core per sample:
+
+| Variant | Step | Sockets | Encoding |
+|---|---|---|---|
+| One connection per pair (a separate run) | 675 | 204 | 93 |
+| 4 connections, but one per direction in use | 662 | 139 | 117 |
+| **4 connections, a reused send buffer, and hashing after each call** | **640** | **129** | **101** |
+| Without the further connections | 668 | 136 | 115 |
+| Without the reused buffer | 647 | 129 | 110 |
+| With hashing at the end of a frame | 652 | 131 | 103 |
+| Frames of 128 and 512 KiB | 646, 637 | 138, 121 | 99, 111 |
+| Spinning for 1 ms instead of 0.05 | 638 | 128 | 100 |
+| 12 connections (a separate run) | 613 | 121 | 97 |
+
+- **A socket has one lock for both directions,** which is held during the copy. With one connection, 16 workers of two
+  hosts slept on it. Each direction now prefers another connection.
+- **The worker that was sending also sent the frames of the others,** from their caches. They now take a free connection.
+  A fixed connection per worker would do the same, but would multiply the bytes that are queued on a slow link.
+- **Frames came from the shared heap,** which mostly returned a block that had been received a step ago.
+
+We had expected the step to gain what the sockets do. It gains half: that machine is bound by its memory, so workers that
+no longer wait for a socket slow each other. Four jobs of one host each took 364 microseconds on it.

@@ -127,3 +127,22 @@ def test_oversized_message_ends_the_job_at_the_sender(monkeypatch):
         with pytest.raises(ShardembedError, match="101 bytes") as raised:
             graph.finish_exchange(engine)
     assert type(raised.value) is ShardembedError
+
+
+@pytest.mark.parametrize("has_small_buffers", [False, True])
+def test_other_connections_carry_the_frames_while_a_worker_sends_on_the_first(
+    monkeypatch, has_small_buffers
+):
+    if has_small_buffers:
+        monkeypatch.setattr(tuning, "limit_send_buffer", set_small_buffers)
+    generator, graphs = random.Random(1), [MessageGraph(), MessageGraph()]
+    with start_engines(graphs) as (engines, _, _):
+        connections = engines[0]._layout.connections
+        connections["send_request_count"][0] = 1  # As during a call that does not return.
+        payloads = [generator.randbytes(generator.randrange(70_000, 900_000)) for _ in range(20)]
+        for payload in payloads:
+            graphs[0].start_exchange(engines[0], [None, payload], 0)
+            graphs[1].start_exchange(engines[1], [None, None], 1)
+            graphs[0].finish_exchange(engines[0])
+            assert graphs[1].finish_exchange(engines[1])[0] == payload
+        assert connections["sent_bytes"][0] == 0

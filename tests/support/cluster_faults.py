@@ -102,7 +102,7 @@ def break_connection():
 
     gc.unfreeze()
     (mesh,) = [value for value in find_instances(Mesh) if value._sockets]
-    next(iter(mesh._sockets.values())).shutdown(socket.SHUT_RDWR)
+    next(iter(mesh._sockets.values()))[0].shutdown(socket.SHUT_RDWR)
 
 
 def delay_commit(sequence, path, released_path):

@@ -25,12 +25,12 @@ def start_servers(host_count):
 
 
 @contextlib.contextmanager
-def connect_meshes(host_count, routes=("host",), **options):
+def connect_meshes(host_count, routes=("host",), worker_count=4, **options):
     """Yield one connected Mesh for each host."""
     with start_servers(host_count) as servers, contextlib.ExitStack() as stack:
         addresses = [server.address for server in servers]
         meshes = [
-            Mesh(server, "1", index, addresses, routes, **options)
+            Mesh(server, "1", index, addresses, routes, worker_count=worker_count, **options)
             for index, server in enumerate(servers)
         ]
         for mesh in meshes:

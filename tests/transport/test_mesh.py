@@ -1,5 +1,6 @@
 import contextlib
 import math
+import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -82,3 +83,20 @@ def test_mismatched_peer_is_refused(job_id, token, host_count, reason):
         Mesh(other, "1", 1, addresses[:host_count], {"host"})
         with pytest.raises(PeerError, match=reason):
             Mesh(server, "1", 0, addresses[:2], {"host"}).connect(TIMEOUT_SECONDS)
+
+
+def test_dialer_decides_the_connection_count_and_each_end_prefers_another_connection():
+    with start_servers(2) as servers, ThreadPoolExecutor(2) as executor:
+        addresses = [server.address for server in servers]
+        meshes = [
+            Mesh(servers[index], "1", index, addresses, {"host"}, worker_count=worker_count)
+            for index, worker_count in enumerate([2, 1])
+        ]
+        with contextlib.closing(meshes[0]), contextlib.closing(meshes[1]):
+            list(executor.map(lambda mesh: mesh.connect(TIMEOUT_SECONDS), meshes))
+            for index, descriptor in enumerate(meshes[0].get_descriptors()[1]):
+                os.write(descriptor, bytes([index]))
+            descriptors = meshes[1].get_descriptors()[0]
+            for descriptor in descriptors:
+                os.set_blocking(descriptor, True)
+            assert [os.read(descriptor, 1)[0] for descriptor in descriptors] == [3, 2, 1, 0]

@@ -98,11 +98,10 @@ class Engine:
             lambda _: self.set_failure(AbortedError("the mesh was closed"))
         )
         with contextlib.ExitStack() as resources:
-            sockets = mesh.get_descriptors()
-            descriptors = self._open_descriptors(sockets, resources)
+            descriptors = self._open_descriptors(resources)
             arrays = (layout.engine, layout.node_records, layout.instances)
-            setup = WorkerSetup(layout.nodes, *arrays, layout.workers, [*sockets], mesh.addresses)
-            self._call = pool.start_call(run_engine, [*descriptors, *sockets.values()], setup)
+            setup = WorkerSetup(layout.nodes, *arrays, layout.workers, mesh.addresses)
+            self._call = pool.start_call(run_engine, [*descriptors, *layout.descriptors], setup)
             self._resources = resources.pop_all()
         self._dispatcher = threading.Thread(target=self._dispatch_requests, daemon=True)
         self._dispatcher.start()
@@ -158,9 +157,7 @@ class Engine:
         self._dispatcher.join()
         self._resources.close()
 
-    def _open_descriptors(
-        self, sockets: dict[int, int], resources: contextlib.ExitStack
-    ) -> list[int]:
+    def _open_descriptors(self, resources: contextlib.ExitStack) -> list[int]:
         """Return those of `worker.DESCRIPTOR_FIELDS`."""
         epoll = resources.enter_context(select.epoll())
         self._wake_event, self._close_event = os.eventfd(0), os.eventfd(0)
@@ -170,6 +167,7 @@ class Engine:
         for descriptor in (*shared, self._close_event, self._request_pipe, self._reply_pipe):
             resources.callback(os.close, descriptor)
         os.set_blocking(reply_end, False)
+        sockets = dict(enumerate(self._layout.descriptors))
         descriptors = sockets | {WAKE_EVENT: self._wake_event, AGENT_REPLIES: reply_end}
         sources = self._layout.create_zeros(np.int64, 1 + max(descriptors.values()))
         for source, descriptor in descriptors.items():

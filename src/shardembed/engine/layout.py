@@ -1,6 +1,7 @@
 """Compiles graphs into the records of `engine.kernels.state`."""
 
 import functools
+import itertools
 from collections.abc import Sequence
 from typing import Any
 
@@ -11,7 +12,7 @@ from shardembed.config.job import Route
 from shardembed.engine.graph import Graph, Node, TaskKernel
 from shardembed.engine.kernels import state
 from shardembed.engine.kernels.connections import IO_VECTOR, IO_VECTOR_COUNT, STAGING_BYTES
-from shardembed.engine.kernels.frames import FRAME_BYTES, HEADER_BYTES
+from shardembed.engine.kernels.frames import BLOCK_BYTES, FRAME_BYTES, HEADER_BYTES
 from shardembed.engine.kernels.heap import SIZE_CLASS_COUNT
 from shardembed.engine.kernels.polling import EPOLL_EVENT, EVENT_COUNT
 from shardembed.engine.kernels.state import SLOT_COUNT
@@ -55,7 +56,11 @@ class EngineLayout:
         self._write_edges()
         for graph, slots in zip(graphs, self.slots, strict=True):
             self._write_slots(graph, slots)
-        self.connections = self._create_connections(mesh.host_count)
+        sockets = mesh.get_descriptors()
+        peer_sockets = [sockets.get(host, []) for host in range(mesh.host_count)]
+        self.descriptors = list(itertools.chain(*peer_sockets))  # Of each connection.
+        self.peers = self._create_peers(list(map(len, peer_sockets)))
+        self.connections = self._create_connections()
         # The last record is that of the standby poller.
         self.workers = [
             self._create_worker(index, mesh.host_count) for index in range(worker_count + 1)
@@ -85,7 +90,9 @@ class EngineLayout:
         engine["grid_width"] = mesh.grid.width
         engine["nodes"] = self.locate_array(self.node_records)
         engine["node_count"] = len(self.nodes)
+        engine["peers"] = self.locate_array(self.peers)
         engine["connections"] = self.locate_array(self.connections)
+        engine["connection_count"] = len(self.connections)
         for name in ("heap_lock", "scheduler_lock", "background_lock"):
             engine[name] = self._create_locks(1)
         engine["heap_cursor"] = self._base + heap.offset
@@ -95,7 +102,7 @@ class EngineLayout:
         engine["window_bytes"] = window_bytes = mesh.tuning.background_bytes
         engine["min_background_bytes"] = mesh.tuning.min_background_bytes
         # A slow peer cannot take the whole window.
-        engine["connection_window_bytes"] = -(-2 * window_bytes // mesh.host_count)
+        engine["peer_window_bytes"] = -(-2 * window_bytes // mesh.host_count)
 
     def _write_nodes(self, mesh: Mesh) -> None:
         records = self.node_records
@@ -148,12 +155,21 @@ class EngineLayout:
         self.node_records["first_node"][indices] = indices.start
         self.instances["slot"][indices] = self._locate_rows(slots)
 
-    def _create_connections(self, host_count: int) -> NDArray[Any]:
-        connections = self.create_zeros(state.CONNECTION, host_count)
-        connections["host_index"] = np.arange(host_count)
-        connections["queue_lock"] = self._create_locks(host_count)
-        connections["queued_frames"] = self._allocate_rows(state.QUEUE, host_count)
-        connections["header"] = self._allocate_rows(state.FRAME, host_count)
+    def _create_peers(self, connection_counts: list[int]) -> NDArray[Any]:
+        hosts = range(len(connection_counts))
+        peers = self.create_zeros(state.PEER, len(hosts))
+        peers["host_index"], peers["connection_count"] = hosts, connection_counts
+        peers["first_connection"] = np.cumsum(connection_counts) - connection_counts
+        peers["queue_lock"] = self._create_locks(len(hosts))
+        peers["queued_frames"] = self._allocate_rows(state.QUEUE, len(hosts))
+        return peers
+
+    def _create_connections(self) -> NDArray[Any]:
+        hosts = self.peers["host_index"].repeat(self.peers["connection_count"])
+        connections = self.create_zeros(state.CONNECTION, len(hosts))
+        connections["index"], connections["host_index"] = np.arange(len(hosts)), hosts
+        connections["hash_lanes"] = self._allocate_rows(np.uint8, len(hosts), BLOCK_BYTES)
+        connections["header"] = self._allocate_rows(state.FRAME, len(hosts))
         connections["cursor"] = connections["header"] + FRAME_BYTES - HEADER_BYTES
         connections["missing_bytes"] = HEADER_BYTES
         return connections

@@ -62,22 +62,23 @@ class EngineMonitor:
 
     def list_pending_peers(self) -> list[int]:
         """Return the hosts with unsent frames, or without a frame in a partly received exchange."""
-        layout, connections = self._layout, self._layout.connections
-        is_pending = (connections["sending_frames"] != 0) | (connections["frame"] != 0)
-        is_pending |= connections["unacknowledged_bytes"] != 0
+        layout, peers, connections = self._layout, self._layout.peers, self._layout.connections
+        is_pending = peers["unacknowledged_bytes"] != 0
+        is_busy = (connections["sending_frames"] != 0) | (connections["frame"] != 0)
+        is_pending[connections["host_index"][is_busy]] = True
         instances = layout.instances.copy()
         is_incomplete = instances["source_count"] < layout.node_records["source_count"][:, None]
         base = layout.engine["base"].item()
         heap = range(base, layout.engine["heap_cursor"].item())
         for node_index, slot in np.argwhere(is_incomplete & (instances["frames"] != 0)):
             instance, messages = instances[node_index, slot], layout.nodes[node_index].messages
-            is_missing, address = np.ones(len(connections), bool), int(instance["frames"])
+            is_missing, address = np.ones(len(peers), bool), int(instance["frames"])
             if messages and messages.sources:
-                is_missing = np.isin(np.arange(len(connections)), messages.sources)
+                is_missing = np.isin(np.arange(len(peers)), messages.sources)
             for _ in range(instance["frame_count"]):
                 if address in heap:  # The workers may have freed the frames meanwhile.
                     frame = self._arena.get_array(address - base, FRAME, 1)[0]
-                    is_missing[frame["source"] % len(connections)] = False
+                    is_missing[frame["source"] % len(peers)] = False
                     address = int(frame["next"])
             is_pending |= is_missing
         is_pending[layout.engine["host_index"]] = False

@@ -31,14 +31,13 @@ STANDBY_NICENESS = -20
 
 
 class WorkerSetup(NamedTuple):
-    """A worker receives it with the descriptors of DESCRIPTOR_FIELDS and then those of `peers`."""
+    """A worker receives it with the descriptors of DESCRIPTOR_FIELDS and of the connections."""
 
     nodes: list[Node]
     engine: NDArray[Any]
     node_records: NDArray[Any]
     instances: NDArray[Any]
     workers: list[NDArray[Any]]
-    peers: list[int]
     addresses: list[str]
 
 
@@ -106,8 +105,7 @@ def run_engine(context: Any, descriptors: list[int], setup: WorkerSetup) -> None
 
     If an earlier process has used this worker's record, continue its work.
     """
-    sockets = np.full(len(setup.addresses), -1)
-    sockets[setup.peers] = descriptors[len(DESCRIPTOR_FIELDS) :]
+    sockets = np.array(descriptors[len(DESCRIPTOR_FIELDS) :], np.int64)
 
     def bind_record(record: NDArray[Any]) -> Address:
         for name, descriptor in zip(DESCRIPTOR_FIELDS, descriptors, strict=False):
@@ -133,7 +131,7 @@ def run_engine(context: Any, descriptors: list[int], setup: WorkerSetup) -> None
     if context.worker_index == 0:
         if not is_replacement:
             release_first_instances(address)
-        if setup.peers:
+        if len(sockets):
             standby_poller.start()
     if worker["instance"][0]:
         task_result[0] = run_claimed_task(task, setup.nodes[task.load_claim()], address)

@@ -37,6 +37,8 @@ class Hello(msgspec.Struct, frozen=True):
     source_index: int = 0
     destination_index: int = 0
     host_count: int = 0
+    connection_index: int = 0
+    connection_count: int = 1  # Between these two hosts.
 
 
 class HandshakeResponse(msgspec.Struct, frozen=True):

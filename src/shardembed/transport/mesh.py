@@ -1,5 +1,6 @@
 """The connections between the hosts of one generation."""
 
+import itertools
 import random
 import socket
 import threading
@@ -11,16 +12,16 @@ from shardembed.config.job import Route
 from shardembed.errors import AbortedError
 from shardembed.transport.connector import Connector
 from shardembed.transport.frames import compute_stream_id
-from shardembed.transport.send_counters import SendCounters, read_send_counters
+from shardembed.transport.send_counters import SendCounters, sum_send_counters
 from shardembed.transport.server import Server
 from shardembed.transport.sockets import interrupt_socket
-from shardembed.transport.tuning import MeshTuning, tune_connection
+from shardembed.transport.tuning import MeshTuning, count_connections, tune_connection
 
 DEFAULT_TUNING = MeshTuning()
 
 
 class Mesh:
-    """One authenticated TCP connection per peer that `routes` need. An engine uses them."""
+    """Authenticated TCP connections to the peers that `routes` need. An engine uses them."""
 
     def __init__(
         self,
@@ -30,6 +31,7 @@ class Mesh:
         addresses: Sequence[str],
         routes: Collection[Route],
         tuning: MeshTuning = DEFAULT_TUNING,
+        worker_count: int = 1,
     ) -> None:
         self.host_index, self.host_count = host_index, len(addresses)
         self.addresses = list(addresses)
@@ -39,8 +41,9 @@ class Mesh:
         peers = self.grid.get_peers(host_index) if set(routes) == {"grid"} else peers
         self._lock = threading.Lock()
         self.aborted: Future[None] = Future()
-        self._sockets: dict[int, socket.socket] = {}
-        self._connector = Connector(server, generation, host_index, addresses, peers)
+        self._sockets: dict[int, list[socket.socket]] = {}
+        count = tuning.connection_count or count_connections(worker_count, len(peers))
+        self._connector = Connector(server, generation, host_index, addresses, peers, count)
 
     def connect(self, timeout: float) -> None:
         """Wait for a connection to each peer. Raise PeerError, or AbortedError after `abort`."""
@@ -52,18 +55,22 @@ class Mesh:
             self._sockets = sockets
             if self.aborted.done():
                 raise AbortedError("the mesh was closed")
-        for connection in sockets.values():
+        for connection in itertools.chain(*sockets.values()):
             connection.setblocking(False)
             tune_connection(connection, self.tuning)
 
-    def get_descriptors(self) -> dict[int, int]:
-        return {peer: connection.fileno() for peer, connection in self._sockets.items()}
+    def get_descriptors(self) -> dict[int, list[int]]:
+        """Return each peer's sockets in this host's order of preference, the reverse of its own."""
+        return {
+            peer: [each.fileno() for each in (sockets if peer > self.host_index else sockets[::-1])]
+            for peer, sockets in self._sockets.items()
+        }
 
     def read_send_counters(self, max_count: int) -> dict[int, SendCounters]:
         """Return the counters of the first `max_count` connected peers after this host."""
         with self._lock:
             peers = sorted(self._sockets, key=lambda peer: (peer < self.host_index, peer))
-            return {peer: read_send_counters(self._sockets[peer]) for peer in peers[:max_count]}
+            return {peer: sum_send_counters(self._sockets[peer]) for peer in peers[:max_count]}
 
     def get_unconnected_peers(self) -> list[int]:
         return self._connector.get_missing_peers()
@@ -87,11 +94,12 @@ class Mesh:
         self._connector.close()
         with self._lock:
             self.aborted.cancel()
-            for connection in self._sockets.values():
+            for connection in itertools.chain(*self._sockets.values()):
                 interrupt_socket(connection)
 
     def close(self) -> None:
         self.abort()
         with self._lock:
             while self._sockets:
-                self._sockets.popitem()[1].close()
+                for connection in self._sockets.popitem()[1]:
+                    connection.close()

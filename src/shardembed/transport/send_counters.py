@@ -2,6 +2,7 @@
 
 import socket
 import struct
+from collections.abc import Iterable
 from typing import NamedTuple
 
 # Of struct tcp_info: total_retrans, bytes_acked, data_segs_out, busy_time and rwnd_limited.
@@ -28,3 +29,7 @@ def read_send_counters(connection: socket.socket) -> SendCounters:
         tcp_segment_count,
         retransmission_count,
     )
+
+
+def sum_send_counters(connections: Iterable[socket.socket]) -> SendCounters:
+    return SendCounters._make(map(sum, zip(*map(read_send_counters, connections), strict=True)))

@@ -44,7 +44,7 @@ logger = logging.getLogger(__name__)
 class MeshListener(Protocol):
     def validate_hello(self, hello: Hello) -> HandshakeResponse: ...
 
-    def add_connection(self, peer: int, connection: socket.socket) -> None:
+    def add_connection(self, peer: int, hello: Hello, connection: socket.socket) -> None:
         """Take ownership of `connection`."""
 
 
@@ -161,7 +161,8 @@ class Server:
                 await self._serve_calls(CallChannel(stream, self.job_id))
             elif hello and hello.generation and (mesh := self._meshes.get(hello.generation)):
                 stream.unregister()
-                mesh.add_connection(hello.source_index, socket.socket(fileno=connection.detach()))
+                detached = socket.socket(fileno=connection.detach())
+                mesh.add_connection(hello.source_index, hello, detached)
         except OSError as error:
             logger.debug("a connection to %s ended: %s", self.address, error)
         finally:

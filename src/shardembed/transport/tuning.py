@@ -13,6 +13,7 @@ MIN_ROUND_TRIP_OFFSET = 148
 MAX_BYTES_PER_MICROSECOND = 3125
 TCP_NOTSENT_LOWAT = 25  # The socket module of conda-forge's Python lacks it.
 QUEUED_BYTES = 3 * 2**18
+MAX_CONNECTION_COUNT = 16  # Between two hosts.
 SEND_BUFFER_LIMIT_PATH = Path("/proc/sys/net/core/wmem_max")
 
 
@@ -31,6 +32,16 @@ class MeshTuning:
     # TCP_CONGESTION. Only benchmarks/micro/all_to_all.py sets it, to compare algorithms. None keeps
     # the choice of `configure_socket`.
     congestion_control: str | None = None
+    # The connections to each peer that this host dials. None is `count_connections`.
+    connection_count: int | None = None
+
+
+def count_connections(worker_count: int, peer_count: int) -> int:
+    """Return how many connections per peer let the workers make their socket calls concurrently.
+
+    A call locks its socket in both directions. On many hosts, two calls rarely have the same peer.
+    """
+    return min(max(4 * (worker_count - 1) // max(peer_count, 1), 1), MAX_CONNECTION_COUNT)
 
 
 def tune_connection(connection: socket.socket, tuning: MeshTuning) -> None:

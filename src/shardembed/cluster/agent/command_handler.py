@@ -236,6 +236,7 @@ class CommandHandler:
                 self.host_index,
                 self.addresses[:host_count],
                 routes,
+                worker_count=self._host.settings.worker_count,
             )
         mesh.connect(self._host.timeouts.progress_seconds)
         return mesh

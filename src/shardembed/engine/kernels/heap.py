@@ -38,6 +38,11 @@ def get_block_header(address: Address) -> Record:
 
 
 @inline_kernel
+def count_usable_bytes(address: Address) -> int:
+    return get_block_header(address).byte_count - BLOCK_HEADER_BYTES - PADDING_BYTES
+
+
+@inline_kernel
 def push_block(block_list: Address, address: Address) -> None:
     get_block_header(address).next = load_word(block_list)
     simd.store(block_list, address)

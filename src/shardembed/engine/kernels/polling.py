@@ -8,7 +8,7 @@ import select
 
 import numpy as np
 
-from shardembed.engine.kernels.connections import flush_connections, serve_connection
+from shardembed.engine.kernels.connections import RECEIVE, SEND, flush_connections, serve_connection
 from shardembed.engine.kernels.scheduler import finish_task
 from shardembed.engine.kernels.state import (
     AGENT_MESSAGE,
@@ -31,7 +31,7 @@ EPOLL_EVENT = np.dtype(
 # Further events go to other workers.
 EVENT_COUNT = 32
 EPOLLOUT = select.EPOLLOUT
-# Event sources other than hosts.
+# Event sources other than connections.
 WAKE_EVENT, AGENT_REPLIES = -1, -2
 AGENT_MESSAGE_BYTES = AGENT_MESSAGE.itemsize
 
@@ -68,9 +68,9 @@ def serve_events(worker: Record, event_count: int) -> bool:
         elif source != WAKE_EVENT:
             # Each event of a writable socket has EPOLLOUT, which only a blocked write waits for.
             if event.events & EPOLLOUT and get_connection(engine, source).sending_frames:
-                serve_connection(worker, get_connection(engine, source), True)
+                serve_connection(worker, get_connection(engine, source), SEND)
             if event.events != EPOLLOUT:
-                serve_connection(worker, get_connection(engine, source), False)
+                serve_connection(worker, get_connection(engine, source), RECEIVE)
     if worker.must_flush:
         flush_connections(worker)  # Forwarded frames.
     worker.socket_nanoseconds += end_span(worker, SOCKET_SPAN, 0)

@@ -7,8 +7,9 @@ or a partly run task that is not resumable, only keeps its successors from runni
 import numpy as np
 
 from shardembed.engine.kernels.connections import (
+    RECEIVE,
+    SEND,
     flush_connections,
-    get_descriptor,
     serve_connection,
 )
 from shardembed.engine.kernels.polling import read_agent_replies
@@ -29,13 +30,12 @@ def resume_worker(worker_address: Address) -> int:
     for host_index in range(engine.host_count):
         simd.store(worker.is_unflushed + 8 * host_index, np.int64(0))
     if worker.open_connection:
-        is_sending = view_record(worker.socket_call, SOCKET_CALL).is_sending != 0
-        serve_connection(worker, view_record(worker.open_connection, CONNECTION), is_sending)
+        operation = SEND if view_record(worker.socket_call, SOCKET_CALL).is_sending else RECEIVE
+        serve_connection(worker, view_record(worker.open_connection, CONNECTION), operation)
         worker.open_connection = 0  # A connection that has failed makes no call.
-    for host_index in range(engine.host_count):
-        if get_descriptor(worker, host_index) >= 0:
-            serve_connection(worker, get_connection(engine, host_index), True)
-            serve_connection(worker, get_connection(engine, host_index), False)
+    for index in range(engine.connection_count):
+        serve_connection(worker, get_connection(engine, index), SEND)
+        serve_connection(worker, get_connection(engine, index), RECEIVE)
     read_agent_replies(worker)
     flush_connections(worker)
     return 0

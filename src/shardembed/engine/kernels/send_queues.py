@@ -1,6 +1,6 @@
 """The order in which frames reach the sockets.
 
-Each connection sends its most urgent frame first. That alone orders little on many hosts, where the
+The most urgent frame for each peer is sent first. That alone orders little on many hosts, where the
 socket buffers hold a whole all-to-all, and the network serves it first in, first out. The host
 therefore holds large background frames in one queue, and limits the bytes of those that their next
 hop has not acknowledged. While other frames fill a queue anywhere on the path, acknowledgments are
@@ -22,8 +22,8 @@ from shardembed.engine.kernels.state import (
     ENGINE,
     FRAME,
     PRIORITIES_PER_ITERATION,
-    get_connection,
     get_node,
+    get_peer,
 )
 from shardembed.jit import simd
 from shardembed.jit.addresses import load_word
@@ -53,13 +53,13 @@ def request_flush(worker: Record, host_index: int) -> None:
 
 
 @inline_kernel
-def insert_frame(engine: Record, connection: Record, frame: Record) -> None:
+def insert_frame(engine: Record, peer: Record, frame: Record) -> None:
     frame.sent_bytes = 0
     add_atomically(locate_field(engine, "unsent_frame_count"), 1)
-    acquire_lock(connection.queue_lock)
-    insert_item(connection.queued_frames, locate_record(frame))
-    connection.queued_bytes += count_unsent_bytes(frame)
-    release_lock(connection.queue_lock)
+    acquire_lock(peer.queue_lock)
+    insert_item(peer.queued_frames, locate_record(frame))
+    peer.queued_bytes += count_unsent_bytes(frame)
+    release_lock(peer.queue_lock)
 
 
 @inline_kernel
@@ -76,16 +76,16 @@ def release_held_frames(worker: Record) -> None:
     while address:
         frame = view_record(address, FRAME)
         node, following = get_node(engine, frame.node), frame.next
-        connection = get_connection(engine, load_word(node.next_hops + 8 * frame.destination))
+        peer = get_peer(engine, load_word(node.next_hops + 8 * frame.destination))
         if frame.iteration < node.first_background_iteration or (
             engine.unacknowledged_bytes < engine.window_bytes
-            and connection.unacknowledged_bytes < engine.connection_window_bytes
+            and peer.unacknowledged_bytes < engine.peer_window_bytes
         ):
             remove_item(engine.held_frames, previous, address)
             engine.unacknowledged_bytes += frame.byte_count
-            connection.unacknowledged_bytes += frame.byte_count
-            insert_frame(engine, connection, frame)
-            request_flush(worker, connection.host_index)
+            peer.unacknowledged_bytes += frame.byte_count
+            insert_frame(engine, peer, frame)
+            request_flush(worker, peer.host_index)
         else:
             previous = address
         address = following
@@ -93,9 +93,9 @@ def release_held_frames(worker: Record) -> None:
 
 @kernel
 def queue_frame(worker: Record, frame: Record, host_index: int) -> None:
-    """Unless the connection then has a full batch, the frame waits for `mark_unflushed`."""
+    """Unless the peer then has a full batch, the frame waits for `mark_unflushed`."""
     engine = view_record(worker.engine, ENGINE)
-    connection, node = get_connection(engine, host_index), get_node(engine, frame.node)
+    peer, node = get_peer(engine, host_index), get_node(engine, frame.node)
     frame.priority = frame.iteration * PRIORITIES_PER_ITERATION + node.frame_priority
     if is_background_frame(engine, frame):
         acquire_lock(engine.background_lock)
@@ -103,8 +103,8 @@ def queue_frame(worker: Record, frame: Record, host_index: int) -> None:
         release_held_frames(worker)
         release_lock(engine.background_lock)
         return
-    insert_frame(engine, connection, frame)
-    if connection.queued_bytes >= BATCH_BYTES:
+    insert_frame(engine, peer, frame)
+    if peer.queued_bytes >= BATCH_BYTES:
         request_flush(worker, host_index)
 
 
@@ -119,32 +119,32 @@ def promote_frames(worker: Record, node: Record, iteration: int) -> None:
 
 
 @kernel
-def acknowledge_frame(worker: Record, connection: Record, received: Record) -> bool:
-    """Answer a background frame that arrived on `connection`. Return False if the heap is full."""
+def acknowledge_frame(worker: Record, peer: Record, received: Record) -> bool:
+    """Answer a background frame from `peer`. Return False if the heap is full."""
     engine, address = view_record(worker.engine, ENGINE), allocate_frame(worker, 0)
     if not address:
         return False
     frame = view_record(address, FRAME)
     frame.priority, frame.node = ACKNOWLEDGMENT_PRIORITY, ACKNOWLEDGMENT_NODE
-    frame.source, frame.destination = engine.host_index, connection.host_index
+    frame.source, frame.destination = engine.host_index, peer.host_index
     frame.iteration = frame.frame_count = frame.first_item = frame.byte_count = 0
     frame.item_count = received.byte_count
     frame.header_checksum, frame.payload_checksum = hash_header(engine, frame), hash_payload(frame)
-    insert_frame(engine, connection, frame)
-    request_flush(worker, connection.host_index)
+    insert_frame(engine, peer, frame)
+    request_flush(worker, peer.host_index)
     return True
 
 
 @kernel
-def receive_acknowledgment(worker: Record, connection: Record, frame: Record) -> bool:
-    """Free `frame`. Return False if it acknowledges more than `connection` has sent."""
+def receive_acknowledgment(worker: Record, peer: Record, frame: Record) -> bool:
+    """Free `frame`. Return False if it acknowledges more than was sent to `peer`."""
     engine, byte_count = view_record(worker.engine, ENGINE), int(np.int64(frame.item_count))
     free_block(engine, locate_record(frame))
     acquire_lock(engine.background_lock)
-    is_expected = 0 < byte_count <= connection.unacknowledged_bytes
+    is_expected = 0 < byte_count <= peer.unacknowledged_bytes
     if is_expected:
         engine.unacknowledged_bytes -= byte_count
-        connection.unacknowledged_bytes -= byte_count
+        peer.unacknowledged_bytes -= byte_count
         release_held_frames(worker)
     release_lock(engine.background_lock)
     return is_expected

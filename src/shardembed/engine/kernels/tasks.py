@@ -4,7 +4,7 @@ from typing import Any
 
 import numpy as np
 
-from shardembed.engine.kernels.frames import allocate_frame
+from shardembed.engine.kernels.frames import allocate_outgoing_frame
 from shardembed.engine.kernels.heap import free_blocks
 from shardembed.engine.kernels.polling import AGENT_MESSAGE_BYTES
 from shardembed.engine.kernels.state import (
@@ -58,7 +58,7 @@ def locate_argument(instance_address: Address, argument: int) -> int:
 @inline_kernel
 def create_frame(worker: Record, capacity: int, frame_index: int, frame_count: int) -> Any:
     """Return frame `frame_index` of a message, with `capacity` bytes and no items."""
-    address = allocate_frame(worker, capacity)
+    address = allocate_outgoing_frame(worker, capacity)
     if not address:
         raise MemoryError("the heap of the workers is full")
     frame = view_record(address, FRAME)
