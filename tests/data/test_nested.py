@@ -1,13 +1,18 @@
 import math
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from shardembed.config.loader import build_job
+from shardembed.config.loader import build_job, load_job
 from shardembed.data.decode import decode_table
 from shardembed.data.dense_vectors import expand_dense_vectors
+from shardembed.data.listing import list_dataset
+from shardembed.data.reader import iterate_batches
 from shardembed.errors import InvalidInputError
+from shardembed.export.requests import RequestDecoder
+from tests.support.jobs import write_job_file
 from tests.support.samples import list_bags, read_split
 
 
@@ -105,3 +110,24 @@ def test_missing_struct_field_suggests_the_nearest():
     with pytest.raises(InvalidInputError, match=r"no column 'user\.itme'.*'user\.item'"):
         table = pa.table({"user": [{"item": 1}]})
         decode_table(create_job(feature_name="user.itme"), table, has_labels=False)
+
+
+def test_fields_of_a_list_of_structs_are_parallel_sequences(tmp_path):
+    histories = [
+        [{"item": 1, "shop": {"id": 5}}, None, {"item": None, "shop": {"id": 6}}],
+        None,
+        [],
+        [{"item": 2, "shop": None}],
+    ]
+    rows = pa.table({"unused": [[{"a": 1, "b": 2}]] * 4, "history": histories, "label": [0] * 4})
+    pq.write_table(rows, tmp_path / "train.parquet")
+    names = ["history.item", "history.shop.id"]
+    table = {"name": names, "num_embeddings": 9, "embedding_dim": 4, "pooling": "none"}
+    document = {"data": {"train": "train.parquet"}, "tables": [table]}
+    job = load_job(write_job_file(tmp_path / "job.toml", document))
+    (requested,) = RequestDecoder(job).decode_request({"history": histories})
+    (stored,) = iterate_batches(job, list_dataset(job, "train"), "train")
+    for batch in (requested, stored):
+        assert batch.ids.tolist() == [1, 2, 5, 6]
+        assert np.diff(batch.sequence_masks[0]).tolist() == [3, 0, 0, 1] * 2
+        assert batch.sequence_masks[1].tolist() == [1, 0, 0, 1, 1, 0, 1, 0]

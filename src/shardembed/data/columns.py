@@ -168,6 +168,10 @@ def convert_elements(values: pa.Array, convert: Callable[[pa.Array], pa.Array]) 
         lengths = pc.list_value_length(values).fill_null(0)
         index = pc.index(pc.greater(pc.cumulative_sum(lengths), error.index), True).as_py()
         raise InvalidValueError(index, str(error)) from None
-    lengths = pc.list_value_length(values).fill_null(0).cast(pa.int64())
-    offsets = pa.concat_arrays([pa.array([0]), pc.cumulative_sum(lengths)])
-    return pa.LargeListArray.from_arrays(offsets, elements)
+    return pa.LargeListArray.from_arrays(compute_list_offsets(values), elements)
+
+
+def compute_list_offsets(lists: pa.Array) -> pa.Array:
+    """Return the offsets into `lists.flatten()`. A null list is empty."""
+    lengths = pc.list_value_length(lists).fill_null(0).cast(pa.int64())
+    return pa.concat_arrays([pa.array([0]), pc.cumulative_sum(lengths)])

@@ -157,8 +157,8 @@ def check_model_schema(job: Job, schema: pa.Schema, source: str, has_labels: boo
             expected = "a number, a string, a date, a UUID or a list of them"
         if is_valid:
             continue
-        if pa.types.is_struct(data_type) and data_type.num_fields:
-            expected += f'. Name one of its fields, such as "{name}.{data_type[0].name}"'
+        if pa.types.is_struct(struct := columns.get_element_type(data_type)) and struct.num_fields:
+            expected += f'. Name one of its fields, such as "{name}.{struct[0].name}"'
         elif columns.is_any_list(data_type) and name in job.data.dense_features:
             expected += f". {columns.DENSE_VECTOR_HINT.format(name=name)}"
         raise InvalidInputError(

@@ -50,6 +50,20 @@ def select_source_names(names: Iterable[str], available: Iterable[str]) -> list[
     )
 
 
+def iterate_leaf_paths(data_type: pa.DataType, path: tuple[str, ...] = ()) -> Iterator[list[str]]:
+    """Yield the field names above each leaf, in the order of Parquet's columns. Lists add none."""
+    data_type = getattr(data_type, "storage_type", data_type)
+    if not data_type.num_fields:
+        yield list(path)
+    for field in map(data_type.field, range(data_type.num_fields)):
+        is_struct = pa.types.is_struct(data_type)
+        yield from iterate_leaf_paths(field.type, (*path, field.name) if is_struct else path)
+
+
+def list_leaf_paths(schema: pa.Schema) -> list[list[str]]:
+    return list(iterate_leaf_paths(pa.struct(schema)))
+
+
 def list_prefixes(path: Sequence[str]) -> list[str]:
     return list(itertools.accumulate(path, "{}.{}".format))
 
@@ -66,11 +80,20 @@ def create_empty_record_batch(schema: pa.Schema) -> pa.RecordBatch:
 
 
 def iterate_fields(name: str, values: pa.Array) -> Iterator[tuple[str, pa.Array]]:
-    """Yield a column and its struct fields at any depth. The fields of a null struct are null."""
+    """Yield a column and its struct fields at any depth. The fields of a null struct are null.
+
+    A field of a list of structs is a list with the same elements.
+    """
     yield name, values
     if pa.types.is_struct(values.type):
         for field, child in zip(values.type, values.flatten(), strict=True):
             yield from iterate_fields(f"{name}.{field.name}", child)
+    elif columns.is_any_list(values.type) and pa.types.is_struct(values.type.value_type):
+        offsets = columns.compute_list_offsets(values)
+        for field_name, elements in itertools.islice(
+            iterate_fields(name, values.flatten()), 1, None
+        ):
+            yield field_name, pa.LargeListArray.from_arrays(offsets, elements)
 
 
 def append_struct_fields(batch: pa.RecordBatch) -> pa.RecordBatch:

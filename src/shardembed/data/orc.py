@@ -10,19 +10,11 @@ import xxhash
 from shardembed.data.columnar import MAX_BATCH_ROW_COUNT, ColumnarSource
 from shardembed.data.decode import RawRows
 from shardembed.data.handles import ByteRange, InputHandle
+from shardembed.data.nested import list_leaf_paths
 from shardembed.errors import InvalidInputError
 
 # The columns with which Hive wraps the rows of a transactional table.
 TRANSACTION_COLUMN_NAMES = {"operation", "originalTransaction", "rowId", "row"}
-
-
-def iterate_leaf_paths(field: pa.Field) -> Iterator[list[str]]:
-    if pa.types.is_struct(field.type) and field.type.num_fields:
-        yield from (
-            [field.name, *path] for child in field.type for path in iterate_leaf_paths(child)
-        )
-    else:
-        yield [field.name]
 
 
 class OrcSource(ColumnarSource):
@@ -39,7 +31,7 @@ class OrcSource(ColumnarSource):
                 f"{self.url} belongs to a transactional Hive table, whose deletes are not read. "
                 "Write a snapshot of the table as plain ORC or Parquet."
             )
-        self._paths = [path for field in self._schema for path in iterate_leaf_paths(field)]
+        self._paths = list_leaf_paths(self._schema)
         self.group_starts = list(itertools.accumulate(self._count_stripe_rows(), initial=0))
 
     def _count_stripe_rows(self) -> Iterator[int]:

@@ -14,6 +14,7 @@ from shardembed.data.columnar import MAX_BATCH_ROW_COUNT, ColumnarSource
 from shardembed.data.decode import RawRows
 from shardembed.data.handles import ByteRange, InputHandle
 from shardembed.data.input_storage import create_handle
+from shardembed.data.nested import list_leaf_paths
 from shardembed.data.parquet_schema import find_unsupported_column
 from shardembed.errors import InvalidInputError
 from shardembed.outages import is_outage
@@ -53,11 +54,8 @@ class ParquetSource(ColumnarSource):
         # `metadata.schema` creates a reference cycle, which retains the footer until a full garbage
         # collection.
         self.parquet_schema = pq.ParquetSchema(self.metadata)
-        self.layout = ParquetLayout(
-            self.create_arrow_reader(pa.BufferReader(b"")).column_paths,
-            self.parquet_schema,
-            self.parquet_schema.to_arrow_schema(),
-        )
+        schema = self.parquet_schema.to_arrow_schema()
+        self.layout = ParquetLayout(list_leaf_paths(schema), self.parquet_schema, schema)
         groups = [self.metadata.row_group(index) for index in range(self.metadata.num_row_groups)]
         self.group_starts = list(
             itertools.accumulate((group.num_rows for group in groups), initial=0)

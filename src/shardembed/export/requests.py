@@ -210,7 +210,11 @@ def replace_masked(value: Any) -> Any:
 
 def convert_structs(cells: list[Any], split: Splitter | None) -> pa.Array:
     if not all(isinstance(cell, dict) or is_missing(cell) for cell in cells):
-        raise TypeError("a list of dictionaries is not supported")
+        if any(isinstance(cell, dict) for cell in cells):
+            raise TypeError("some values are dictionaries, and others are lists of them")
+        lists = [[] if is_missing(cell) else list(cell) for cell in cells]
+        elements = convert_structs(list(itertools.chain.from_iterable(lists)), None)
+        return pa.LargeListArray.from_arrays(np.cumsum([0, *map(len, lists)]), elements)
     cells = [cell if isinstance(cell, dict) else {} for cell in cells]
     fields = {}
     for key in dict.fromkeys(itertools.chain.from_iterable(cells)):

@@ -47,18 +47,6 @@ def rename_field(field: pa.Field, columns: Sequence[TableColumn]) -> pa.Field:
     return field.with_name(column.name).with_type(rename_type(field.type, column.children))
 
 
-def rename_path(path: Sequence[str], stored: pa.DataType, renamed: pa.DataType) -> list[str]:
-    """The components that only encode a list, such as `list.element`, stay as they are."""
-    names = []
-    for name in path:
-        if pa.types.is_struct(stored) and (index := stored.get_field_index(name)) >= 0:
-            name, stored, renamed = renamed[index].name, stored[index].type, renamed[index].type
-        elif pa.types.is_list(stored) or pa.types.is_large_list(stored):
-            stored, renamed = stored.value_type, renamed.value_type
-        names.append(name)
-    return names
-
-
 def iterate_defaults(columns: Iterable[TableColumn], prefix: str = "") -> Iterator[tuple[str, Any]]:
     for column in columns:
         yield prefix + column.name, column.default
@@ -91,15 +79,13 @@ class TableParquetSource(ParquetSource):
         """If the listed `row_count` shows that all rows are selected, none is tested again."""
         super().__init__(handle.url, handle)
         self._file, self._mapping = file, get_schema_mapping(file.schema)
-        paths, parquet_schema, stored = self.layout
+        _, parquet_schema, stored = self.layout
         if not (renamed := self._mapping.rename_schema(stored)).equals(stored):
             if all(find_column(field, file.schema.columns) is None for field in stored):
                 raise InvalidInputError(
                     f"{self.url} has none of the columns of its table, by field ID or by name."
                 )
-            types = pa.struct(stored), pa.struct(renamed)
-            paths = [rename_path(path, *types) for path in paths]
-            self.layout = ParquetLayout(paths, parquet_schema, renamed)
+            self.layout = ParquetLayout(nested.list_leaf_paths(renamed), parquet_schema, renamed)
         self._has_stored_names = self.layout.arrow_schema is stored
         if row_count != self.group_starts[-1] and not (is_selected := self._select_rows()).all():
             self.selected_rows = is_selected
