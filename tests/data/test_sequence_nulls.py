@@ -9,7 +9,8 @@ import torch
 
 from shardembed import load_model, train
 from shardembed.data.batch import concatenate_batches, permute_batch, slice_batch
-from shardembed.data.decode import SampleDecoder, decode_table
+from shardembed.data.decode import decode_table
+from shardembed.data.extents import InputReader
 from shardembed.data.page_decoder import MIN_ROW_COUNT
 from shardembed.errors import InvalidInputError
 from shardembed.export.requests import RequestDecoder
@@ -87,7 +88,7 @@ def test_large_parquet_row_group_keeps_indices(tmp_path, monkeypatch, marker):
     samples = pa.table({"brands": replace_nulls(brands, marker), "label": [0] * len(brands)})
     pq.write_table(samples, tmp_path / "train/part-00000.parquet")
     if marker == 0:  # The page decoder must read it.
-        monkeypatch.delattr(SampleDecoder, "decode")
+        monkeypatch.delattr(InputReader, "read_raw_rows")
     assert list_sequences(read_split(job)) == [each[-3:] for each in brands]
 
 
