@@ -64,7 +64,9 @@ class KeyStore:
         scope.add_blocks([offset, self._records])
         self._headers = scope.create_zeros(np.int64, LOGGED_STEP_COUNT, *undo_log.HEADER_SHAPE)
         self._log_clocks = scope.create_zeros(np.int64, LOGGED_STEP_COUNT)
-        self._write_clocks = scope.create_zeros(np.uint32, sum(counts))
+        self._write_clocks = scope.create_zeros(
+            np.uint32, self.live.nbytes >> undo_log.CLOCK_INDEX_SHIFT
+        )
         self._stored_clock: int | None = None
 
     def discard_directory(self) -> None:
@@ -90,11 +92,11 @@ class KeyStore:
         header[: 1 + header[0, 0], 0] = 0
         self._log_clocks[index] = clock
 
-    def create_writer(self, clock: int) -> undo_log.Writer:
+    def create_writer(self, clock: int, scope: Scope) -> undo_log.Writer:
         index = clock % LOGGED_STEP_COUNT
         log = (self._headers[index].ctypes.data, self._locate_records(index))
-        chunk = np.zeros(2, np.int64)
-        return undo_log.Writer(self.live, clock, self._write_clocks.ctypes.data, *log, chunk)
+        directory = (self.live.ctypes.data, self._write_clocks.ctypes.data)
+        return undo_log.Writer(clock, *directory, *log, scope.create_zeros(np.int64, 2).ctypes.data)
 
     def check_log(self, clock: int) -> None:
         if self._headers[clock % LOGGED_STEP_COUNT, 0, 0] > undo_log.MAX_CHUNK_COUNT:
@@ -111,7 +113,10 @@ class KeyStore:
         if self._stored_clock in (None, clock):
             return
         assert self._stored_clock is not None
-        is_changed = self._write_clocks > min(self._stored_clock, clock)
+        clock_indices = (
+            np.arange(0, self.live.nbytes, 4 * self.live.shape[1]) >> undo_log.CLOCK_INDEX_SHIFT
+        )
+        is_changed = self._write_clocks[clock_indices] > min(self._stored_clock, clock)
         for index, selected in self._iterate_shards(is_changed):
             mark_rows(build_row_keys(index, np.flatnonzero(selected)))
         self._visit_ranges(lambda live, stored, part: copy_buckets(live, stored, is_changed[part]))

@@ -19,7 +19,7 @@ from shardembed.exchange.keys.routes import build_key_routes
 from shardembed.exchange.owner import check_message
 from shardembed.exchange.request_lists import ExtraRows, RowQueries
 from shardembed.faults import reach_fault_point
-from shardembed.numerics.key_directory.undo_log import create_unlogged_writer
+from shardembed.numerics.key_directory.undo_log import Writer
 from shardembed.training import priorities
 from shardembed.training.samples import StepInput
 
@@ -54,9 +54,7 @@ class KeyNodes:
         self._routing, self._clock_offset = graph.routing, clock_offset
         assert graph.routing.store.keys
         self._store, self.routes = graph.routing.store.keys, build_key_routes(job, graph.routing)
-        self._managed = manager.list_managed_buckets(
-            graph.routing, self.routes, clock_offset is not None
-        )
+        self._managed = manager.list_managed_buckets(graph.routing, clock_offset is not None)
         self.frees_rows = clock_offset is not None and any(
             table.dynamic
             and not table.frozen
@@ -103,11 +101,7 @@ class KeyNodes:
     def _resolve_keys(self, task: Task) -> None:
         routing, clock = self._routing, self._get_clock(task)
         received, freed_ranges = task.get_result(self._received)
-        writer = (
-            self._store.create_writer(clock)
-            if clock
-            else create_unlogged_writer(self._managed.words, 0)
-        )
+        writer = self._store.create_writer(clock, task.scope) if clock else Writer(0)
         routes = (routing.routes, self.routes, self._managed)
         invalid_host, rows = manager.answer_queries(
             task.arena.address, *routes, writer, received, task.index

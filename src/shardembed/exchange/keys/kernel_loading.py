@@ -36,8 +36,8 @@ def load_key_kernels() -> None:
     offsets = np.array([scope.arena.get_offset(sent.messages)])
     received = manager.receive_queries(key_routes, offsets, np.diff(sent.message_starts), scope)
     managed, writer = (
-        manager.list_managed_buckets(routing, key_routes, True),
-        store.keys.create_writer(1),
+        manager.list_managed_buckets(routing, True),
+        store.keys.create_writer(1, scope),
     )
     _, rows = manager.answer_queries(scope.arena.address, *routes, managed, writer, received, 0)
     remove_missing_rows(job, queries.replace_keys(job, *routes, batch, sent, [received.ways]))

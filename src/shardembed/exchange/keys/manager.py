@@ -1,39 +1,49 @@
 """The managing side: answers the queries of all hosts for the buckets of this one."""
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.config.tables import ROW_KEY_BITS, ROW_MASK
 from shardembed.exchange.keys.queries import get_header_bytes, get_message_bytes
 from shardembed.exchange.keys.routes import KeyRoutes
 from shardembed.exchange.owner import check_message
 from shardembed.exchange.routing import Routing
-from shardembed.exchange.routing_kernels import Routes, locate_lookups
+from shardembed.exchange.routing_kernels import Routes
 from shardembed.jit import simd
 from shardembed.jit.addresses import load_word
 from shardembed.jit.compilation import inline_kernel, kernel
-from shardembed.numerics.key_directory.buckets import Buckets, find_ways, select_bucket
-from shardembed.numerics.key_directory.resolution import list_swept_buckets, resolve_keys
+from shardembed.jit.indexing import find_interval
+from shardembed.numerics.key_directory.buckets import (
+    SCRATCH_WORD_COUNT,
+    WAY_PADDING,
+    Lookups,
+    find_ways,
+    select_bucket,
+)
+from shardembed.numerics.key_directory.resolution import (
+    expire_keys,
+    list_swept_buckets,
+    resolve_keys,
+)
 from shardembed.numerics.key_directory.undo_log import Writer
-from shardembed.system.addresses import ArenaOffset
-from shardembed.system.arena import ARENA_BYTES, Scope
+from shardembed.numerics.rows import multiply_modulo
+from shardembed.system.arena import Scope
 
 # About a millisecond, after which a more urgent task can run.
 TASK_QUERY_COUNT = 2**15
 MAX_TASK_COUNT = 2**10
 # A freed row is `table_index << ROW_ID_BITS | row`.
 ROW_ID_BITS = 40
-NOT_MANAGED = -(2**62)
 
 
 class ManagedBuckets(NamedTuple):
-    """Row `r` of the key table's shard `s` is the row `shard_starts[s] + r * stride` of `words`."""
+    """This host's shards of the key table."""
 
-    words: Buckets
-    shard_starts: NDArray[np.int64]  # Of each of `Routes.shards`, or NOT_MANAGED.
-    stride: int
+    position_starts: NDArray[np.int64]
+    bucket_counts: NDArray[np.int64]
+    offsets: NDArray[np.int64]  # In the arena.
+    bucket_bytes: int
 
 
 class ReceivedQueries(NamedTuple):
@@ -41,20 +51,19 @@ class ReceivedQueries(NamedTuple):
     reply_starts: NDArray[np.int64]
     ways: NDArray[np.uint8]
     task_segments: NDArray[np.int64]  # The first segment of each task, and their end.
+    max_key_count: int  # Of one segment.
 
 
-def list_managed_buckets(routing: Routing, key_routes: KeyRoutes, is_live: bool) -> ManagedBuckets:
-    """The stored shards are not adjacent, so their `words` are all words of the arena."""
-    keys, arena = routing.store.keys, routing.store.arena
+def list_managed_buckets(routing: Routing, is_live: bool) -> ManagedBuckets:
+    store, keys = routing.store, routing.store.keys
     assert keys
-    starts = np.full(len(key_routes.shard_hosts), NOT_MANAGED)
-    own_shards = np.flatnonzero(key_routes.shard_hosts == routing.host_index)
-    for index, stored in keys.stored.items():
-        starts[own_shards[index]] = keys.starts[index] if is_live else arena.get_offset(stored) // 4
-    if is_live:
-        return ManagedBuckets(keys.live, starts, 1)
-    words = arena.get_array(ArenaOffset(0), np.uint32, ARENA_BYTES // 4, 1)
-    return ManagedBuckets(words, starts, keys.live.shape[1])
+    arrays = (keys.live[keys.starts[i] :] if is_live else each for i, each in keys.stored.items())
+    return ManagedBuckets(
+        np.array([store.shards[index].shard.position_start for index in keys.stored], np.int64),
+        np.array(list(map(len, keys.stored.values())), np.int64),
+        np.array(list(map(store.arena.get_offset, arrays)), np.int64),
+        4 * keys.live.shape[1],
+    )
 
 
 @inline_kernel
@@ -99,23 +108,51 @@ def receive_queries(
     tasks = (counts.cumsum() - counts) // task_size
     task_segments = np.flatnonzero(np.diff(tasks, prepend=-1, append=-1))
     return ReceivedQueries(
-        offsets, reply_starts, scope.create_array(np.uint8, query_count), task_segments
+        offsets,
+        reply_starts,
+        scope.create_array(np.uint8, query_count),
+        task_segments,
+        int(counts.max()),
     )
 
 
-@kernel
+@inline_kernel
 def locate_buckets(
-    routes: Routes, key_routes: KeyRoutes, managed: ManagedBuckets, buckets: NDArray[np.int64]
-) -> NDArray[np.int64]:
-    """Return the row of `managed.words` for each row of the key table. Others' are negative."""
-    rows, stride = np.empty_like(buckets), managed.stride
-    locate_lookups(routes.tables[key_routes.key_table_index], routes.positions, buckets, rows)
-    for index, location in enumerate(rows):
-        rows[index] = (
-            managed.shard_starts[np.uint64(location >> ROW_KEY_BITS)]
-            + (location & ROW_MASK) * stride
+    base: int,
+    key_table: Any,
+    managed: ManagedBuckets,
+    rows: NDArray[np.int64],
+    addresses: NDArray[np.int64],
+) -> None:
+    """Write the address of each of `rows` of the key table, or 0. This overwrites `rows`."""
+    multiplier, row_count, bucket_bytes = (
+        key_table.row_multiplier,
+        key_table.row_count,
+        managed.bucket_bytes,
+    )
+    for index in range(len(rows)):
+        rows[index], addresses[index] = multiply_modulo(rows[index], multiplier, row_count), 0
+    for shard in range(len(managed.offsets)):
+        start, count, address = (
+            managed.position_starts[shard],
+            managed.bucket_counts[shard],
+            base + managed.offsets[shard],
         )
-    return rows
+        for index in range(len(rows)):
+            bucket = rows[index] - start
+            addresses[index] |= (address + bucket * bucket_bytes) * (
+                (bucket >= 0) & (bucket < count)
+            )
+
+
+@inline_kernel
+def copy_bytes(target: int, source: int, count: int) -> None:
+    for offset in range(0, count, simd.LANE_COUNT):
+        simd.store_prefix(
+            target + offset,
+            simd.load_prefix(source + offset, np.uint8, count - offset),
+            count - offset,
+        )
 
 
 @kernel
@@ -132,56 +169,65 @@ def answer_queries(
 
     With the clock 0, the keys are only looked up.
     """
-    addresses, header_bytes = base + queries.offsets, get_header_bytes(key_routes)
-    starts, freed_rows = np.zeros(len(addresses) + 1, np.int64), [np.int64(0)][:0]
+    messages, header_bytes = base + queries.offsets, get_header_bytes(key_routes)
+    key_table, reply_starts = routes.tables[key_routes.key_table_index], queries.reply_starts
+    starts, freed_rows = np.zeros(len(messages) + 1, np.int64), [np.int64(0)][:0]
+    capacity = queries.max_key_count + max(WAY_PADDING, SCRATCH_WORD_COUNT)
+    arrays = np.empty((6, capacity), np.int64)
+    keys, rows, addresses = arrays[0], arrays[1], arrays[2]
+    counts, ways, scratch = (
+        simd.get_address(arrays[3]),
+        simd.get_address(arrays[4]),
+        simd.get_address(arrays[5]),
+    )
     for segment in range(queries.task_segments[task_index], queries.task_segments[task_index + 1]):
         position = key_routes.segment_tables[segment]
         table, rules = key_routes.tables[position], key_routes.rules[position]
-        for host, message in enumerate(addresses):
-            count = read_segment_start(message, segment + 1) - read_segment_start(message, segment)
-            starts[host + 1] = starts[host] + count
-        keys, buckets = np.empty(starts[-1], np.int64), np.empty(starts[-1], np.int64)
-        counts, ways = np.ones(len(keys), np.uint8), np.empty(len(keys), np.uint8)
-        for host, message in enumerate(addresses):
-            first, host_keys = (
-                read_segment_start(message, segment),
-                keys[starts[host] : starts[host + 1]],
+        for host in range(len(messages)):
+            first = read_segment_start(messages[host], segment)
+            count = read_segment_start(messages[host], segment + 1) - first
+            source, target = (
+                messages[host] + header_bytes,
+                simd.get_address(keys) + 8 * starts[host],
             )
-            for index in range(len(host_keys)):
-                host_keys[index] = load_word(message + header_bytes + 8 * (first + index))
-            key_count = queries.reply_starts[host + 1] - queries.reply_starts[host]
-            count_address = message + header_bytes + 8 * key_count + first
-            for index in range(len(host_keys) * key_routes.has_counts):
-                counts[starts[host] + index] = max(
-                    1, simd.load_scalar(count_address + index, np.uint8)
-                )
-        bucket_count, first_bucket = rules.bucket_count, table.first_bucket
-        for index in range(len(keys)):
-            buckets[index] = first_bucket + select_bucket(keys[index], bucket_count)
-        key_buckets = locate_buckets(routes, key_routes, managed, buckets)
+            for index in range(count):
+                simd.store(target + 8 * index, load_word(source + 8 * (first + index)))
+            source += 8 * (reply_starts[host + 1] - reply_starts[host]) + first
+            copy_bytes(counts + starts[host], source, count * key_routes.has_counts)
+            starts[host + 1] = starts[host] + count
+        key_count, bucket_count, first_bucket = starts[-1], rules.bucket_count, table.first_bucket
         start = segment - table.first_segment << table.segment_bits
-        stop = min(start + (1 << table.segment_bits), bucket_count)
-        for index in range(len(keys)):
-            if (key_buckets[index] < 0) | (
-                np.uint64(buckets[index] - first_bucket - start) >= np.uint64(stop - start)
-            ):
-                host = 0
-                while starts[host + 1] <= index:
-                    host += 1
-                return host, np.empty(0, np.int64)
+        stop, invalid_index = min(start + (1 << table.segment_bits), bucket_count), key_count
+        for index in range(key_count):
+            bucket = select_bucket(keys[index], bucket_count)
+            rows[index] = first_bucket + bucket
+            invalid_index = min(
+                invalid_index, index if (bucket < start) | (bucket >= stop) else key_count
+            )
+        locate_buckets(base, key_table, managed, rows[:key_count], addresses)
+        for index in range(key_count):
+            invalid_index = min(invalid_index, key_count if addresses[index] else index)
+        if invalid_index < key_count:
+            return find_interval(starts, 0, len(messages), invalid_index), np.empty(0, np.int64)
+        lookups = Lookups(
+            key_count, simd.get_address(keys), simd.get_address(addresses), counts, ways, scratch
+        )
         if table.is_frozen or not writer.clock:
-            find_ways(managed.words, keys, key_buckets, ways)
+            find_ways(lookups)
         else:
-            swept = list_swept_buckets(rules, writer.clock, start, stop)
-            swept_indices = locate_buckets(routes, key_routes, managed, swept + first_bucket)
-            for row in resolve_keys(
-                writer, rules, keys, key_buckets, counts, swept, swept_indices, ways
-            ):
+            for row in resolve_keys(writer, rules, lookups):
                 freed_rows.append(table.table_index << ROW_ID_BITS | row)
-        for host, message in enumerate(addresses):
-            replies = queries.ways[
-                queries.reply_starts[host] + read_segment_start(message, segment) :
-            ]
-            for index, way in enumerate(ways[starts[host] : starts[host + 1]]):
-                replies[index] = way
+            if rules.ttl_steps:
+                swept = list_swept_buckets(rules, writer.clock, start, stop)
+                swept_addresses = np.empty_like(swept)
+                locate_buckets(base, key_table, managed, swept + first_bucket, swept_addresses)
+                for row in expire_keys(writer, rules, swept, swept_addresses):
+                    freed_rows.append(table.table_index << ROW_ID_BITS | row)
+        for host in range(len(messages)):
+            first = reply_starts[host] + read_segment_start(messages[host], segment)
+            copy_bytes(
+                simd.get_address(queries.ways) + first,
+                ways + starts[host],
+                starts[host + 1] - starts[host],
+            )
     return -1, np.array(freed_rows, np.int64)

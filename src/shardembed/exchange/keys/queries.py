@@ -15,17 +15,20 @@ from shardembed.config.tables import ROW_KEY_BITS
 from shardembed.data.batch import SampleBatch, remove_missing_rows
 from shardembed.exchange.keys.routes import KeyRoutes
 from shardembed.exchange.owner import check_messages
-from shardembed.exchange.requester import create_hash_slots
 from shardembed.exchange.routing_kernels import Routes, locate_lookups
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
-from shardembed.jit.indexing import find_hash_slot, get_hash_mask, increment_count, select_value
+from shardembed.jit.indexing import increment_count, select_value
 from shardembed.jit.unsigned_views import view_unsigned
 from shardembed.numerics.key_directory.buckets import NO_ROW, WAY_COUNT, select_bucket
 from shardembed.system.arena import Scope
 
+CACHE_MULTIPLIER = 0x1E3779B97F4A7C15
+MAX_CACHE_SLOT_COUNT = 2**22
+
 
 class KeyQueries(NamedTuple):
+    table_starts: NDArray[np.int64]  # The first query of each dynamic table.
     first_rows: NDArray[np.int64]  # Of each query's bucket.
     reply_indices: NDArray[np.int32]  # Of each query, in the replies of all managers.
     reply_starts: NDArray[np.int64]  # Of each manager.
@@ -37,6 +40,15 @@ class DistinctKeys(NamedTuple):
     keys: NDArray[np.int64]
     counts: NDArray[np.uint8]
     groups: NDArray[np.int32]  # `manager * (segment count + 1) + segment`
+
+
+@kernel
+def get_cache_bits(lookup_count: int) -> int:
+    """A cache has at least four slots per lookup."""
+    bit_count = 4
+    while 1 << bit_count < min(4 * lookup_count, MAX_CACHE_SLOT_COUNT):
+        bit_count += 1
+    return bit_count
 
 
 @inline_kernel
@@ -60,6 +72,32 @@ def get_lookup_range(
     return np.int64(offsets[start]), np.int64(offsets[stop])  # type: ignore[return-value]
 
 
+@inline_kernel
+def number_keys(ids: NDArray[np.int64], scratch: NDArray[np.int32], keys: NDArray[np.int64]) -> int:
+    """Replace each of `ids` by its index in the resulting `keys`, and return their number.
+
+    A direct-mapped cache needs no branch. Its collisions repeat a few keys, which managers allow.
+    """
+    count, bit_count = len(ids), get_cache_bits(len(ids))
+    scratch[2 * count : 2 * count + (1 << bit_count)] = 0
+    values, output, words = view_unsigned(ids), view_unsigned(keys), view_unsigned(scratch)
+    for index in range(count):
+        words[index] = 2 * count + (
+            np.uint64(values[index] * CACHE_MULTIPLIER) >> np.uint64(64 - bit_count)
+        )
+    for index in range(count):
+        slot = words[index]
+        first = select_value(values[words[slot]] == values[index], words[slot], index)
+        words[slot] = words[index] = first
+    key_count = 0
+    for index in range(count):
+        first, output[key_count], words[count + index] = words[index], values[index], key_count
+        key_count += first == index
+    for index in range(count):
+        values[index] = words[count + words[index]]
+    return key_count
+
+
 @kernel
 def find_distinct_keys(
     routes: Routes,
@@ -67,34 +105,23 @@ def find_distinct_keys(
     offsets: NDArray[np.int32],
     id_array: NDArray[np.int64],
     sample_count: int,
-    hash_slots: NDArray[np.int64],
+    scratch: NDArray[np.int32],
     distinct: DistinctKeys,
-    first_rows: NDArray[np.int64],
+    queries: KeyQueries,
     group_counts: NDArray[np.int32],
 ) -> int:
-    """Replace each key of `id_array` by the index of its query. Return the number of queries."""
-    ids, slots, keys = (
-        view_unsigned(id_array),
-        view_unsigned(hash_slots),
-        view_unsigned(distinct.keys),
-    )
-    counts, hosts = view_unsigned(distinct.counts), view_unsigned(key_routes.shard_hosts)
+    """Replace each key of `id_array` by the index of its query in its table. Return their count."""
+    ids, counts = view_unsigned(id_array), view_unsigned(distinct.counts)
+    hosts, first_rows = view_unsigned(key_routes.shard_hosts), queries.first_rows
     stride, count = len(key_routes.segment_tables) + 1, 0
     for position, table in enumerate(key_routes.tables):
         start, stop = get_lookup_range(routes, table.table_index, offsets, sample_count)
-        first_query, mask = count, get_hash_mask(2 * (stop - start))
-        for lookup in range(start, stop):
-            key = ids[lookup]
-            folded = key ^ (key >> 32 & 0xFFFFFFFF)  # The slot depends only on low bits.
-            slot = find_hash_slot(slots, mask, folded, first_query)
-            is_new = slots[slot + 1] < first_query
-            ids[lookup] = slots[slot + 1] = select_value(is_new, count, slots[slot + 1])
-            slots[slot], keys[count] = folded, key
-            count += is_new
+        queries.table_starts[position] = first_query = count
+        count += number_keys(id_array[start:stop], scratch, distinct.keys[count:])
         if key_routes.has_counts:
             distinct.counts[first_query:count] = 0
             for lookup in range(start, stop):
-                counts[ids[lookup]] += counts[ids[lookup]] < 0xFF
+                counts[first_query + ids[lookup]] += counts[first_query + ids[lookup]] < 0xFF
         table_keys, table_rows = distinct.keys[first_query:count], first_rows[first_query:count]
         groups, locations = distinct.groups[first_query:count], np.empty(len(table_keys), np.int64)
         bucket_count, first_bucket = key_routes.rules[position].bucket_count, table.first_bucket
@@ -123,7 +150,7 @@ def write_queries(
     group_counts: NDArray[np.int32],
     queries: KeyQueries,
 ) -> None:
-    _, reply_indices, reply_starts, messages, message_starts = queries
+    _, _, reply_indices, reply_starts, messages, message_starts = queries
     stride, base = len(key_routes.segment_tables) + 1, simd.get_address(messages)
     # For each group: the addresses of its manager's keys and counts, and its first reply.
     managers = np.empty(len(group_counts), np.uint16)
@@ -159,23 +186,33 @@ def list_key_queries(
     starts = batch.offsets[tables["feature_start"] * batch.sample_count]
     lookup_counts = batch.offsets[tables["feature_stop"] * batch.sample_count] - starts
     capacity, stride = int(lookup_counts.sum()) + 1, len(key_routes.segment_tables) + 1
-    first_rows = scope.create_array(np.int64, capacity)
+    queries = KeyQueries(
+        scope.create_array(np.int64, len(tables)),
+        scope.create_array(np.int64, capacity),
+        np.empty(0, np.int32),
+        np.zeros(host_count + 1, np.int64),
+        np.empty(0, np.uint8),
+        np.zeros(host_count + 1, np.int64),
+    )
     with scope.create_child() as temporary:
         distinct = DistinctKeys(
-            *(temporary.create_array(t, capacity) for t in (np.int64, np.uint8, np.int32))
-        )  # type: ignore[arg-type]
-        group_counts = temporary.create_zeros(np.int32, host_count * stride)
-        hash_slots = create_hash_slots(temporary, 2 * int(lookup_counts.max()))
+            temporary.create_array(np.int64, capacity),
+            temporary.create_array(np.uint8, capacity),
+            temporary.create_array(np.int32, capacity),
+        )
+        group_counts, max_count = (
+            temporary.create_zeros(np.int32, host_count * stride),
+            int(lookup_counts.max()),
+        )
+        scratch = temporary.create_array(np.int32, 2 * max_count + 2 ** get_cache_bits(max_count))
         lookups = (batch.offsets, batch.ids, batch.sample_count)
         count = find_distinct_keys(
-            routes, key_routes, *lookups, hash_slots, distinct, first_rows, group_counts
+            routes, key_routes, *lookups, scratch, distinct, queries, group_counts
         )
-        queries = KeyQueries(
-            first_rows[:count],
-            scope.create_array(np.int32, count),
-            np.zeros(host_count + 1, np.int64),
-            scope.create_array(np.uint8, host_count * (4 * stride + 16) + 9 * count),
-            np.zeros(host_count + 1, np.int64),
+        queries = queries._replace(
+            first_rows=queries.first_rows[:count],
+            reply_indices=scope.create_array(np.int32, count),
+            messages=scope.create_array(np.uint8, host_count * (4 * stride + 16) + 9 * count),
         )
         write_queries(key_routes, distinct, group_counts, queries)
     return queries
@@ -202,10 +239,11 @@ def write_rows(
         way = ways[reply_index]
         rows[query] = select_value(way < WAY_COUNT, rows[query] + way, NO_ROW)
         has_missing_row |= way >= WAY_COUNT
-    for table in key_routes.tables:
+    for position, table in enumerate(key_routes.tables):
         start, stop = get_lookup_range(routes, table.table_index, offsets, sample_count)
+        first_query = queries.table_starts[position]
         for lookup in range(start, stop):
-            ids[lookup] = rows[ids[lookup]]
+            ids[lookup] = rows[first_query + ids[lookup]]
     return has_missing_row
 
 

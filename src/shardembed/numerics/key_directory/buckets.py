@@ -19,7 +19,9 @@ from numpy.typing import NDArray
 
 from shardembed.config.job import BUCKET_ROW_COUNT
 from shardembed.jit import simd
+from shardembed.jit.addresses import load_word
 from shardembed.jit.compilation import inline_kernel, kernel
+from shardembed.jit.indexing import select_value
 from shardembed.numerics.rows import mix_bits
 
 Buckets = NDArray[np.uint32]  # [bucket, word], C-contiguous.
@@ -30,10 +32,13 @@ USAGE_START, ENTRY_START, ENTRY_WIDTH = 32, 48, 3
 COUNTER_START = ENTRY_START + ENTRY_WIDTH * WAY_COUNT
 ADMISSIONS, DEFERRALS, REJECTIONS, EVICTIONS, EXPIRATIONS, EVICTED_AGES = range(6)
 
+TIMESTAMP_OFFSET = 8  # In bytes, in an entry.
 NO_WAY, NO_ROW = 255, -1
 HASH_INCREMENT = np.uint64(0x9E3779B97F4A7C15)
 # The tags of the next block load while the entries of this one do.
 BLOCK_KEY_COUNT = 32
+SCRATCH_WORD_COUNT = 2 * BLOCK_KEY_COUNT + 1
+WAY_PADDING = 64
 
 
 class TableUsage(NamedTuple):
@@ -54,6 +59,17 @@ class TableUsage(NamedTuple):
 USAGE_FIELD_COUNT = len(TableUsage._fields)
 
 
+class Lookups(NamedTuple):
+    """The addresses of arrays with one element per key. Arrays would be reference-counted."""
+
+    key_count: int
+    keys: int  # int64
+    buckets: int  # The int64 address of each key's bucket.
+    counts: int  # The uint8 number of its occurrences. Only admission reads it.
+    ways: int  # uint8, the result. It is followed by WAY_PADDING readable bytes.
+    scratch: int  # SCRATCH_WORD_COUNT int64.
+
+
 @simd.intrinsic
 def match_bytes(typing_context: Any, address: Any, value: Any) -> simd.Lowering:
     """Return a mask of the 64 bytes at `address` that equal `value`."""
@@ -66,6 +82,13 @@ def match_bytes(typing_context: Any, address: Any, value: Any) -> simd.Lowering:
         return builder.bitcast(is_equal, ir.IntType(64))
 
     return types.int64(types.int64, types.int64), generate
+
+
+@simd.intrinsic
+def count_bits(typing_context: Any, value: Any) -> simd.Lowering:
+    return types.int64(types.int64), lambda context, builder, _, arguments: builder.ctpop(
+        *arguments
+    )
 
 
 @inline_kernel
@@ -86,21 +109,20 @@ def compute_tag(key: int) -> int:
 
 
 @inline_kernel
-def locate_word(buckets: Buckets, bucket: int, word: int) -> int:
-    return simd.get_address(buckets) + 4 * (bucket * buckets.shape[1] + word)
+def locate_entry(bucket: int, way: int) -> int:
+    """Kernels name a bucket by its address."""
+    return bucket + 4 * (ENTRY_START + ENTRY_WIDTH * way)
 
 
 @inline_kernel
-def read_entry(buckets: Buckets, bucket: int, way: int) -> tuple[int, int]:
-    """Return the key and the timestamp. The latter is 0 if the way is free."""
-    address = locate_word(buckets, bucket, ENTRY_START + ENTRY_WIDTH * way)
-    return simd.load_scalar(address, np.int64), np.int64(simd.load_scalar(address + 8, np.uint32))  # type: ignore[return-value]
+def load_unsigned(address: int) -> int:
+    return np.int64(simd.load_scalar(address, np.uint32))  # type: ignore[return-value]
 
 
 @inline_kernel
-def prefetch_tags(buckets: Buckets, bucket: int) -> None:
-    simd.prefetch(locate_word(buckets, bucket, 0))
-    simd.prefetch(locate_word(buckets, bucket, 16))
+def read_timestamp(bucket: int, way: int) -> int:
+    """It is 0 if the way is free."""
+    return load_unsigned(locate_entry(bucket, way) + TIMESTAMP_OFFSET)
 
 
 @inline_kernel
@@ -117,64 +139,57 @@ def find_way(tags: int, first_key: int, key_stride: int, key: int) -> int:
 
 
 @inline_kernel
-def find_block_ways(
-    buckets: Buckets,
-    keys: NDArray[np.int64],
-    key_buckets: NDArray[np.int64],
-    start: int,
-    ways: NDArray[np.uint8],
-    candidates: NDArray[np.int64],
-) -> int:
-    """Write the way or NO_WAY of a block of keys from `start`. Return the number of hits.
-
-    `candidates` then begins with `key index << 8 | way` for each hit.
-    """
-    count = np.uint64(0)
-    for index in range(start, min(start + BLOCK_KEY_COUNT, len(keys))):
-        prefetch_tags(buckets, key_buckets[min(index + BLOCK_KEY_COUNT, len(keys) - 1)])
-        tags, tag = locate_word(buckets, key_buckets[index], 0), compute_tag(keys[index])
-        ways[index] = NO_WAY
-        for first_way in (0, 64):
-            mask = match_bytes(tags + first_way, tag)
-            while True:  # Two unconditional stores make the branch predictable.
-                for _ in range(2):
-                    way = first_way + simd.count_trailing_zeros(mask | 1 << 63)
-                    candidates[count] = index << 8 | way
-                    count, mask = count + np.uint64(mask != 0), mask & mask - 1
-                if not mask:
-                    break
-    for candidate in candidates[:count]:
-        word = ENTRY_START + ENTRY_WIDTH * (candidate & 0xFF)
-        address = locate_word(buckets, key_buckets[np.uint64(candidate >> 8)], word)
-        simd.prefetch(address)
-        simd.prefetch(address + 8)
-    hit_count = np.uint64(0)
-    for candidate in candidates[:count]:
-        key_index = np.uint64(candidate >> 8)
-        key, _ = read_entry(buckets, key_buckets[key_index], candidate & 0xFF)
-        candidates[hit_count] = candidate
-        hit_count += np.uint64(key == keys[key_index])
-    for candidate in candidates[:hit_count]:
-        ways[np.uint64(candidate >> 8)] = candidate & 0xFF
-    return np.int64(hit_count)  # type: ignore[return-value]
+def find_first_way(low_mask: int, high_mask: int) -> int:
+    """Return the lowest of 128 set bits, or the last way if there is none."""
+    high_way = 64 + simd.count_trailing_zeros(high_mask | 1 << 63)
+    return select_value(low_mask != 0, simd.count_trailing_zeros(low_mask), high_way)
 
 
 @inline_kernel
-def create_candidates() -> NDArray[np.int64]:
-    return np.empty(BLOCK_KEY_COUNT * WAY_COUNT + 2, np.int64)
+def list_candidates(lookups: Lookups, start: int, stop: int, candidates: int) -> None:
+    """Write the first two ways with each key's tag, and whether it has more, and prefetch them.
+
+    The loops over a block have no branch and no store whose address depends on a bucket.
+    """
+    for index in range(start, stop):
+        ahead = load_word(lookups.buckets + 8 * min(index + BLOCK_KEY_COUNT, lookups.key_count - 1))
+        simd.prefetch(ahead)
+        simd.prefetch(ahead + 64)
+        bucket, tag = (
+            load_word(lookups.buckets + 8 * index),
+            compute_tag(load_word(lookups.keys + 8 * index)),
+        )
+        low, high = match_bytes(bucket, tag), match_bytes(bucket + 64, tag)
+        first = find_first_way(low, high)
+        low, high = low & low - 1, high & high - (low == 0)
+        second = select_value(low | high != 0, find_first_way(low, high), first)
+        has_more = (low & low - 1) | (high & high - (low == 0)) != 0
+        simd.prefetch(locate_entry(bucket, first))
+        simd.prefetch(locate_entry(bucket, first) + TIMESTAMP_OFFSET)
+        simd.prefetch(locate_entry(bucket, second))
+        simd.store(candidates + 8 * (index - start), first | second << 8 | has_more << 16)
+
+
+@inline_kernel
+def check_candidates(lookups: Lookups, index: int, candidates: int) -> tuple[int, bool]:
+    """Write the way or NO_WAY of key `index`. Return some way of its bucket, and if it is that."""
+    bucket, key = load_word(lookups.buckets + 8 * index), load_word(lookups.keys + 8 * index)
+    first, second = candidates & 0xFF, candidates >> 8 & 0xFF
+    way = select_value(load_word(locate_entry(bucket, first)) == key, first, second)
+    if (load_word(locate_entry(bucket, way)) != key) & (candidates >> 16 != 0):
+        way = max(0, find_way(bucket, locate_entry(bucket, 0), 4 * ENTRY_WIDTH, key))
+    is_hit = (load_word(locate_entry(bucket, way)) == key) & (read_timestamp(bucket, way) != 0)
+    simd.store(lookups.ways + index, np.uint8(select_value(is_hit, way, NO_WAY)))
+    return way, is_hit
 
 
 @kernel
-def find_ways(
-    buckets: Buckets,
-    keys: NDArray[np.int64],
-    key_buckets: NDArray[np.int64],
-    ways: NDArray[np.uint8],
-) -> None:
-    """Write the way of each key in its row of `buckets`, or NO_WAY."""
-    candidates = create_candidates()
-    for start in range(0, len(keys), BLOCK_KEY_COUNT):
-        find_block_ways(buckets, keys, key_buckets, start, ways, candidates)
+def find_ways(lookups: Lookups) -> None:
+    for start in range(0, lookups.key_count, BLOCK_KEY_COUNT):
+        stop = min(start + BLOCK_KEY_COUNT, lookups.key_count)
+        list_candidates(lookups, start, stop, lookups.scratch)
+        for index in range(start, stop):
+            check_candidates(lookups, index, load_word(lookups.scratch + 8 * (index - start)))
 
 
 @kernel
@@ -193,16 +208,32 @@ def compute_tags(keys: NDArray[np.int64]) -> NDArray[np.uint8]:
     return tags
 
 
-def compute_rows(key_buckets: NDArray[np.int64], ways: NDArray[np.uint8]) -> NDArray[np.int64]:
-    return np.where(ways == NO_WAY, NO_ROW, key_buckets * WAY_COUNT + ways)
+class TableLookups:
+    """Owns the arrays of `addresses`, for `keys` in all `buckets` of one table."""
+
+    def __init__(self, buckets: Buckets, keys: NDArray[np.int64]) -> None:
+        keys = np.require(keys, np.int64, ["C", "W"])
+        self._indices, self._ways = (
+            select_buckets(keys, len(buckets)),
+            np.empty(len(keys) + WAY_PADDING, np.uint8)[: len(keys)],
+        )
+        addresses, counts = locate_buckets(buckets, self._indices), np.ones(len(keys), np.uint8)
+        self._arrays = (keys, addresses, counts, self._ways, np.empty(SCRATCH_WORD_COUNT, np.int64))
+        self.addresses = Lookups(len(keys), *(each.ctypes.data for each in self._arrays))
+
+    def compute_rows(self) -> NDArray[np.int64]:
+        return np.where(self._ways == NO_WAY, NO_ROW, self._indices * WAY_COUNT + self._ways)
+
+
+def locate_buckets(buckets: Buckets, indices: NDArray[np.int64]) -> NDArray[np.int64]:
+    return buckets.ctypes.data + buckets.strides[0] * indices
 
 
 def find_rows(buckets: Buckets, keys: NDArray[np.int64]) -> NDArray[np.int64]:
     """Return the row of each key, or NO_ROW. `buckets` are all those of one table."""
-    keys = np.require(keys, np.int64, ["C", "W"])
-    key_buckets, ways = select_buckets(keys, len(buckets)), np.empty(len(keys), np.uint8)
-    find_ways(buckets, keys, key_buckets, ways)
-    return compute_rows(key_buckets, ways)
+    lookups = TableLookups(buckets, keys)
+    find_ways(lookups.addresses)
+    return lookups.compute_rows()
 
 
 def list_keys(buckets: Buckets) -> tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.uint32]]:
@@ -216,13 +247,12 @@ def list_keys(buckets: Buckets) -> tuple[NDArray[np.int64], NDArray[np.int64], N
 def add_usage(buckets: Buckets, tables: NDArray[np.int64], sums: NDArray[np.int64]) -> None:
     """Add the `TableUsage` of each bucket to the row of `sums` that `tables` gives."""
     for bucket in range(len(buckets)):
-        key_count = 0
+        key_count, address = 0, simd.get_address(buckets) + 4 * bucket * buckets.shape[1]
         for way in range(WAY_COUNT):
-            key_count += simd.load_scalar(locate_word(buckets, bucket, 0) + way, np.uint8) != 0
+            key_count += simd.load_scalar(address + way, np.uint8) != 0
         sums[tables[bucket], 0] += key_count
         for field in range(USAGE_FIELD_COUNT - 1):
-            address = locate_word(buckets, bucket, USAGE_START + 2 * field)
-            sums[tables[bucket], 1 + field] += simd.load_scalar(address, np.int64)
+            sums[tables[bucket], 1 + field] += load_word(address + 4 * USAGE_START + 8 * field)
 
 
 def get_usage(buckets: Buckets) -> TableUsage:

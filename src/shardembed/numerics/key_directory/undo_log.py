@@ -13,7 +13,7 @@ from shardembed.jit import simd
 from shardembed.jit.addresses import load_word
 from shardembed.jit.atomics import add_atomically, store_in_order
 from shardembed.jit.compilation import inline_kernel, kernel
-from shardembed.numerics.key_directory.buckets import Buckets, locate_word
+from shardembed.numerics.key_directory.buckets import Buckets, load_unsigned
 
 # A record is `word index << 32 | previous word`.
 MAX_WORD_COUNT = 2**32
@@ -22,40 +22,59 @@ MAX_CHUNK_COUNT = 2**13
 # The header has one cache line for the number of chunks, and one for each chunk's record count.
 HEADER_SHAPE = (1 + MAX_CHUNK_COUNT, 8)
 RECORD_BYTES = 8 * CHUNK_RECORD_COUNT * MAX_CHUNK_COUNT
+# The write clock of a bucket has the index `byte offset >> CLOCK_INDEX_SHIFT`, which is unique.
+CLOCK_INDEX_SHIFT = 10
 
 
 class Writer(NamedTuple):
-    """One task's access to `buckets` in the step with `clock`."""
+    """One task's access to a directory in the step with `clock`. The other fields are addresses."""
 
-    buckets: Buckets
     clock: int
-    # Of each bucket, the clock of its latest write. The addresses are 0 without a log.
-    write_clocks: int
-    header: int
-    records: int
-    # The addresses of the record count and of the records of this task's chunk, once it has one.
-    chunk: NDArray[np.int64]
-
-
-def create_unlogged_writer(buckets: Buckets, clock: int) -> Writer:
-    return Writer(buckets, clock, 0, 0, 0, np.zeros(2, np.int64))
+    # Without a log, these are 0.
+    directory: int = 0
+    write_clocks: int = 0  # Of each bucket, the uint32 clock of its latest write.
+    header: int = 0
+    records: int = 0
+    # Two int64 that begin as 0: the addresses of the record count and the records of a chunk.
+    chunk: int = 0
 
 
 @inline_kernel
-def write_word(writer: Writer, bucket: int, word: int, value: int) -> None:
-    """After MAX_CHUNK_COUNT chunks the log is invalid, which its chunk count shows."""
-    address, chunk = locate_word(writer.buckets, bucket, word), writer.chunk
+def reserve_records(writer: Writer, count: int) -> int:
+    """Return the address of `count` records, which `confirm_records` adds to the log.
+
+    After MAX_CHUNK_COUNT chunks the log is invalid, which its chunk count shows.
+    """
+    count_address = load_word(writer.chunk)
+    used_count = load_word(count_address) if count_address else CHUNK_RECORD_COUNT
+    if used_count + count > CHUNK_RECORD_COUNT:
+        index, used_count = min(add_atomically(writer.header, 1), MAX_CHUNK_COUNT - 1), 0
+        simd.store(writer.chunk, writer.header + 64 * (1 + index))
+        simd.store(writer.chunk + 8, writer.records + 8 * CHUNK_RECORD_COUNT * index)
+    return load_word(writer.chunk + 8) + 8 * used_count
+
+
+@inline_kernel
+def write_record(writer: Writer, record: int, bucket: int, address: int) -> None:
+    """Save the word at `address` of `bucket` in a reserved record."""
+    simd.store(record, address - writer.directory << 30 | load_unsigned(address))
+    clock_index = bucket - writer.directory >> CLOCK_INDEX_SHIFT
+    simd.store(writer.write_clocks + 4 * clock_index, np.uint32(writer.clock))
+
+
+@inline_kernel
+def confirm_records(writer: Writer, stop_address: int) -> None:
+    store_in_order(load_word(writer.chunk), stop_address - load_word(writer.chunk + 8) >> 3)
+
+
+@inline_kernel
+def save_words(writer: Writer, bucket: int, address: int, count: int) -> None:
+    """Call this before writing `count` words at `address` of `bucket`."""
     if writer.header:
-        if not chunk[0] or load_word(chunk[0]) >= CHUNK_RECORD_COUNT:
-            index = min(add_atomically(writer.header, 1), MAX_CHUNK_COUNT - 1)
-            chunk[0] = writer.header + 64 * (1 + index)
-            chunk[1] = writer.records + 8 * CHUNK_RECORD_COUNT * index
-        count, word_index = load_word(chunk[0]), bucket * writer.buckets.shape[1] + word
-        record = word_index << 32 | np.int64(simd.load_scalar(address, np.uint32))
-        simd.store(chunk[1] + 8 * (count % CHUNK_RECORD_COUNT), record)
-        simd.store(writer.write_clocks + 4 * bucket, np.uint32(writer.clock))
-        store_in_order(chunk[0], count + 1)
-    simd.store(address, np.uint32(value))
+        records = reserve_records(writer, count)
+        for index in range(count):
+            write_record(writer, records + 8 * index, bucket, address + 4 * index)
+        confirm_records(writer, records + 8 * count)
 
 
 @kernel
@@ -72,4 +91,4 @@ def undo_step(
             record = load_word(records + 8 * (chunk * CHUNK_RECORD_COUNT + index))
             word_index = (record >> 32 & 0xFFFFFFFF) - first_bucket * buckets.shape[1]
             if 0 <= word_index < buckets.size and is_selected[word_index // buckets.shape[1]]:
-                simd.store(locate_word(buckets, 0, word_index), np.uint32(record))
+                simd.store(simd.get_address(buckets) + 4 * word_index, np.uint32(record))
