@@ -120,6 +120,8 @@ class ThreadCluster:
         self.job = job
         self.pools = [WorkerPool(job, Arena(), count, lambda pid: None) for count in worker_counts]
         self.dense_layout = self.pools[0].describe_model().layout
+        for pool in self.pools:
+            pool.select_execution(0)
         self.layouts = build_table_layouts(job, self.dense_layout.row_count)
         self.stores = [ShardStore(pool.arena, self.layouts) for pool in self.pools]
         self.hooks, self.sent_bytes = [], 0

@@ -147,7 +147,8 @@ class ModelConfig(Section, frozen=True, kw_only=True):
     raw_outputs: tuple[str, ...] | None = None
     # "auto" traces the user's code. Set "eager" for code that branches on the values of tensors:
     # each load then needs it. See journal/model-identity.md.
-    execution: Literal["auto", "traced", "eager"] = "auto"
+    # "auto" also compiles the training passes of a large job. See journal/compiled-execution.md.
+    execution: Literal["auto", "compiled", "traced", "eager"] = "auto"
     # What may differ in a model without a graph: `$VARIABLE`, a file, or a constant that a refusal
     # names. Each may be a glob pattern.
     ignored_constants: tuple[str, ...] = ()
@@ -172,6 +173,11 @@ class ModelConfig(Section, frozen=True, kw_only=True):
     @property
     def is_eager(self) -> bool:
         return bool(self.factory or self.loss) and self.execution == "eager"
+
+    @property
+    def may_compile(self) -> bool:
+        """Whether `execution` lets a program replace PyTorch's training passes."""
+        return self.execution in ("auto", "compiled") and not self.is_compiled
 
     @property
     def is_compiled(self) -> bool:

@@ -1,9 +1,11 @@
-"""The kernel cache of an installation in which Numba can write to none of its directories."""
+"""The directory of the kernel cache, also if Numba can write to none of its own."""
 
 import os
 import stat
 import tempfile
 from pathlib import Path
+
+from numba.core.caching import FunctionCache
 
 from shardembed.errors import InvalidJobError
 
@@ -21,3 +23,7 @@ def create_temporary_cache_directory() -> str:
             f"Cannot create the kernel cache: {error}. Set NUMBA_CACHE_DIR to a writable directory."
         ) from None
     return str(path)
+
+
+def get_cache_directory() -> Path:
+    return Path(FunctionCache(get_cache_directory).cache_path)

@@ -14,7 +14,8 @@ import time
 from collections.abc import Iterator
 
 import xxhash
-from numba.core.caching import FunctionCache
+
+from shardembed.jit.cache_directory import get_cache_directory
 
 POLL_SECONDS = 0.02
 # The process that holds a lock may have been stopped.
@@ -37,8 +38,7 @@ held_names: list[str] = []
 
 @functools.cache
 def open_lock_file() -> int:
-    directory = FunctionCache(acquire_lock).cache_path
-    return os.open(os.path.join(directory, "kernels.lock"), os.O_RDWR | os.O_CREAT, 0o666)
+    return os.open(get_cache_directory() / "kernels.lock", os.O_RDWR | os.O_CREAT, 0o666)
 
 
 def acquire_lock(name: str, operation: int = fcntl.LOCK_EX) -> bool:

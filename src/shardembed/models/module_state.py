@@ -200,6 +200,11 @@ class ModuleState:
         self._view_states = [get_view_state(named.tensor) for named in self._views]
         self.load_copies()
 
+    def get_aligned_values(self) -> NDArray[np.float32]:
+        if self._aligned_values is not self.values:
+            self._aligned_values[:] = self.values
+        return self._aligned_values
+
     def restore_shared_layers(self) -> None:
         """Call this before any use of the module, since another instance may share its layers."""
         if restored_ids := self.layers.restore_state():
@@ -236,8 +241,7 @@ class ModuleState:
         if not is_enabled:
             yield
             return
-        if self._aligned_values is not self.values:  # A later `load_copies` then changes nothing.
-            self._aligned_values[:] = self.values
+        self.get_aligned_values()  # A later `load_copies` then changes nothing.
         hashes = self._hash_parameters()
         yield
         self.record_first_ties()
@@ -257,8 +261,7 @@ class ModuleState:
     def load_copies(self) -> None:
         """Reset every tensor that is not a view of `values`."""
         self.restore_shared_layers()
-        if self._aligned_values is not self.values:
-            self._aligned_values[:] = self.values
+        self.get_aligned_values()
         for entry, tensor in self._copied:
             kept = self._kept_copies.get(entry.name)
             tensor.data = torch.tensor(entry.read(self.values)) if kept is None else kept.clone()

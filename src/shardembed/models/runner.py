@@ -2,7 +2,8 @@
 
 import contextlib
 import math
-from collections.abc import Callable, Collection
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -32,6 +33,7 @@ from shardembed.models.loss import (
     extract_logits,
 )
 from shardembed.models.module_state import ModuleState, allocate_dense_values
+from shardembed.models.programs.execution import ProgramRunner
 from shardembed.models.skipped_samples import (
     find_placeholders,
     predict_without_placeholders,
@@ -77,6 +79,7 @@ class DenseRunner:
             if loss := job.model.loss:
                 self.loss_function = import_function("model.loss", loss, job.base_directory)
         self._compiled = CompiledModel(job) if job.model.is_compiled else None
+        self.program: ProgramRunner | None = None  # Set by `select_execution`.
         # Those of `export.gate_metrics`, once an evaluation has imported them.
         self.metric_functions: list[LossFunction] | None = None
         self.uses_autograd = self._compiled is None or self.loss_function is not None
@@ -88,6 +91,7 @@ class DenseRunner:
         self._initial_values = self.state.values
         self._gradient_buffer, self._pooling_buffer = ReusableBuffer(), ReusableBuffer()
         self._input_buffer = ReusableBuffer()
+        self._lockstep_buffers = defaultdict[int, ReusableBuffer](ReusableBuffer)
         # The model check clears it if no sample affects another's gradient.
         self.mixes_samples = True
         # The training graph shows that a micro-batch of this size writes to no parameter.
@@ -182,7 +186,10 @@ class DenseRunner:
             raise ValueError(
                 f"gradient_output has shape {gradient_output.shape}, expected {vectors.shape}"
             )
-        elif (self._compiled is None or self._compiled.retains_vectors) and np.may_share_memory(
+        inputs = [(batch, vectors, gradient_output)]
+        if self.program and (result := self._run_program(inputs, step, micro_batch_index)[0]):
+            return result
+        if (self._compiled is None or self._compiled.retains_vectors) and np.may_share_memory(
             vectors, gradient_output
         ):
             vectors = self._input_buffer.get_array(len(vectors))
@@ -190,7 +197,7 @@ class DenseRunner:
         pooled = PooledVectors(
             self.spec, batch, vectors, gradient_output, self._pooling_buffer, gradient_bit_count
         )
-        self._prepare_module(True, f"{step}/{micro_batch_index}")
+        self.prepare_module(True, f"{step}/{micro_batch_index}")
         with report_model_errors(f"step {step}: the model"):
             if self._compiled is None:
                 loss_sum, gradients = self._train_module(pooled)
@@ -199,6 +206,40 @@ class DenseRunner:
         pooled.finish_gradients()
         gradients += self.state.collect_buffer_changes()
         return MicroBatchResult(loss_sum, gradient_output, gradients, pooled.is_rounded)
+
+    def train_micro_batches(
+        self, inputs: list[tuple[SampleBatch, NDArray[np.float32]]], step: int, first_index: int
+    ) -> Iterator[MicroBatchResult]:
+        """Do as `train_micro_batch` for consecutive ones, reading each large weight only once.
+
+        Each input has a micro-batch and its vectors, which are replaced by their gradients.
+        """
+        results: list[MicroBatchResult | None] = [None] * len(inputs)
+        if self.program and not any(find_placeholders(batch).any() for batch, _ in inputs):
+            results = self._run_program([(*each, each[1]) for each in inputs], step, first_index)
+        for index, ((batch, vectors), result) in enumerate(zip(inputs, results, strict=True)):
+            arguments = (step, first_index + index, vectors, self.features.gradient_bit_count)
+            yield result or self.train_micro_batch(batch, vectors, *arguments)
+
+    def _run_program(
+        self, inputs: list[tuple[SampleBatch, NDArray, NDArray]], step: int, first_index: int
+    ) -> list[MicroBatchResult | None]:
+        """Each input has a micro-batch, its vectors and the array for their gradients."""
+        assert self.program
+        parts = [
+            PooledVectors(self.spec, *each, self._lockstep_buffers[index])
+            for index, each in enumerate(inputs)
+        ]
+        with report_model_errors(f"step {step}: the compiled model"):
+            results = self.program.run_passes(
+                parts,
+                self.state.get_aligned_values(),
+                lambda index: self.seed_generator(f"{step}/{first_index + index}"),
+            )
+        return [
+            result and MicroBatchResult(result.loss_sum, each[2], result.dense_gradients)
+            for each, result in zip(inputs, results, strict=True)
+        ]
 
     def accumulate_gradients(
         self,
@@ -236,7 +277,7 @@ class DenseRunner:
         if batch.sample_count == 0:
             return np.empty((0, self.spec.label_count), np.float32)
         pooled = PooledVectors(self.spec, batch, vectors, NO_VALUES, self._pooling_buffer)
-        self._prepare_module(False, "evaluation")
+        self.prepare_module(False, "evaluation")
         if self._compiled is not None:
             return self._compiled.run_forward(self.state.parameter_arrays, pooled)
         with report_model_errors("the model"), torch.no_grad():
@@ -269,7 +310,7 @@ class DenseRunner:
                 logit_gradients = leaf.grad.numpy()
             return loss_sum, model.run_backward(pooled, logit_gradients)
 
-    def _prepare_module(self, is_training: bool, random_stream: str) -> None:
+    def prepare_module(self, is_training: bool, random_stream: str) -> None:
         self.state.restore_shared_layers()
         repeats_hooks = self._has_mode_hooks and not (self.is_serving and self.overrides_eval)
         if repeats_hooks and (

@@ -102,16 +102,21 @@ class Lookups(NamedTuple):
 
 
 class ReferenceTrainer:
-    def __init__(self, job: Job, step_count: int | None = None) -> None:
-        """`step_count`, of the whole job, is required only by `training.lr_schedule`."""
+    def __init__(self, job: Job, step_count: int | None = None, sample_count: int = 0) -> None:
+        """`step_count`, of the whole job, is required only by `training.lr_schedule`.
+
+        `sample_count`, of one epoch, decides `model.execution = "auto"`.
+        """
         apply_arithmetic_environment(job)
         # These import torch, which reads the above.
+        from shardembed.models.compilation.selection import select_execution
         from shardembed.models.description import describe_model
         from shardembed.models.runner import DenseRunner
 
         self.job, self._step_count = job, step_count
         self.runner = DenseRunner(job)
         description = describe_model(self.runner)
+        select_execution(self.runner, description.layout, sample_count)
         dense_layout, self._is_interleaved = description.layout, description.is_interleaved
         self._interleaves_predictions = description.interleaves_predictions
         self.dense_layout = dense_layout
@@ -376,7 +381,8 @@ def run_reference(
     apply_arithmetic_environment(job)
     with isolate_torch_state():
         step_count = StepSchedule(job, train_listing, "train").step_count
-        trainer, arithmetic = ReferenceTrainer(job, step_count), describe_arithmetic(job)
+        trainer = ReferenceTrainer(job, step_count, train_listing.sample_count)
+        arithmetic = describe_arithmetic(job)
         job, layout, index = trainer.job, trainer.dense_layout, trainer.warm_start_index
         baseline = None
         inputs = RunInputs(job, arithmetic, layout, train_listing, eval_listing, step_count, output)

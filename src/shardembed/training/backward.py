@@ -113,8 +113,17 @@ class GradientNodes:
             state.indexing,
             state.vector_buffer,
             inputs,
+            self._train_in_lockstep,
         ).rounds
         return rounds, rounds[-1]
+
+    def _train_in_lockstep(
+        self, task: Task, index: int, inputs: list[tuple[SampleBatch, NDArray[np.float32]]]
+    ) -> None:
+        step, global_index = self._locate_micro_batch(task, index)
+        results = task.context.runner.train_micro_batches(inputs, step, global_index)
+        for position, result in enumerate(results):
+            self._add_result(task, index + position, inputs[position][0], result, step)
 
     def _train_micro_batch(
         self, task: Task, index: int, batch: SampleBatch, vectors: NDArray[np.float32]

@@ -39,7 +39,8 @@ class ModelNodes:
     """Calls `function` for each micro-batch of round `i` after `inputs[i]`.
 
     `rounds[i]` finishes when the micro-batches of that round and of all earlier ones have.
-    A `merged_function` replaces `function`, and gets as many as leaves no worker without a task.
+    If the model gains from it, a `merged_function` replaces `function`, and gets as many as leaves
+    no worker without a task.
     """
 
     def __init__(
@@ -70,7 +71,8 @@ class ModelNodes:
     def _run_micro_batch(self, round_index: int, task: Task) -> None:
         requester: RequesterIndex = task.get_result(self._index.requester)
         first, last = requester.round_starts[round_index : round_index + 2]
-        if self._merged_function is None:
+        program = task.context.runner.program
+        if not (self._merged_function and program and program.prefers_lockstep):
             self._function(task, first + task.index, *self._pool_vectors(task, first + task.index))
         elif task.index < (task_count := count_merged_groups(last - first, self._worker_count)):
             start = first + (last - first) * task.index // task_count

@@ -34,6 +34,7 @@ from shardembed.workers.template_requests import (
     CompareConstantsRequest,
     ForkRequest,
     ReapRequest,
+    SelectExecutionRequest,
     describe_exit_status,
 )
 
@@ -51,6 +52,8 @@ class WorkerPool:
         self._is_closed = False
         self._description: ModelDescription | None
         self._model_error: Exception | None = None
+        # The request that a new template must repeat, and the reply that it must give.
+        self._selection: tuple[SelectExecutionRequest, str] | None = None
         # By index. A pidfd becomes readable when its process exits, and ignores a reused PID.
         self.worker_descriptors: dict[int, int] = {}
         # Of the reaped workers in `worker_descriptors`. None if the template did not report it.
@@ -69,11 +72,33 @@ class WorkerPool:
         """Wait until the workers are running, and return what they report about the model."""
         with self._lock:
             if self._description is None:
-                self._description, self._initial_values, self.arena_address = self._receive_reply()
+                description, self._initial_values, self.arena_address = self._receive_reply()
+                if (
+                    self._selection
+                    and self._call_template(self._selection[0]) != self._selection[1]
+                ):
+                    raise WorkerError("a new worker template has compiled another program")
+                self._description = description
             if not self.worker_descriptors:
                 for index in range(self.worker_count):
                     self._fork_worker(index)
             return self._description
+
+    def select_execution(self, sample_count: int) -> str:
+        """Give the workers a compiled program if an epoch of `sample_count` samples selects one.
+
+        Return a hash of its results, or "" without one.
+        """
+        if not self._job.model.may_compile:
+            return ""
+        with self._lock:
+            self.describe_model()
+            fingerprint: str = self._call_template(request := SelectExecutionRequest(sample_count))
+            if fingerprint:
+                self._selection = request, fingerprint
+                self._kill_workers()
+                self.describe_model()
+            return fingerprint
 
     def get_initial_dense_values(self) -> NDArray[np.float32]:
         self.describe_model()
@@ -86,9 +111,7 @@ class WorkerPool:
         with self._lock:
             try:
                 self.describe_model()
-                with contextlib.suppress(OSError):  # `_receive_reply` reports an exited template.
-                    self._connection.send(CompareConstantsRequest(constants, hashes))
-                paths: list[str] = self._receive_reply()
+                paths: list[str] = self._call_template(CompareConstantsRequest(constants, hashes))
             except WorkerError:
                 self.fence_workers()  # The caller's next attempt needs a new template.
                 raise
@@ -212,6 +235,11 @@ class WorkerPool:
         self._template.wait()
         self._job_sender.join()
         self._connection.close()
+
+    def _call_template(self, request: object) -> Any:
+        with contextlib.suppress(OSError):  # `_receive_reply` reports an exited template.
+            self._connection.send(request)
+        return self._receive_reply()
 
     def _receive_reply(self, timeout: float | None = None) -> Any:
         if self._model_error is not None:

@@ -25,6 +25,12 @@ class CompareConstantsRequest(NamedTuple):
     hashes: dict[str, str]
 
 
+class SelectExecutionRequest(NamedTuple):
+    """The reply is the result of `select_execution`. It applies to the workers of later forks."""
+
+    sample_count: int
+
+
 def describe_exit_status(status: int | None) -> str:
     if status is None:
         return "ended, and the worker template exited or does not respond"

@@ -174,6 +174,8 @@ class Host:
         listing = listings.train
         input_kernels = start_thread("kernels", load_input_kernels, listing, listings.eval)
         model = self._wait_for_kernels(start_thread("workers", workers.describe_model))
+        selection = start_thread("workers", workers.select_execution, listing.sample_count)
+        program = self._wait_for_kernels(selection)
         self._wait_for_kernels(kernels)
         self._wait_for_kernels(input_kernels)
         self.retry_storage(
@@ -184,7 +186,7 @@ class Host:
 
             self.events.listeners.append(TensorBoardLog(self.directory).write_event)
         layouts = build_table_layouts(job, model.layout.row_count)
-        identity = build_identity(job, listing, listings.eval, model, settings.output)
+        identity = build_identity(job, listing, listings.eval, model, settings.output, program)
         listing_provider = self.listing_provider
         start_prefaulting(
             workers.prefaulted, job, settings, lambda: listing_provider.coordinator != self.member

@@ -31,6 +31,9 @@ class JobIdentity(Struct, frozen=True):
     # The model fingerprint covers only what its fixed samples read. See `ModelDescription`.
     constant_hashes: dict[str, str] = {}
     line_hashes: dict[str, str] = {}
+    # A hash of the compiled program's results, or "" without one. None before release 0.5.0, whose
+    # commits resume in either mode.
+    program_fingerprint: str | None = None
 
     def get_fingerprint(self) -> str:
         parts = (
@@ -38,6 +41,7 @@ class JobIdentity(Struct, frozen=True):
             self.listing.fingerprint,
             self.model_fingerprint,
             self.run_settings,
+            *filter(None, [self.program_fingerprint]),
         )
         return hash_value((*parts, self.constant_hashes) if self.constant_hashes else parts)
 
@@ -52,7 +56,12 @@ def describe_plan_settings(job: Job) -> str:
 
 
 def build_identity(
-    job: Job, listing: Listing, eval_listing: Listing, model: ModelDescription, output: str | None
+    job: Job,
+    listing: Listing,
+    eval_listing: Listing,
+    model: ModelDescription,
+    output: str | None,
+    program_fingerprint: str = "",
 ) -> JobIdentity:
     run_settings = {
         "data.max_invalid_rows": format_value(job.data.max_invalid_rows),
@@ -81,6 +90,7 @@ def build_identity(
         run_settings,
         model.constant_hashes,
         model.line_hashes,
+        program_fingerprint,
     )
 
 
@@ -89,6 +99,20 @@ def build_constant_error(path: str, line: str | None = None) -> InvalidJobError:
         f"{describe_constant(path)} differs from the one that the job was started with"
         f"{f' ({line})' if line else ''}. Restore the model code and the files and environment "
         "variables that it reads, or use a new state directory."
+    )
+
+
+def build_program_error(stored: str | None, current: str | None) -> InvalidJobError:
+    if stored and current:
+        return InvalidJobError(
+            "The compiled model computes other bits than the one that the job was started with "
+            f"(fingerprint {current}, expected {stored}). The release of shardembed or of the C "
+            f"library, or the CPU type differs. {PORTABLE_ARITHMETIC_ADVICE}"
+        )
+    return InvalidJobError(
+        f"The job was started {'with' if stored else 'without'} compiled execution, which has its "
+        f'own bits. Set `execution = "{"compiled" if stored else "traced"}"` in [model], or use a '
+        "new state directory."
     )
 
 
@@ -113,6 +137,8 @@ def check_resumable(stored: JobIdentity, current: JobIdentity) -> None:
         )
     if PROBE_KEY in keys:
         raise build_constant_error(PROBE_KEY)
+    if stored.program_fingerprint not in (None, current.program_fingerprint):
+        raise build_program_error(stored.program_fingerprint, current.program_fingerprint)
 
 
 def check_same_identity(expected: JobIdentity, current: JobIdentity) -> None:

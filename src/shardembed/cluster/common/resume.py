@@ -148,7 +148,10 @@ def check_commit(
     enables_portable = job.training.portable_arithmetic > manifest.job.training.portable_arithmetic
     if enables_portable:
         stored = replace(
-            stored, model_fingerprint=prepared.identity.model_fingerprint, constant_hashes={}
+            stored,
+            model_fingerprint=prepared.identity.model_fingerprint,
+            constant_hashes={},
+            program_fingerprint=None,
         )
     check_resumable(stored, prepared.identity)
     if enables_portable:

@@ -1,6 +1,8 @@
 """The worker processes of one host. They start before the agent imports its heavy libraries."""
 
 import contextlib
+from collections.abc import Callable
+from typing import TypeVar
 
 import psutil
 
@@ -14,6 +16,8 @@ from shardembed.workers.pool import WorkerPool
 
 START_ATTEMPT_COUNT = 3
 
+Result = TypeVar("Result")
+
 
 class Workers:
     def __init__(self, job: Job, worker_count: int, events: EventLog) -> None:
@@ -25,12 +29,18 @@ class Workers:
 
     def describe_model(self) -> ModelDescription:
         """Wait until all workers have started. Replace those that exit meanwhile."""
+        return self._retry_call(self.pool.describe_model)
+
+    def select_execution(self, sample_count: int) -> str:
+        return self._retry_call(lambda: self.pool.select_execution(sample_count))
+
+    def _retry_call(self, function: Callable[[], Result]) -> Result:
         for _ in range(START_ATTEMPT_COUNT - 1):
             try:
-                return self.pool.describe_model()
+                return function()
             except WorkerError:
                 self.pool.fence_workers()
-        return self.pool.describe_model()
+        return function()
 
     def get_cpu_seconds(self) -> dict[int, float]:
         """Return the CPU time of each worker that is alive, by process ID."""

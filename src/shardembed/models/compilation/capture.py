@@ -1,0 +1,243 @@
+"""Captures a micro-batch's loss and gradients as one graph of ATen operators. Call it in a fork."""
+
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+from torch import Tensor, fx, nn
+from torch._dynamo.source import LocalSource
+from torch._subclasses import FakeTensorMode
+from torch.fx.experimental.proxy_tensor import make_fx
+from torch.fx.experimental.symbolic_shapes import DimDynamic, ShapeEnv
+from torch.nn import functional
+from torch.nn.attention import SDPBackend, sdpa_kernel
+from torch.overrides import TorchFunctionMode
+from torch.utils._pytree import tree_leaves, tree_map_only
+
+from shardembed.models.determinism import SyntheticInput
+from shardembed.models.embedding_batch import EmbeddingBatch
+from shardembed.models.loss import check_shape, extract_logits
+from shardembed.models.programs.inputs import ProgramInputs
+from shardembed.models.programs.records import InputCall, UncompilableModelError
+from shardembed.models.runner import DenseRunner
+from shardembed.models.specification import ModelSpec
+from shardembed.models.vectors import PooledVectors, ReusableBuffer
+
+# Up to this length, attention as two products is faster than PyTorch's fused operator.
+MAX_UNFUSED_ATTENTION_LENGTH = 256
+
+
+class Capture(NamedTuple):
+    module: fx.GraphModule
+    arguments: list[Any]  # Symbolic sizes and fake tensors. See `Signature`.
+    fake_mode: FakeTensorMode
+    calls: list[InputCall]
+    shapes: list[tuple[int, ...]]
+    size_count: int
+    constants: list[Tensor]
+
+
+class CapturedEmbeddings(EmbeddingBatch):
+    """Each distinct call is answered by `get_result`."""
+
+    def __init__(
+        self, spec: ModelSpec, sample_count: int, get_result: Callable[[InputCall], Any]
+    ) -> None:
+        self.spec, self.sample_count, self._get_result = spec, sample_count, get_result
+
+    def get_feature(self, name: str, table: str | None = None) -> Any:
+        return self._copy_result("get_feature", self._find_feature(name, table, False))
+
+    def get_padded(self) -> Any:
+        return self._copy_result("get_padded", 0)
+
+    def get_bags(self, embedding_dim: int | None = None) -> Any:
+        return self._copy_result("get_bags", self._find_width(embedding_dim))
+
+    def get_sequence(self, name: str, table: str | None = None) -> Any:
+        return self._copy_result("get_sequence", self._find_feature(name, table, True))
+
+    def get_unpadded_sequence(self, name: str, table: str | None = None) -> Any:
+        return self._copy_result("get_unpadded_sequence", self._find_feature(name, table, True))
+
+    def get_lengths(self, name: str, table: str | None = None) -> Any:
+        return self._copy_result("get_lengths", self.spec.get_feature_index(name, table))
+
+    def _copy_result(self, method_name: str, argument: int) -> Any:
+        return tree_map_only(Tensor, Tensor.clone, self._get_result((method_name, int(argument))))
+
+
+class BranchRecorder(TorchFunctionMode):
+    """Records the outcome of each condition on a tensor, as in an `assert` statement."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.outcomes: list[bool] = []
+
+    def __torch_function__(
+        self, function: Any, types: object, args: Sequence[Any] = (), kwargs: Any = None
+    ) -> Any:
+        result = function(*args, **(kwargs or {}))
+        if function is Tensor.__bool__:
+            self.outcomes.append(result)
+        return result
+
+
+class CaptureMode(TorchFunctionMode):
+    """Repeats those outcomes, and substitutes the dense tensors wherever the code holds them."""
+
+    def __init__(self, outcomes: list[bool], substitutes: dict[int, Tensor]) -> None:
+        super().__init__()
+        self._outcomes, self._substitutes = iter(outcomes), substitutes
+        self.has_same_branches = torch.ones((), dtype=torch.bool)
+
+    def __torch_function__(
+        self, function: Any, types: object, args: Sequence[Any] = (), kwargs: Any = None
+    ) -> Any:
+        args, kwargs = self._substitute(args), kwargs or {}
+        if function is not Tensor.__bool__:
+            return function(*args, **{key: self._substitute(x) for key, x in kwargs.items()})
+        outcome = next(self._outcomes)
+        self.has_same_branches = self.has_same_branches & (args[0].bool().all() == outcome)
+        return outcome
+
+    def _substitute(self, value: Any) -> Any:
+        if type(value) in (list, tuple):
+            return type(value)(map(self._substitute, value))
+        return self._substitutes.get(id(value), value)
+
+
+def compute_loss(runner: DenseRunner, samples: list[Tensor], embeddings: EmbeddingBatch) -> Tensor:
+    dense, labels, weights = samples
+    names, count = runner.spec.label_names, embeddings.sample_count
+    outputs = runner.module(dense.clone(), embeddings)
+    logits = extract_logits(outputs, names, count)
+    if runner.loss_function is None:
+        # float64 keeps the gradient of a confident prediction, a difference of close numbers.
+        arguments = logits.double(), labels.double()
+        losses = functional.binary_cross_entropy_with_logits(*arguments, reduction="none")
+        losses = losses * torch.where(logits.isfinite(), 1.0, torch.nan)  # Also its gradient.
+    else:
+        named_outputs = dict(outputs) if isinstance(outputs, Mapping) else {}
+        named_outputs.update(zip(names, logits.unbind(1), strict=True))
+        named_labels = {name: labels[:, index].clone() for index, name in enumerate(names)}
+        losses = check_shape(runner.loss_function(named_outputs, named_labels), (count, 1), "loss")
+    return (losses * weights[:, None]).sum()
+
+
+def substitute_tensors(module: nn.Module, substitutes: dict[int, Tensor]) -> None:
+    for layer in module.modules():
+        for tensors in (layer._parameters, layer._buffers):
+            for name, tensor in tensors.items():
+                tensors[name] = substitutes.get(id(tensor), tensor)  # type: ignore[assignment]
+
+
+def list_shapes(spec: ModelSpec, results: dict[InputCall, Any]) -> tuple[list[Any], list[int]]:
+    """Return `Signature.shapes`, and the example's value of each size that differs by input."""
+    shapes, sizes = [], list[int]()
+    for (name, argument), result in results.items():
+        dimension = {"get_bags": 0, "get_unpadded_sequence": 0}.get(name)
+        if name == "get_sequence" and argument in spec.list_unbounded_sequences():
+            dimension = 1
+        for tensor in tree_leaves(result):
+            shapes.append(list(tensor.shape))
+            if dimension is not None:
+                shapes[-1][dimension] = ~len(sizes)
+        if dimension is not None:
+            sizes.append(result[0].shape[dimension])
+    return list(map(tuple, shapes)), sizes
+
+
+def lift_constants(
+    module: fx.GraphModule, dense_values: np.ndarray
+) -> tuple[fx.GraphModule, list[Tensor]]:
+    """Make the graph's tensor attributes its last arguments."""
+    graph, constants = module.graph, list[Tensor]()
+    for node in graph.find_nodes(op="get_attr"):
+        if isinstance(tensor := getattr(module, node.target), Tensor):
+            if tensor.layout != torch.strided:
+                raise UncompilableModelError("it reads a sparse tensor")
+            if 0 <= tensor.data_ptr() - dense_values.ctypes.data < dense_values.nbytes:
+                raise UncompilableModelError("it reads a parameter outside a PyTorch function")
+            with graph.inserting_after(graph.find_nodes(op="placeholder")[-1]):
+                node.replace_all_uses_with(graph.placeholder(f"constant_{len(constants)}"))
+            graph.erase_node(node)
+            constants.append(tensor.detach().contiguous())
+    for node in list(graph.nodes):  # It requires a constant.
+        if node.target is torch.ops.aten.lift_fresh_copy.default:
+            node.target = torch.ops.aten.clone.default
+    graph.set_codegen(fx.graph.CodeGen())
+    return fx.GraphModule(module, graph), constants
+
+
+def capture_training(runner: DenseRunner, example: SyntheticInput) -> Capture:
+    spec, layout, batch = runner.spec, runner.layout, example.batch
+    samples = [torch.tensor(each) for each in (batch.dense, batch.labels, batch.sample_weights)]
+    real_inputs = ProgramInputs(PooledVectors(spec, *example, example.vectors, ReusableBuffer()))
+    results: dict[InputCall, Any] = {}
+
+    def record_call(call: InputCall) -> Any:
+        result = results.setdefault(call, real_inputs.call_method(call))
+        return tree_map_only(Tensor, lambda x: x.requires_grad_(x.is_floating_point()), result)
+
+    runner.prepare_module(True, "capture")
+    with BranchRecorder() as branches:
+        compute_loss(runner, samples, CapturedEmbeddings(spec, batch.sample_count, record_call))
+    runner.state.load_copies()
+    state = runner.module.state_dict(keep_vars=True)
+    tensors = [state[entry.name] for entry in layout.tensors]
+    shapes, hints = list_shapes(spec, results)
+    shape_env = ShapeEnv(duck_shape=False)
+    fake_mode = FakeTensorMode(shape_env=shape_env, allow_non_fake_inputs=True, static_shapes=True)
+    sizes = []
+    for index, hint in enumerate(hints):
+        source = LocalSource(f"size_{index}")
+        symbol = shape_env.create_symbol(hint, source, DimDynamic.DYNAMIC)
+        sizes.append(shape_env.create_symintnode(symbol, hint=hint, source=source))
+    examples = [*tensors, *samples, *tree_leaves(list(results.values()))]
+    all_shapes = [*(each.shape for each in (*tensors, *samples)), *shapes]
+    with fake_mode:
+        arguments: list[Any] = [
+            torch.empty([sizes[~x] if x < 0 else x for x in shape], dtype=each.dtype)
+            for each, shape in zip(examples, all_shapes, strict=True)
+        ]
+
+    def compute_results(*values: Any) -> list[Tensor | None]:
+        leaves = [
+            value.detach().requires_grad_(example.requires_grad)
+            for value, example in zip(values[len(sizes) :], examples, strict=True)
+        ]
+        substitutes, inputs = {}, iter(leaves[len(tensors) + len(samples) :])
+        for tensor, leaf in zip(tensors, leaves, strict=False):
+            substitutes[id(tensor)] = leaf if isinstance(tensor, nn.Parameter) else leaf.clone()
+            for hook in (tensor._backward_hooks or {}).values():
+                leaf.register_hook(hook)
+        traced = tree_map_only(Tensor, lambda _: next(inputs), results)
+        embeddings = CapturedEmbeddings(spec, batch.sample_count, traced.__getitem__)
+        substitute_tensors(runner.module, substitutes)
+        with CaptureMode(branches.outcomes, substitutes) as mode:
+            loss = compute_loss(runner, leaves[len(tensors) :][: len(samples)], embeddings)
+        sources = [x for x in (*leaves[len(tensors) :], *leaves[: len(tensors)]) if x.requires_grad]
+        gradients: Sequence[Tensor | None] = [None] * len(sources)
+        if loss.requires_grad:
+            gradients = torch.autograd.grad(loss, sources, allow_unused=True)
+        changed = runner.module.state_dict(keep_vars=True)
+        changes = [
+            (changed[entry.name].detach().double() - leaf.double()).float()
+            for entry, leaf in zip(layout.tensors, leaves, strict=False)
+            if layout.buffer_row_start <= entry.row_start < layout.constant_row_start
+            if not leaf.requires_grad
+        ]
+        return [loss.detach(), mode.has_same_branches, *gradients, *changes]
+
+    lengths = [each.max_length or np.inf for each in spec.features if each.pooling == "none"]
+    backends = [SDPBackend.MATH]
+    if max(lengths, default=0) > MAX_UNFUSED_ATTENTION_LENGTH:
+        backends.append(SDPBackend.FLASH_ATTENTION)
+    with torch.enable_grad(), sdpa_kernel(backends):
+        trace = make_fx(compute_results, tracing_mode="symbolic", _allow_non_fake_inputs=True)
+        module = trace(*sizes, *arguments)
+    module, constants = lift_constants(module, runner.bound_values)
+    arguments = [*sizes, *arguments, *map(fake_mode.from_tensor, constants)]
+    return Capture(module, arguments, fake_mode, list(results), shapes, len(sizes), constants)

@@ -1,0 +1,222 @@
+"""Replaces the matrix products of a functional graph by calls of `models.products`."""
+
+from collections.abc import Callable
+from typing import Any
+
+import torch
+from torch import Tensor, fx
+from torch._inductor import inductor_prims
+from torch.fx.experimental.symbolic_shapes import statically_known_true
+
+from shardembed.models.programs.records import GradientKind
+
+aten = torch.ops.aten
+# A smaller weight stays in the cache from one micro-batch to the next.
+MIN_SHARED_WEIGHT_SIZE = 2**16
+# A smaller gradient is cheaper to add as an array than to keep its operands for.
+MIN_PRODUCT_GRADIENT_SIZE = 2**14
+MIN_BROADCAST_SIZE = 2**16
+VIEW_OPERATORS = (aten.view.default, aten.reshape.default, aten._unsafe_view.default)
+
+library = torch.library.Library("shardembed", "DEF")
+for _name in ("multiply", "multiply_shared"):
+    library.define(
+        f"{_name}(Tensor left, Tensor right, Tensor? bias) -> Tensor",
+        tags=[torch.Tag.flexible_layout],
+    )
+    torch.library.register_fake(
+        f"shardembed::{_name}",
+        lambda left, right, _: left.new_empty(*left.shape[:-1], right.shape[-1]),
+        lib=library,
+    )
+
+
+def decompose_vector_product(left: Tensor, right: Tensor) -> Any:
+    """A product with a vector is limited by memory, so it should fuse with its neighbors."""
+    if left.dtype != torch.float32:
+        return NotImplemented
+    if statically_known_true(left.shape[-1] == 1):
+        return left * right
+    if statically_known_true(right.shape[-1] == 1):
+        return (left * right.mT).sum(-1, keepdim=True)
+    if statically_known_true(left.shape[-2] == 1):
+        return (left.mT * right).sum(-2, keepdim=True)
+    return NotImplemented
+
+
+def decompose_biased_product(
+    bias: Tensor, left: Tensor, right: Tensor, beta: float = 1, alpha: float = 1
+) -> Any:
+    is_plain = (beta, alpha) == (1, 1) and bias.dim() == 1 and bias.shape[0] == right.shape[-1]
+    sizes = (*left.shape, right.shape[-1])
+    if left.dtype != torch.float32 or (
+        is_plain and not any(statically_known_true(size == 1) for size in sizes)
+    ):
+        return NotImplemented
+    product = left @ right if alpha == 1 else alpha * (left @ right)
+    return product if beta == 0 else product + (bias if beta == 1 else beta * bias)
+
+
+PRODUCT_DECOMPOSITIONS: dict[Any, Callable[..., Any]] = {
+    aten.mm.default: decompose_vector_product,
+    aten.bmm.default: decompose_vector_product,
+    aten.addmm.default: decompose_biased_product,
+    aten.baddbmm.default: decompose_biased_product,
+}
+
+
+def get_value(node: fx.Node) -> Tensor:
+    return node.meta["val"]
+
+
+def has_same_shape(first: Any, second: Any) -> bool:
+    pairs = zip(first, second, strict=False)
+    return len(first) == len(second) and all(statically_known_true(x == y) for x, y in pairs)
+
+
+def strip_transposes(node: Any) -> tuple[Any, bool]:
+    """Return the source of a chain of transposes, and whether their number is odd."""
+    is_transposed = False
+    while True:
+        if node.target is aten.permute.default and list(node.args[1]) in ([1, 0], [0, 2, 1]):
+            is_transposed = not is_transposed
+        elif node.target not in (*VIEW_OPERATORS, aten.expand.default) or not has_same_shape(
+            get_value(node).shape, get_value(node.args[0]).shape
+        ):
+            return node, is_transposed
+        node = node.args[0]
+
+
+def is_pointwise(node: fx.Node) -> bool:
+    is_conversion = node.target is torch.ops.prims.convert_element_type.default
+    return is_conversion or torch.Tag.pointwise in getattr(node.target, "tags", ())
+
+
+def find_view_source(node: Any) -> fx.Node:
+    while getattr(node.target, "is_view", False):
+        node = node.args[0]
+    return node
+
+
+class ProductRewriter:
+    def __init__(self, module: fx.GraphModule, weights: list[fx.Node], sample_count: int) -> None:
+        self._module, self._graph = module, module.graph
+        self._weights, self._sample_count = set(weights), sample_count
+        self.shared_weight_size = 0  # Counted once per product.
+
+    def rewrite_outputs(self, first_index: int) -> list[GradientKind]:
+        """Replace each large weight gradient, from output `first_index` on, by its operands."""
+        output = self._graph.output_node()
+        results: list[Any] = list(output.args[0])  # type: ignore[arg-type]
+        gradients, kinds = results[first_index:], list[GradientKind]()
+        del results[first_index:]
+        for gradient in gradients:
+            operands = gradient and self._split_gradient(gradient)
+            kinds.append("none" if gradient is None else "product" if operands else "values")
+            results += [] if gradient is None else operands or [gradient]
+        output.args = (tuple(results),)
+        output.meta["user_visible_output_idxs"] = []
+        self._graph.eliminate_dead_code()
+        return kinds
+
+    def rewrite_products(self) -> None:
+        operators = torch.ops.shardembed
+        for node in list(self._graph.nodes):
+            if node.target not in (aten.mm.default, aten.addmm.default, aten.bmm.default):
+                continue
+            bias, (left, right) = node.args[0] if len(node.args) == 3 else None, node.args[-2:]
+            if get_value(node).dtype != torch.float32:
+                continue
+            is_shared = (
+                node.target is not aten.bmm.default
+                and strip_transposes(right)[0] in self._weights
+                and (bias is None or bias in self._weights)
+                and get_value(right).numel() >= MIN_SHARED_WEIGHT_SIZE
+            )
+            self.shared_weight_size += get_value(right).numel() if is_shared else 0
+            with self._graph.inserting_before(node):
+                if node.target is aten.bmm.default:
+                    left, right = self._skip_batch_copies(left, right)
+                operator = operators.multiply_shared if is_shared else operators.multiply
+                product = self._add_call(operator.default, left, right, bias)
+                if get_value(product).dim() == 4:
+                    sizes = [-1, self._get_size(product, 2), self._get_size(product, 3)]
+                    product = self._add_call(aten.view.default, product, sizes)
+            node.replace_all_uses_with(product)
+        self._graph.eliminate_dead_code()
+        self._module.recompile()
+
+    def store_broadcast_operands(self) -> None:
+        """Inductor would compute such an operand, as a causal mask, again for each repetition."""
+        for node in list(self._graph.nodes):
+            value = node.meta.get("val")
+            if not isinstance(value, Tensor) or not is_pointwise(find_view_source(node)):
+                continue
+            users = [
+                user
+                for user in node.users
+                if is_pointwise(user) or user.target is aten.expand.default
+                if statically_known_true(get_value(user).numel() >= MIN_BROADCAST_SIZE)
+                if statically_known_true(get_value(user).numel() >= 2 * value.numel())
+            ]
+            if users and value.dim() and all(isinstance(size, int) for size in value.shape):
+                strides = torch.empty(value.shape, device="meta").stride()
+                with self._graph.inserting_after(node):
+                    stored = self._add_call(inductor_prims.force_stride_order, node, strides)
+                for user in users:
+                    user.replace_input_with(node, stored)
+        self._module.recompile()
+
+    def _add_call(self, function: Any, *args: Any) -> fx.Node:
+        node = self._graph.call_function(function, args)
+        values = fx.node.map_arg(args, get_value)
+        with get_value(args[0]).fake_mode:  # type: ignore[attr-defined]
+            node.meta["val"] = function(*values)
+        return node
+
+    def _get_size(self, node: fx.Node, dimension: int) -> Any:
+        size = get_value(node).shape[dimension]
+        return size if isinstance(size, int) else self._add_call(aten.sym_size.int, node, dimension)
+
+    def _transpose(self, node: fx.Node) -> fx.Node:
+        *batch, row, column = range(get_value(node).dim())
+        return self._add_call(aten.permute.default, node, [*batch, column, row])
+
+    def _split_gradient(self, gradient: fx.Node) -> list[fx.Node]:
+        product, is_transposed = strip_transposes(gradient)
+        if product.target is not aten.mm.default or get_value(product).dtype != torch.float32:
+            return []
+        left, right = product.args
+        is_small = get_value(product).numel() < MIN_PRODUCT_GRADIENT_SIZE
+        if is_small or not statically_known_true(get_value(right).shape[0] <= self._sample_count):
+            return []
+        with self._graph.inserting_before(product):
+            if is_transposed:
+                return [self._transpose(right), self._transpose(left)]
+            return [left, right]
+
+    def _skip_batch_copies(self, *operands: fx.Node) -> tuple[fx.Node, ...]:
+        """Return the operands with the two batch dimensions that `matmul` has merged by a copy."""
+        sources = list(map(self._find_strided_source, operands))
+        shapes = [get_value(source).shape[:2] for source in sources if source]
+        if not shapes or not has_same_shape(shapes[0], shapes[-1]):
+            return operands
+        if not all(isinstance(size, int) for size in shapes[0]):
+            return operands
+        return tuple(
+            source
+            or self._add_call(
+                aten.view.default, x, [*shapes[0], self._get_size(x, 1), self._get_size(x, 2)]
+            )
+            for source, x in zip(sources, operands, strict=True)
+        )
+
+    def _find_strided_source(self, operand: fx.Node) -> fx.Node | None:
+        view, is_transposed = strip_transposes(operand)
+        if view.target not in VIEW_OPERATORS or view.args[0].target is not aten.clone.default:
+            return None
+        source = view.args[0].args[0]
+        shape = get_value(source).shape
+        if len(shape) != 4 or not has_same_shape(shape[2:], get_value(view).shape[1:]):
+            return None
+        return self._transpose(source) if is_transposed else source

@@ -1,0 +1,1 @@
+"""Compiled training programs, and their execution."""

@@ -1,0 +1,197 @@
+"""Runs a compiled program on micro-batches. Imports no part of PyTorch's compiler."""
+
+import cmath
+import ctypes
+import math
+import os
+import types
+from collections.abc import Callable, Generator, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+import safetensors.torch
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+
+from shardembed.models.compiled import DenseGradient
+from shardembed.models.layout import DenseLayout
+from shardembed.models.products.gradients import ProductGradient
+from shardembed.models.products.operators import multiply, multiply_each
+from shardembed.models.programs.inputs import ProgramInputs
+from shardembed.models.programs.records import Program
+from shardembed.models.vectors import PooledVectors
+
+NO_VALUES = np.empty(0, np.float32)
+SCALAR_TYPES = {"int64_t": ctypes.c_int64, "float": ctypes.c_float, "double": ctypes.c_double}
+# The operators that Inductor calls by a name of its own.
+EXTERNAL_KERNELS = types.SimpleNamespace(
+    **{name: getattr(torch, name) for name in ("mm", "addmm", "bmm", "baddbmm", "convolution")}
+)
+
+
+class PassResult(NamedTuple):
+    loss_sum: float
+    dense_gradients: list[DenseGradient]
+
+
+class Pass:
+    """One micro-batch between two shared products."""
+
+    def __init__(
+        self,
+        inputs: ProgramInputs,
+        generator: Generator[Any, Any, Any],
+        random_state: Tensor | None,
+    ) -> None:
+        self.inputs, self._generator, self._random_state = inputs, generator, random_state
+        self.operands: tuple[Tensor, Tensor, Tensor | None] | None = None
+        self.outputs: Sequence[Any] | None = None
+
+    def run_segment(self, product: Tensor | None) -> None:
+        """Set `operands` or `outputs`, or neither if the program rejects the input."""
+        self.operands = None
+        if self._random_state is not None:
+            torch.set_rng_state(self._random_state)
+        try:
+            self.operands = self._generator.send(product)
+        except StopIteration as stop:
+            self.outputs = stop.value
+        except (RuntimeError, IndexError) as error:
+            if "DefaultCPUAllocator" in str(error):  # Another host would not fall back.
+                raise
+        if self._random_state is not None:
+            self._random_state = torch.get_rng_state()
+
+
+def raise_kernel_error() -> None:
+    raise RuntimeError("a check in a compiled kernel has failed")
+
+
+def load_kernels(program: Program) -> dict[str, Any]:
+    """A file in memory cannot be deleted or changed, and no mount option forbids executing it."""
+    descriptor = os.memfd_create("program")  # Never closed: the loader identifies it by its path.
+    with open(descriptor, "wb", closefd=False) as file:
+        file.write(program.library)
+    library = ctypes.CDLL(f"/proc/self/fd/{descriptor}")
+    kernels = {name: getattr(library, name) for name in program.kernels}
+    for name, kinds in program.kernels.items():
+        kernels[name].argtypes = [
+            ctypes.c_void_p if kind.endswith("*") else SCALAR_TYPES[kind.removeprefix("const ")]
+            for kind in kinds
+        ]
+    return kernels
+
+
+class ProgramRunner:
+    def __init__(
+        self, program: Program, layout: DenseLayout, sample_count: int, precision: str
+    ) -> None:
+        self._program, self._signature, self._layout = program, program.signature, layout
+        self.sample_count, self._precision = sample_count, precision
+        self.prefers_lockstep = program.prefers_lockstep
+        self.uses_bfloat16 = "torch.bfloat16" in program.source or precision == "bfloat16"
+        # The copies have PyTorch's alignment, by which BLAS libraries choose their summation order.
+        tensors = {name: x.clone() for name, x in safetensors.torch.load(program.tensors).items()}
+        self._constants = [tensors.pop(str(x)) for x in range(self._signature.constant_count)]
+        native: Any = torch._C._dynamo.guards
+        self._globals: dict[str, Any] = (
+            tensors | load_kernels(program) | {"extern_kernels": EXTERNAL_KERNELS}
+        )
+        self._globals |= {
+            "torch": torch,
+            "aten": torch.ops.aten,
+            "device": torch.device,
+            "math": math,
+            "inf": math.inf,
+            "nan": math.nan,
+            "nanj": cmath.nanj,
+            "precision": precision,
+            "multiply": multiply,
+            "raise_kernel_error": raise_kernel_error,
+            "empty_strided": torch.empty_strided,
+            "empty_strided_cpu": native._empty_strided_cpu,
+            "reinterpret_tensor": native._reinterpret_tensor,
+        }
+        exec(compile(program.source, "<compiled program>", "exec"), self._globals)
+        self._size_condition = compile(program.size_condition, "<size condition>", "eval")
+        self.has_accepted_input = False
+        self._bound_values: NDArray[np.float32] | None = None
+        self._views: list[Tensor | None] = []
+
+    def run_passes(
+        self,
+        parts: Sequence[PooledVectors],
+        values: NDArray[np.float32],
+        seed_generator: Callable[[int], None],
+    ) -> list[PassResult | None]:
+        """Run `parts` in lockstep on the dense table `values`, and add their vectors' gradients.
+
+        Each has the bits that it has alone. Its result is None if the program does not apply to it.
+        """
+        tensors, passes = self._list_dense_tensors(values), list[Pass | None]()
+        for index, part in enumerate(parts):
+            if self._program.draws_random_numbers:
+                seed_generator(index)
+            passes.append(self._start_pass(part, tensors))
+        running = [each for each in passes if each]
+        products: Sequence[Tensor | None] = [None] * len(running)
+        with torch.no_grad():
+            while running:
+                products = list(reversed(products))
+                for each in running:
+                    each.run_segment(products.pop())
+                running = [each for each in running if each.operands]
+                if operands := [each.operands for each in running if each.operands]:
+                    lefts = [each[0] for each in operands]
+                    products = multiply_each(lefts, *operands[0][1:], precision=self._precision)
+        return [self._finish_pass(each) if each else None for each in passes]
+
+    def _list_dense_tensors(self, values: NDArray[np.float32]) -> list[Tensor]:
+        entries = self._layout.tensors
+        if values is not self._bound_values:
+            self._bound_values = values
+            self._views = [
+                torch.from_numpy(entry.get_stored_values(values).reshape(entry.shape))
+                if entry.dtype == "float32" and not entry.is_stored_as_words
+                else None
+                for entry in entries
+            ]
+        pairs = zip(entries, self._views, strict=True)
+        return [torch.tensor(entry.read(values)) if x is None else x for entry, x in pairs]
+
+    def _start_pass(self, part: PooledVectors, dense_tensors: list[Tensor]) -> Pass | None:
+        batch, signature, inputs = part.batch, self._signature, ProgramInputs(part)
+        if batch.sample_count != self.sample_count:
+            return None
+        tensors, sizes = inputs.list_tensors(signature.calls), [0] * signature.size_count
+        for tensor, shape in zip(tensors, signature.shapes, strict=True):
+            for size, expected in zip(tensor.shape, shape, strict=True):
+                if expected < 0:
+                    sizes[~expected] = size
+                elif size != expected:
+                    return None
+        names = {f"t{index}": size for index, size in enumerate(sizes)}
+        if not eval(self._size_condition, self._globals, {"L": names}):
+            return None
+        arrays = (batch.dense, batch.labels, batch.sample_weights)
+        samples = [torch.from_numpy(np.array(each, order="C")) for each in arrays]
+        arguments = [*sizes, *dense_tensors, *samples, *tensors, *self._constants]
+        random_state = torch.get_rng_state() if self._program.draws_random_numbers else None
+        return Pass(inputs, self._globals["run_program"](arguments), random_state)
+
+    def _finish_pass(self, finished: Pass) -> PassResult | None:
+        if finished.outputs is None or not finished.outputs[1]:
+            return None
+        self.has_accepted_input, outputs = True, iter(finished.outputs[2:])
+        calls = self._signature.calls
+        finished.inputs.add_gradients([next(outputs) for x, _ in calls if x != "get_lengths"])
+        gradients: list[DenseGradient] = []
+        for kind in self._signature.gradient_kinds:
+            if kind == "product":
+                operands = next(outputs).numpy(), next(outputs).numpy()
+                gradients.append(ProductGradient(*operands, self._precision))
+            else:
+                is_absent = kind == "none"
+                gradients.append(NO_VALUES if is_absent else next(outputs).numpy().ravel())
+        return PassResult(finished.outputs[0].item(), gradients)

@@ -1,0 +1,49 @@
+"""A compiled program, as the cache stores it."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from shardembed.errors import InvalidJobError
+
+TRACED_REMEDY = 'To train without compiling, set `execution = "traced"` in [model].'
+
+# The name of a method of `EmbeddingBatch`, and a feature's index or the width of the bags.
+InputCall = tuple[str, int]
+# A gradient is absent, one output, or the product of two outputs.
+GradientKind = Literal["none", "values", "product"]
+
+
+class UncompilableModelError(InvalidJobError):
+    """No host could compile the model's code."""
+
+
+class Signature(Struct, frozen=True):
+    """The arguments are `sizes`, the dense tensors, the samples, the inputs and the constants.
+
+    The results are the loss, whether the branches were the captured ones, the gradient of each
+    call's vectors, and the gradient or change of each dense tensor.
+    """
+
+    calls: list[InputCall]
+    # Of each input. A negative size is the bitwise complement of an index into `sizes`.
+    shapes: list[tuple[int, ...]]
+    size_count: int
+    constant_count: int
+    gradient_kinds: list[GradientKind]
+
+
+class Program(Struct, frozen=True):
+    signature: Signature
+    size_condition: str  # A Python expression of the sizes for which the program is valid.
+    source: str  # Of the generator `run_program`, which yields the products that may be shared.
+    kernels: dict[str, list[str]]  # The C types of the arguments of each function in `library`.
+    library: bytes  # A shared object.
+    tensors: bytes  # Safetensors: constant arguments by index, and the source's globals by name.
+    draws_random_numbers: bool
+    prefers_lockstep: bool
+
+
+class CacheEntry(Struct, frozen=True):
+    program: Program | None
+    refusal: str = ""  # Why the model has no program.
