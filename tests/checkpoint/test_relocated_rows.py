@@ -67,11 +67,13 @@ class RelocatingCluster(CheckpointCluster):
         for owner_slot, slot in self.locations.items():
             (owner, owner_row), (holder, row) = self.slot_rows[owner_slot], self.slot_rows[slot]
             rows = np.array([owner_row])
-            self.check_values(self.get_local_shard(holder), row, self.get_local_shard(owner), rows)
+            self.check_values(
+                self.get_local_shard(holder), slice(row, row + 1), self.get_local_shard(owner), rows
+            )
 
     def check_values(self, holder, rows, owner, owner_rows):
         weights, state = self.model.read_shard(owner, owner_rows)
-        assert holder.weights[rows].tobytes() == weights.tobytes()
+        assert holder.read_weights(rows).tobytes() == weights.tobytes()
         assert holder.state[rows].tobytes() == state.tobytes()
 
     def list_holders(self):
@@ -137,9 +139,11 @@ class RelocatingCluster(CheckpointCluster):
         (row_id,) = self.get_local_shard(owner).get_row_ids(np.array([owner_row]))
         local, table_index = self.get_local_shard(holder), owner.shard.table_index
         units = self.rng.integers(-(2**23), 2**23, local.layout.width)
-        local.weights[row] = units * local.layout.weight_quantization_step
+        units = units // 512 if local.layout.is_block16 else units
+        values = (units * local.layout.weight_quantization_step).astype(np.float32)
+        local.write_weights(slice(row, row + 1), values[None])
         local.state[row] = self.rng.random()
-        self.model.weights[table_index][row_id] = local.weights[row]
+        self.model.weights[table_index][row_id] = values
         self.model.state[table_index][row_id] = local.state[row]
 
 
@@ -356,12 +360,13 @@ def test_invalid_slot_map_is_refused_and_a_full_restore_ignores_it(cluster, monk
     assert all(owner_slot == slot for owner_slot, slot in cluster.locations.items())
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", range(10))
 def test_random_plans_restore_relocated_rows(tmp_path, monkeypatch, seed):
     """Plans differ in their hosts, pools, relocated tables, owners and row permutations."""
     monkeypatch.setattr(tracker, "MAX_CHUNK_SPAN", 16)
     monkeypatch.setattr(slot_map, "BLOCK_SLOT_COUNT", 50)
-    with RelocatingCluster(tmp_path, build_job(SHAPES), seed) as cluster:
+    job = build_job(SHAPES, weight_dtype="block16" if seed >= 8 else "float32")
+    with RelocatingCluster(tmp_path, job, seed) as cluster:
         rng = cluster.rng
         for _ in range(8):
             numbers = rng.permutation(5)[: rng.integers(2, 6)].tolist()

@@ -26,9 +26,12 @@ def test_commit_on_four_hosts_resumes_on_three_one_and_seven(cluster):
 
 
 @pytest.mark.parametrize("optimizer", ["sgd", "adagrad", "rowwise_adagrad", "adam"])
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", range(4))
 def test_random_histories_restore_the_committed_rows(tmp_path, optimizer, seed):
-    job = build_job(((200, 128), (37, 1), (3, 3), (20, 1280), (64, 40)), optimizer)
+    shapes = ((200, 128), (37, 1), (3, 3), (20, 1280), (64, 40))
+    job = build_job(shapes, optimizer)
+    if seed == 3:  # The last column shards have 12 encoded columns, and 17 as float32.
+        job = build_job((*shapes, (30, 44), (30, 49)), optimizer, "block16")
     with CheckpointCluster(tmp_path, job, seed) as cluster:
         rng, plan = cluster.rng, None
         for _ in range(8):

@@ -10,6 +10,7 @@ from shardembed.exchange.replica_differences import (
     write_differences,
 )
 from shardembed.exchange.replica_kernels import WIDTH_BITS
+from shardembed.exchange.sums.lists import HEADER_BITS
 
 WIDTHS = np.array([1, 3, 15, 16, 17, 100, 128])
 STARTS = WIDTHS.cumsum() - WIDTHS
@@ -18,7 +19,8 @@ COPIES = STARTS << WIDTH_BITS | WIDTHS
 
 def encode_rows(rows, replicas):
     message = np.empty(get_difference_capacity(COPIES), np.uint8)
-    length = write_differences(rows.ctypes.data, 4 * STARTS, COPIES, replicas, message.ctypes.data)
+    sources = 4 * STARTS << HEADER_BITS
+    length = write_differences(rows.ctypes.data, sources, COPIES, replicas, message.ctypes.data)
     assert length <= len(message)
     return message[:length]
 

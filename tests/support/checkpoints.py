@@ -26,6 +26,7 @@ from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import COLUMN_BLOCK_WIDTH, ROW_KEY_BITS, build_table_layouts
 from shardembed.models.layout import DenseLayout, DenseTensor
 from shardembed.numerics.digest import format_digest, hash_rows
+from shardembed.numerics.row_format import round_block16
 from shardembed.numerics.rows import choose_row_multiplier, initialize_rows
 from shardembed.storage.plan import Plan, TablePlan
 from shardembed.storage.shards import ShardStore
@@ -56,11 +57,18 @@ def get_shared_arena():
     return Arena()
 
 
-def build_job(shapes=DEFAULT_SHAPES, optimizer="rowwise_adagrad", **commit_options):
+def build_job(
+    shapes=DEFAULT_SHAPES, optimizer="rowwise_adagrad", weight_dtype="float32", **commit_options
+):
     return Job(
         data=DataConfig(train="train.parquet"),
         tables=tuple(
-            TableConfig(name=f"table_{index}", num_embeddings=row_count, embedding_dim=width)
+            TableConfig(
+                name=f"table_{index}",
+                num_embeddings=row_count,
+                embedding_dim=width,
+                weight_dtype=weight_dtype,
+            )
             for index, (row_count, width) in enumerate(shapes)
         ),
         optimizer=OptimizersConfig(sparse=OptimizerConfig(name=optimizer)),
@@ -256,7 +264,7 @@ class CheckpointCluster:
         for host in self.members:
             for local in host.store.shards:
                 weights, state = self.model.read_shard(local, np.arange(local.shard.row_count))
-                assert local.weights.tobytes() == weights.tobytes(), local.shard
+                assert local.read_weights(slice(None)).tobytes() == weights.tobytes(), local.shard
                 assert local.state.tobytes() == state.tobytes(), local.shard
 
     def update_rows(self, fraction=0.3):
@@ -266,6 +274,8 @@ class CheckpointCluster:
             row_ids = np.flatnonzero(self.rng.random(layout.row_count) < fraction)
             units = self.rng.integers(-(2**25), 2**25, (len(row_ids), layout.width))
             self.model.weights[index][row_ids] = units * (layout.weight_quantization_step or 1e-9)
+            if layout.is_block16:
+                round_block16(layout, self.model.weights[index])
             state = self.model.state[index]
             state[row_ids] = self.rng.random((len(row_ids), state.shape[1]))
             changed.append(row_ids)
@@ -277,7 +287,8 @@ class CheckpointCluster:
             keys = [index << ROW_KEY_BITS | rows for index, rows in enumerate(shard_rows)]
             host.checkpointer.prepare_update(np.concatenate([np.zeros(0, np.int64), *keys]))
             for local, rows in zip(host.store.shards, shard_rows, strict=True):
-                local.weights[rows], local.state[rows] = self.model.read_shard(local, rows)
+                weights, local.state[rows] = self.model.read_shard(local, rows)
+                local.write_weights(rows, weights)
         self.step += 1
 
     def take_snapshot(self):

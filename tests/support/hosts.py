@@ -107,7 +107,7 @@ class RecordingHooks:
 def hash_held_rows(owner, owner_rows, held_shard, held_rows):
     """Return the digest of rows of the shard `owner`, whose values are in `held_shard`."""
     shard, row_ids = owner.shard, owner.get_row_ids(owner_rows)
-    values = (held_shard.weights[held_rows], held_shard.state[held_rows])
+    values = (held_shard.read_weights(held_rows), held_shard.state[held_rows])
     hashes = hash_rows(owner.layout, shard.table_index, row_ids, shard.column_start, *values)
     return int(hashes.sum())
 

@@ -52,13 +52,14 @@ def sum_usage(job, stores):
     return [TableUsage(*each) for each in sums.tolist()]
 
 
-@pytest.mark.parametrize("seed", range(len(OPTIMIZERS)))
+@pytest.mark.parametrize("seed", range(len(OPTIMIZERS) + 1))
 def test_each_snapshot_of_random_plans_equals_the_reference(tmp_path, monkeypatch, seed):
     monkeypatch.setattr(split_rows, "MIN_LATE_UPDATE_HOST_COUNT", 1 if seed % 2 else 8)
     rng = np.random.default_rng(seed)
+    weight_format = {"weight_dtype": "block16" if seed == len(OPTIMIZERS) else "float32"}
     job = create_job(
         tmp_path,
-        tables=[draw_dynamic_table(rng, index) for index in range(5)],
+        tables=[draw_dynamic_table(rng, index) | weight_format for index in range(5)],
         sample_counts=rng.integers(100, 200, 3).tolist(),
         max_bag_length=int(rng.choice([4, 8])),
         plan={"early_replies": seed >= 2},
@@ -67,7 +68,7 @@ def test_each_snapshot_of_random_plans_equals_the_reference(tmp_path, monkeypatc
             "micro_batch_size": int(rng.integers(2, 16)),
             "exchange_bits": [None, None, 8][seed % 3],
         },
-        optimizer={"sparse": {"name": OPTIMIZERS[seed], "lr": 0.05}},
+        optimizer={"sparse": {"name": OPTIMIZERS[seed % len(OPTIMIZERS)], "lr": 0.05}},
     )
     gc.collect()  # The address space holds only 15 arenas, those of earlier tests included.
     with hosts.ThreadCluster(job, worker_counts=[1, 3, 2, 1]) as cluster:

@@ -12,6 +12,8 @@ from tests.support.jobs import create_job
 
 OPTIMIZERS = ["rowwise_adagrad", "adam", "rowwise_adagrad", "adagrad", "sgd"]
 EXCHANGE_BITS = [None] * len(OPTIMIZERS) + [16, 12, 8, 5, 21]
+# Of further jobs, in which most tables are block16.
+BLOCK16_BITS = [None, None, 8, 21, 16]
 DENSE_OPTIMIZERS = ["adam", "adamw", "sgd", "adagrad", "adam"]
 PLANS_PER_JOB = 12
 
@@ -30,13 +32,16 @@ def draw_table(rng, index):
     }
 
 
-@pytest.mark.parametrize(("seed", "exchange_bits"), list(enumerate(EXCHANGE_BITS)))
+@pytest.mark.parametrize(("seed", "exchange_bits"), list(enumerate(EXCHANGE_BITS + BLOCK16_BITS)))
 def test_random_plans_equal_the_reference(tmp_path, monkeypatch, seed, exchange_bits):
     monkeypatch.setattr(split_rows, "MIN_LATE_UPDATE_HOST_COUNT", 1 if seed % 4 else 8)
     rng = np.random.default_rng(seed)
+    tables = [draw_table(rng, index) for index in range(6)]
+    for table in tables[1:] if seed >= len(EXCHANGE_BITS) else ():
+        table["weight_dtype"] = "block16"
     job = create_job(
         tmp_path,
-        tables=[draw_table(rng, index) for index in range(6)],
+        tables=tables,
         sample_counts=rng.integers(0, 120, 3).tolist(),
         max_bag_length=int(rng.choice([2, 12])),
         plan={"early_replies": seed >= 2},

@@ -31,6 +31,7 @@ from tests.training.test_task_order import (
 )
 
 HOST_COUNT = 3
+BLOCK16_SEED = 6
 
 
 class UndoingHooks(hosts.RecordingHooks):
@@ -150,10 +151,14 @@ def draw_plan(rng, layouts, is_relocating):
     )
 
 
-@pytest.mark.parametrize(("seed", "pre_images"), [(0, True), (1, True), (2, True), (4, False)])
+@pytest.mark.parametrize(
+    ("seed", "pre_images"), [(0, True), (1, True), (2, True), (4, False), (BLOCK16_SEED, True)]
+)
 def test_crash_in_each_task_is_undone(tmp_path, monkeypatch, trigger_directory, seed, pre_images):
     job, rng = create_job_with_inexact_additions(tmp_path, seed), np.random.default_rng(seed)
     job = replace(job, commit=replace(job.commit, pre_images=pre_images))
+    if seed == BLOCK16_SEED:
+        job = replace(job, tables=tuple(replace(t, weight_dtype="block16") for t in job.tables))
     expected_digests, expected_evaluations = compute_reference(job)
     monkeypatch.setattr(split_rows, "MIN_LATE_UPDATE_HOST_COUNT", HOST_COUNT)
     known_names, used_names, outcomes = {""}, {""}, []

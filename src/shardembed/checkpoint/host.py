@@ -406,7 +406,7 @@ class HostCheckpointer:
             if ((rows < 0) | (rows >= local.shard.row_count)).any():
                 raise ValueError(f"a row of the chunk is outside {local.shard}")
             self.mark_loaded_rows(local, rows)
-            local.weights[rows] = chunk.weights
+            local.write_weights(rows, chunk.weights)
             local.state[rows] = chunk.state
 
     def load_dense_values(self, values: NDArray[np.float32]) -> None:

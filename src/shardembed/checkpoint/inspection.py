@@ -42,7 +42,7 @@ from shardembed.checkpoint.restore import RowLoader, read_index
 from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.errors import RecoverableError, ShardembedError
 from shardembed.export.provenance import decode_provenance
-from shardembed.export.rows import build_array_source
+from shardembed.export.rows import RowSource
 from shardembed.export.trained_files import load_inherited_files
 from shardembed.export.writer import (
     check_output,
@@ -209,7 +209,7 @@ def allocate_shards(
     local_shards, offset = [], 0
     for shard in shards:
         layout, arrays = commit.layouts[shard.table_index], []
-        for width in (layout.width, layout.get_state_width(layout.width)):
+        for width in (layout.get_weight_words(layout.width), layout.get_state_width(layout.width)):
             size = shard.row_count * width
             arrays.append(buffer[offset : offset + size].reshape(shard.row_count, width))
             offset += size
@@ -304,9 +304,7 @@ def export_commit(
     with register_attempt(output_url, attempt_id):
         parts = []
         for index, shards in enumerate(iterate_restored_shards(commit)):
-            sources = [
-                build_array_source(local.shard, local.weights, local.state) for local in shards
-            ]
+            sources = [RowSource(local.shard, local.read_range) for local in shards]
             parts += write_part(
                 output_url, manifest.job, commit.layouts, attempt_id, index, sources
             )

@@ -16,7 +16,9 @@ from shardembed.config.job import DataConfig, Job, TableConfig
 from shardembed.config.tables import build_table_layouts
 from shardembed.export.rounding import round_chunk
 from shardembed.export.rows import RowChunk
+from shardembed.jit.compilation import load_kernel
 from shardembed.jit.simd import LANE_COUNT
+from shardembed.numerics.row_format import decode_block16_rows, store_block16_rows
 from shardembed.storage.plan import Shard
 from shardembed.storage.row_keys import build_row_keys
 from shardembed.storage.shards import LocalShard
@@ -38,13 +40,17 @@ def load_checkpoint_kernels() -> None:
     stream = BlockStream(BLOCK_BYTES, lambda block: None)
     output = stream.get_free_space()
     for entry in tracker.sweep_snapshot(stream):
-        target = ShardTarget(weights, state, tracker.versions[0], rows == 0, 1, 1, 0, 0, True)
+        target = ShardTarget(
+            weights, state, tracker.versions[0], rows == 0, 1, 1, 0, 0, LANE_COUNT, 0, True
+        )
         content = output[: entry.byte_count].data
         positions = list_needed_positions(entry, content, "", target, False, False)
         chunk = decode_chunk(layout, entry, content, "", positions)
         place_rows(chunk, target, 0)
         copy_rows_to_slots(chunk, tracker.arrays.shards, rows, rows.astype(np.int32))
     round_chunk(layout, RowChunk(0, 0, rows, weights, state), "")
+    load_kernel(decode_block16_rows, weights, rows, weights)
+    load_kernel(store_block16_rows, weights, weights, rows, 0, 0.0)
     no_versions, no_holders = np.zeros(0, np.uint16), np.zeros(0, np.int16)
     fill_slots(np.zeros((1, 2), np.int64), no_versions, no_holders, np.zeros(0, SLOT))
     load_permutation_kernels(tracker.arrays.shards)

@@ -33,7 +33,6 @@ from shardembed.checkpoint.snapshot.tracker import (
 )
 from shardembed.config.tables import TableLayout
 from shardembed.numerics.digest import DIGEST_MODULUS
-from shardembed.numerics.rows import initialize_rows
 from shardembed.storage.plan import Shard
 from shardembed.storage.shards import LocalShard
 from shardembed.system.cancellation import Cancellation
@@ -72,15 +71,6 @@ def list_row_ranges(
         for stride in [RANGE_BYTES // get_shard_row_bytes(local)]
         for start in range(0, local.shard.row_count, stride)
     ]
-
-
-def reset_rows(local: LocalShard, rows: NDArray[np.int64]) -> None:
-    """Give local rows their seeded values."""
-    if len(rows):
-        weights = np.empty((len(rows), local.shard.column_count), np.float32)
-        initialize_rows(local.layout, local.get_row_ids(rows), local.shard.column_start, weights)
-        local.weights[rows] = weights
-        local.state[rows] = 0
 
 
 def may_overlap(first: Shard, second: Shard) -> bool:
@@ -285,7 +275,7 @@ class RowLoader:
     def _reset_range(self, index: int, rows: slice) -> None:
         is_seeded = self._tracker.versions[index][rows] == SEEDED_VERSION
         reset = np.flatnonzero(self._is_stale[index][rows] & is_seeded) + rows.start
-        reset_rows(self._tracker.shards[index], reset)
+        self._tracker.shards[index].reset_rows(reset)
 
     def _is_after_retained_state(self, segment: Segment) -> bool:
         if (state := self._retained_state) is None:
@@ -361,6 +351,8 @@ class RowLoader:
             modulus=row_count,
             position_start=shard.position_start,
             column_shift=shard.column_start - region.column_start,
+            column_count=shard.column_count,
+            weight_header=local.weight_header,
             is_state_row_wise=local.layout.optimizer.name == "rowwise_adagrad",
         )
         # One version cannot name the several segments of a row that was stored in column shards.
@@ -380,17 +372,12 @@ class RowLoader:
         local, versions = tracker.shards[index], tracker.versions[index][rows]
         is_loaded = self._is_stale[index][rows] & (versions != SEEDED_VERSION)
         if len(loaded := np.flatnonzero(is_loaded) + rows.start):
-            weights, state = gather_rows(local.weights, loaded), gather_rows(local.state, loaded)
+            is_range = loaded[-1] - loaded[0] == len(loaded) - 1  # It needs no copy.
+            selection = slice(loaded[0], loaded[-1] + 1) if is_range else loaded
+            weights, state = local.read_weights(selection), local.state[selection]
             tracker.hashes[index][loaded] = hash_local_rows(local, loaded, weights, state)
         live_bytes = np.bincount(versions) * get_shard_row_bytes(local)
         digest = int(tracker.hashes[index][rows].sum())
         with self._lock:
             tracker.arrays.live_bytes[: len(live_bytes)] += live_bytes
             tracker.digest = (tracker.digest + digest) % DIGEST_MODULUS
-
-
-def gather_rows(array: NDArray[np.float32], rows: NDArray[np.int64]) -> NDArray[np.float32]:
-    """Return the given increasing rows, without a copy if they are consecutive."""
-    if rows[-1] - rows[0] == len(rows) - 1:
-        return array[rows[0] : rows[-1] + 1]
-    return np.take(array, rows, axis=0)

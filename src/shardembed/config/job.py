@@ -335,6 +335,10 @@ class TableConfig(Section, frozen=True, kw_only=True):
     # these forms. See journal/id-decoding.md.
     # Tables stored before 0.3.0 have "unrecorded", which selects the rules of those releases.
     verbatim_ids: bool | Literal["unrecorded"] = False
+    # "block16" stores a weight in 16.25 bits, which nearly halves a row in memory and on
+    # the links. Off because it rounds every update. Turn it on if memory or links limit the job.
+    # See journal/block16.md.
+    weight_dtype: Literal["float32", "block16"] = "float32"
     lr: NonNegativeFloat | None = None
     frozen: bool = False
     initializer: Literal["uniform", "normal", "constant"] = "uniform"

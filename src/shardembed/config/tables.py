@@ -1,6 +1,7 @@
 """The storage layout of each table, derived from the job. It does not depend on the plan."""
 
 import math
+from typing import Any
 
 import xxhash
 from msgspec import Struct, field
@@ -22,6 +23,10 @@ BUCKET_WIDTH, ADMISSION_COUNTER_WIDTH = 432, 256
 ROW_KEY_BITS = 32
 ROW_MASK = 2**ROW_KEY_BITS - 1
 
+# The header of `numerics.codec` for a row of `weight_dtype = "block16"`, and its largest integer.
+BLOCK16_HEADER, MAX_BLOCK16_INTEGER = 16, 2**15 - 1
+NORMAL_INITIALIZER_BOUND = 6  # Of a seeded magnitude, as a multiple of `initializer_scale`.
+
 FLOAT32_PRECISION = 24
 FLOAT64_PRECISION = 53
 MIN_WEIGHT_QUANTIZATION_EXPONENT = -34
@@ -42,6 +47,15 @@ class TableLayout(Struct, frozen=True):
     initializer_key: int
     # Weights are multiples of this power of two. 0.0 means that they are not rounded.
     weight_quantization_step: float = field(name="weight_grid")
+    is_block16: bool = False
+
+    @property
+    def seeded_quantization_step(self) -> float:
+        """Seeded values are multiples of this. With block16, they then need no rounding."""
+        factor = NORMAL_INITIALIZER_BOUND if self.initializer == "normal" else 1
+        bound = abs(factor * self.initializer_scale) * self.is_block16
+        step = 2.0 ** math.frexp(bound / MAX_BLOCK16_INTEGER)[1] if bound else 0.0
+        return max(step, self.weight_quantization_step)
 
     @property
     def weight_limit(self) -> float:
@@ -60,19 +74,36 @@ class TableLayout(Struct, frozen=True):
         widths = {"sgd": 0, "rowwise_adagrad": 1, "adagrad": column_count, "adam": 2 * column_count}
         return widths["adam" if self.optimizer.is_adam else self.optimizer.name]
 
+    def get_weight_words(self, column_count: int) -> int:
+        """Return the 4-byte words of weights per row of a shard with `column_count` columns.
+
+        Block16 values are stored as float32 if their encoding would not be smaller.
+        """
+        word_count = count_block16_words(column_count) if self.is_block16 else column_count
+        return min(word_count, column_count)
+
+    def get_weight_header(self, column_count: int) -> int:
+        """Return the encoding of those words, as a header of `numerics.codec`."""
+        return BLOCK16_HEADER * (self.get_weight_words(column_count) < column_count)
+
     def get_row_bytes(self, column_count: int) -> int:
         """Return the bytes of weights and optimizer state per row with `column_count` columns."""
-        return 4 * (column_count + self.get_state_width(column_count))
+        return 4 * (self.get_weight_words(column_count) + self.get_state_width(column_count))
 
 
-def get_relocation_class(layout: TableLayout) -> tuple[int, float, float] | None:
+def count_block16_words(column_count: Any) -> Any:
+    """Return the size of the encoding, whose groups have 16 values, for a number or an array."""
+    return 8 * -(-column_count // 16) + -(-column_count // (4 * COLUMN_BLOCK_WIDTH))
+
+
+def get_relocation_class(layout: TableLayout) -> tuple[int, float, float, bool] | None:
     """Return what tables must have in common to share a pool of relocated rows.
 
     Return None if a row's optimizer state is so large that a move costs more than it saves.
     """
     is_movable = layout.optimizer.name in ("sgd", "rowwise_adagrad")
     return (
-        (layout.width, layout.learning_rate, layout.weight_quantization_step)
+        (layout.width, layout.learning_rate, layout.weight_quantization_step, layout.is_block16)
         if is_movable
         else None
     )
@@ -107,6 +138,7 @@ def build_embedding_layout(job: Job, table: TableConfig) -> TableLayout:
         initializer_scale=table.initializer_scale,
         initializer_key=xxhash.xxh3_64_intdigest(f"{job.seed}/{table.name}".encode()) >> 1,
         weight_quantization_step=compute_weight_quantization_step(table.initializer_scale),
+        is_block16=table.weight_dtype == "block16",
     )
 
 

@@ -33,7 +33,7 @@ def split_replies(
     """
     for key in updated_keys:
         shard = shards[key >> ROW_KEY_BITS]
-        offset = shard.weights + 4 * (key & ROW_MASK) * shard.column_count
+        offset = shard.weights + (key & ROW_MASK) * shard.weight_bytes
         byte, bit = hash_offset(offset, len(row_filter))
         row_filter[byte] |= bit
     starts, sources, early_starts, early_sources = replies[:2] + early[:2]

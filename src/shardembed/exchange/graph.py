@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.job import Route
+from shardembed.config.tables import BLOCK16_HEADER
 from shardembed.engine.graph import Argument, Dependency, Graph, Messages, Node, TaskKernel
 from shardembed.engine.task import Task, create_record
 from shardembed.errors import InvalidMessageError
@@ -143,9 +144,12 @@ class ExchangeGraph(Graph):
         routing, route = self.routing, self.routing.route_names[route_index]
         if routing.host_count == 1:
             return Transfer(self.add_node(f"send_{name}", [indexed, *sendable]), indexed)
+        min_bit_count = routing.features.row_bit_count or MIN_BIT_COUNT
+        if is_reply and any(layout.is_block16 for layout in routing.store.layouts):
+            min_bit_count = min(min_bit_count, BLOCK16_HEADER)
         encoding = Encoding(
             routing.plan.is_packed,
-            routing.features.row_bit_count or MIN_BIT_COUNT,
+            min_bit_count,
             routing.features.row_bit_count * is_reply,
             is_gradient,
         )

@@ -10,10 +10,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.exchange.replica_kernels import WIDTH_BITS, WIDTH_MASK
+from shardembed.exchange.sums.lists import HEADER_BITS, HEADER_MASK
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.simd import LANE_COUNT
 from shardembed.numerics.codec import read_int32_block, write_int32_block
+from shardembed.numerics.row_format import load_row_values
 from shardembed.system.addresses import Address
 
 UNPACKED_BIT_COUNT = 32
@@ -60,11 +62,14 @@ def write_differences(
         simd.store(message + 8 + 8 * index, copies[index])
         address += count_groups(copies[index])
     for index in range(len(copies)):
-        source, width = base + sources[index], copies[index] & WIDTH_MASK
+        source, width = base + (sources[index] >> HEADER_BITS), copies[index] & WIDTH_MASK
         replica = simd.get_address(replicas) + 4 * (copies[index] >> WIDTH_BITS)
         for column in range(0, width, LANE_COUNT):
             count = width - column
-            values = simd.load_prefix(source + 4 * column, np.int32, count)
+            floats = load_row_values(
+                simd.get_narrow_lanes(), source, sources[index] & HEADER_MASK, column, width
+            )
+            values = simd.reinterpret(floats, np.int32)
             differences = values - simd.load_prefix(replica + 4 * column, np.int32, count)
             bit_count = count_signed_bits(differences)
             if 2 * bit_count >= get_group_size(UNPACKED_BIT_COUNT, count):

@@ -12,11 +12,13 @@ from numpy.typing import NDArray
 
 from shardembed.config.tables import ROW_KEY_BITS, ROW_MASK
 from shardembed.exchange.routing_kernels import Routes, find_replica_row
+from shardembed.exchange.sums.lists import HEADER_BITS, HEADER_MASK
 from shardembed.jit import simd
 from shardembed.jit.atomics import store_in_order
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.records import define_record, locate_field, view_record
-from shardembed.numerics.codec import copy_floats
+from shardembed.numerics.codec import FLOAT32_HEADER, copy_floats
+from shardembed.numerics.row_format import read_row
 from shardembed.system.addresses import Address
 
 WIDTH_BITS = 16
@@ -36,7 +38,7 @@ def list_copies(
     sources: NDArray[np.int64],
     copies: NDArray[np.int64],
 ) -> tuple[int, int]:
-    """List the arena offset and the copy of each replicated row. Return their count and width."""
+    """List the reference and the copy of each replicated row. Return their count and width."""
     tables, _, positions = routes
     count = float_count = 0
     for key in row_keys:
@@ -47,7 +49,8 @@ def list_copies(
         replica = find_replica_row(table, positions, shard.position_start + row)
         if replica >= 0:
             float_index = (replica - replicas) // 4 + shard.column_start
-            sources[count] = shard.weights + 4 * row * shard.column_count
+            offset = shard.weights + row * shard.weight_bytes
+            sources[count] = offset << HEADER_BITS | shard.weight_header
             copies[count] = float_index << WIDTH_BITS | shard.column_count
             count, float_count = count + 1, float_count + shard.column_count
     return count, float_count
@@ -79,9 +82,8 @@ def write_replica_message(
     address = base + message + 8 + 8 * len(copies)
     for index in range(len(copies)):
         simd.store(base + message + 8 + 8 * index, copies[index])
-        copy_floats(
-            simd.get_narrow_lanes(), base + sources[index], address, copies[index] & WIDTH_MASK
-        )
+        source, header = base + (sources[index] >> HEADER_BITS), sources[index] & HEADER_MASK
+        read_row(simd.get_narrow_lanes(), source, header, address, copies[index] & WIDTH_MASK)
         address += 4 * (copies[index] & WIDTH_MASK)
 
 
@@ -142,8 +144,12 @@ def install_replica_message(
 def sum_checksums(
     base: Address, sources: NDArray[np.int64], copies: NDArray[np.int64]
 ) -> np.uint64:
-    total = np.uint64(0)
+    total, decoded = np.uint64(0), np.empty(WIDTH_MASK, np.float32)
     for index in range(len(copies)):
         float_index, width = copies[index] >> WIDTH_BITS, copies[index] & WIDTH_MASK
-        total += compute_checksum(base + sources[index], float_index, width)
+        source, header = base + (sources[index] >> HEADER_BITS), sources[index] & HEADER_MASK
+        if header != FLOAT32_HEADER:
+            read_row(simd.get_narrow_lanes(), source, header, simd.get_address(decoded), width)
+            source = simd.get_address(decoded)
+        total += compute_checksum(source, float_index, width)
     return total

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from shardembed.exchange import replica_kernels
 from shardembed.exchange.replica_kernels import WIDTH_BITS, WIDTH_MASK
 from shardembed.exchange.routing import Routing
+from shardembed.exchange.sums.lists import HEADER_BITS
 from shardembed.storage.row_keys import RowKeys, build_row_keys
 from shardembed.system.addresses import Address
 from shardembed.system.arena import Scope
@@ -19,7 +20,7 @@ CHECKSUM_RUN_LENGTH = 2**15
 class CopyList(NamedTuple):
     """Rows that this host owns and that all hosts replicate."""
 
-    sources: NDArray[np.int64]
+    sources: NDArray[np.int64]  # References, as in `exchange.sums.lists`.
     copies: NDArray[np.int64]
     float_count: int
 
@@ -68,7 +69,7 @@ def compute_checksums(routing: Routing, owned: CopyList) -> NDArray[np.uint64]:
     runs = starts << WIDTH_BITS | np.minimum(CHECKSUM_RUN_LENGTH, len(routing.replicas) - starts)
     owned_checksum = replica_kernels.sum_checksums(base, owned.sources, owned.copies)
     replica_checksum = replica_kernels.sum_checksums(
-        base, routing.replica_offset + 4 * starts, runs
+        base, routing.replica_offset + 4 * starts << HEADER_BITS, runs
     )
     running_checksum = routing.running_checksum["checksum"].view(np.uint64).sum()
     return np.array([owned_checksum, replica_checksum, running_checksum], np.uint64)

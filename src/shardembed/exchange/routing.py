@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.job import Job, Route
+from shardembed.config.tables import TableLayout
 from shardembed.exchange.owner_kernels import OWNED_SHARD
 from shardembed.exchange.relay_routing import RelayRouting
 from shardembed.exchange.replica_kernels import RUNNING_CHECKSUM
@@ -25,7 +26,9 @@ def list_routes(plan: Plan) -> list[Route]:
     )
 
 
-def describe_shard(shard: Shard, channel: int, local_index: int, weights: int) -> tuple[float, ...]:
+def describe_shard(
+    shard: Shard, layout: TableLayout, channel: int, local_index: int, weights: int
+) -> tuple[float, ...]:
     return build_record(
         SHARD_DESCRIPTOR,
         channel=channel,
@@ -36,6 +39,8 @@ def describe_shard(shard: Shard, channel: int, local_index: int, weights: int) -
         column_start=shard.column_start,
         column_count=shard.column_count,
         weights=weights,
+        weight_bytes=4 * layout.get_weight_words(shard.column_count),
+        weight_header=layout.get_weight_header(shard.column_count),
         first_slot=0,
     )
 
@@ -140,7 +145,8 @@ class Routing:
             if host == self.host_index:
                 weights = self.store.arena.get_offset(self.store.shards[local_index].weights)
             shards.append(shard)
-            records.append(describe_shard(shard, channel, local_index, weights))
+            layout = self.store.layouts[shard.table_index]
+            records.append(describe_shard(shard, layout, channel, local_index, weights))
         pools = [item for item in self.slots.ranges if item.is_pool] if self.slots else []
         for pool in pools:
             weights = -1
@@ -148,7 +154,8 @@ class Routing:
                 weights = self.store.arena.get_offset(self.held_shards[pool.local_index].weights)
             channel = self.relocation_route_index * self.host_count + pool.host_index
             shards.append(pool.shard)
-            records.append(describe_shard(pool.shard, channel, pool.local_index, weights))
+            layout = self.store.layouts[pool.shard.table_index]
+            records.append(describe_shard(pool.shard, layout, channel, pool.local_index, weights))
         descriptors = np.array(records, SHARD_DESCRIPTOR)
         descriptors["group_shard"] = np.arange(len(descriptors))
         if self.slots:
@@ -161,6 +168,8 @@ class Routing:
         return build_record(
             OWNED_SHARD,
             weights=self.store.arena.get_offset(local.weights),
+            weight_bytes=4 * local.weights.shape[1],
+            weight_header=local.layout.get_weight_header(shard.column_count),
             row_count=shard.row_count,
             column_count=shard.column_count,
             table_index=shard.table_index,

@@ -51,6 +51,8 @@ SHARD_DESCRIPTOR = np.dtype(
             "column_start",
             "column_count",
             "weights",  # The arena offset if this host reads the rows in place, or -1.
+            "weight_bytes",  # Per row.
+            "weight_header",  # Of `numerics.codec`.
             "first_slot",  # Of a relocated shard or a pool. See storage/slots.py.
         )
     ]

@@ -9,6 +9,7 @@ from shardembed.export.rows import RowChunk, Rows
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.numerics.codec import get_magnitude_bits, load_floats, prefetch_range
+from shardembed.numerics.row_format import round_block16
 from shardembed.numerics.rows import initialize_rows
 
 PREFETCH_ROW_COUNT = 8
@@ -139,4 +140,7 @@ def round_chunk(layout: TableLayout, chunk: RowChunk, source: str) -> NDArray[np
     initialize_rows(layout, chunk.row_ids, chunk.column_start, seeded)
     is_changed = find_changed_rows(layout, chunk, seeded, rows, source)
     store_rounded_rows(layout, chunk.weights, np.ones_like(is_changed), chunk.weights, rows)
-    return is_changed
+    if not layout.is_block16:
+        return is_changed
+    round_block16(layout, chunk.weights)
+    return find_changed_rows(layout, chunk, seeded, rows, source)

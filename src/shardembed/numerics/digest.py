@@ -66,7 +66,7 @@ def create_row_hasher(
             layout.initializer_key,
             INITIALIZER_CODES[layout.initializer],
             float(layout.initializer_scale),
-            layout.weight_quantization_step,
+            layout.seeded_quantization_step,
         ),
         seeded_weights=np.empty((max(1, SEEDED_VALUE_COUNT // width), width), np.float32),
         multipliers=MULTIPLIERS,

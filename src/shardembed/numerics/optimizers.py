@@ -12,14 +12,18 @@ from shardembed.jit.compilation import inline_kernel, kernel, short_kernel
 from shardembed.jit.records import build_record
 from shardembed.jit.simd import LANE_COUNT
 from shardembed.numerics.codec import (
+    FLOAT32_HEADER,
     FLOAT64_HEADER,
     add_vector,
     allocate_scratch,
     get_magnitude_bits,
     load_floats,
     load_scratch,
+    prefetch_range,
     prefetch_row_values,
 )
+from shardembed.numerics.row_format import read_row, store_block16
+from shardembed.numerics.rows import mix_bits
 from shardembed.system.addresses import Address
 
 SGD, ADAGRAD, ROWWISE_ADAGRAD, ADAM, BUFFER_MEAN = range(5)
@@ -42,6 +46,9 @@ UPDATE_RULE = np.dtype(
         ("weights", np.int64),  # Offsets from a base address.
         ("state", np.int64),
         ("column_count", np.int64),
+        ("weight_bytes", np.int64),  # Per row.
+        ("weight_header", np.int32),
+        ("is_block16", np.int32),
         ("state_width", np.int64),
         ("table_width", np.int64),
         ("optimizer", np.int64),
@@ -59,6 +66,7 @@ UPDATE_RULE = np.dtype(
         ("step_size", np.float32),  # This field and the later ones are set for each step.
         ("step_epsilon", np.float32),
         ("step_decay", np.float32),
+        ("rounding_key", np.int64),
     ]
 )
 
@@ -70,8 +78,9 @@ def build_update_rule(
     column_count: int,
     buffer_row_start: int,
     adam_step_offset: int,
+    is_decoded: bool = False,
 ) -> tuple[float, ...]:
-    """Return one UPDATE_RULE record."""
+    """Return one UPDATE_RULE record. With `is_decoded`, even block16 weights are float32."""
     optimizer = layout.optimizer
     is_adamw, weight_decay = optimizer.name == "adamw", optimizer.weight_decay
     if weight_decay is None:
@@ -81,6 +90,9 @@ def build_update_rule(
         weights=weights,
         state=state,
         column_count=column_count,
+        weight_bytes=4 * (column_count if is_decoded else layout.get_weight_words(column_count)),
+        weight_header=FLOAT32_HEADER if is_decoded else layout.get_weight_header(column_count),
+        is_block16=layout.is_block16,
         state_width=layout.get_state_width(column_count),
         table_width=layout.width,
         optimizer=OPTIMIZER_CODES[optimizer.name],
@@ -98,6 +110,7 @@ def build_update_rule(
         step_size=0.0,
         step_epsilon=0.0,
         step_decay=0.0,
+        rounding_key=0,
     )
 
 
@@ -126,6 +139,7 @@ def set_step_sizes(rules: NDArray[Any], step: int, rate_factor: float) -> None:
             epsilon = epsilon * correction if rule.is_dense else epsilon
         rule.step_size = step_size
         rule.step_epsilon = epsilon
+        rule.rounding_key = np.uint32(mix_bits(np.uint64(step + 1))) | 1
 
 
 @inline_kernel
@@ -174,7 +188,11 @@ def sum_row_squares(gradient: int, column_count: int) -> np.float32:
 @inline_kernel
 def prefetch_row(base: Address, rule: Any, row: int, expected_width: int) -> None:
     width, state_width = rule.column_count, rule.state_width
-    prefetch_row_values(base + rule.weights + 4 * row * width, expected_width, expected_width)
+    weights = base + rule.weights + row * rule.weight_bytes
+    if rule.weight_header == FLOAT32_HEADER:
+        prefetch_row_values(weights, expected_width, expected_width)
+    else:
+        prefetch_range(weights, min(4 * expected_width, rule.weight_bytes))
     prefetch_row_values(base + rule.state + 4 * row * state_width, state_width, width)
 
 
@@ -195,7 +213,10 @@ def update_row(
     columns, and negative otherwise.
     """
     scale_gradient(lanes, scratch, column_count, scale)
-    weights = base + rule.weights + 4 * row * column_count
+    weights = stored = base + rule.weights + row * rule.weight_bytes
+    if rule.is_block16:  # The float32 gradient has left half of the scratch buffer free.
+        weights = scratch + 4 * (column_count + LANE_COUNT - 1 & -LANE_COUNT)
+        read_row(lanes, stored, rule.weight_header, weights, column_count)
     state = base + rule.state + 4 * row * rule.state_width
     optimizer = BUFFER_MEAN if row >= rule.buffer_row_start else rule.optimizer
     if rule.step_decay and optimizer != BUFFER_MEAN:
@@ -238,6 +259,10 @@ def update_row(
             values = simd.round_to_even(values * reciprocal) * quantization_step + 0.0
         simd.store_prefix(weights + 4 * column, values, count)
         largest_weight = simd.maximum(get_magnitude_bits(values), largest_weight)
+    if rule.is_block16:
+        target = stored, rule.weight_header, np.int64(0), column_count
+        rounding = quantization_step, np.uint32(rule.rounding_key)
+        store_block16(lanes, weights, column_count, *target, *rounding)
     limit_bits = simd.reinterpret(rule.weight_limit, np.int32)
     return (simd.reduce_maximum(largest_weight) < limit_bits) & (
         largest_state < FLOAT32_INFINITY_BITS
@@ -298,6 +323,7 @@ def apply_row_gradients(
         layout.width,
         buffer_row_start,
         adam_step_offset,
+        is_decoded=True,
     )
     rules = np.array([rule], UPDATE_RULE)
     set_step_sizes(rules, step, rate_factor)

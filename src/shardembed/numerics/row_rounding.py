@@ -26,6 +26,7 @@ from shardembed.numerics.codec import (
     locate_block_exponent,
     write_short_block,
 )
+from shardembed.numerics.row_format import load_row_values
 from shardembed.system.addresses import Address
 
 FLOAT32_EXPONENT_MASK = 0xFF << 23
@@ -33,16 +34,16 @@ FLOAT32_EXPONENT_MASK = 0xFF << 23
 
 @inline_kernel
 def compute_shifters(
-    lanes: simd.Vector, address: Address, column: int, width: int, bit_count: int
+    lanes: simd.Vector, address: Address, header: int, column: int, width: int, bit_count: int
 ) -> simd.Vector:
     """Return `1.5 * 2**23` times the quantization step of each column block.
 
     Adding it rounds a value to the quantization step, and leaves the integer in the low bits of the
     float32.
     """
-    magnitudes = get_magnitude_bits(load_floats(lanes, address, column, width))
+    magnitudes = get_magnitude_bits(load_row_values(lanes, address, header, column, width))
     if simd.count_lanes(lanes) == LANE_COUNT and column ^ LANE_COUNT < width:
-        other_group = load_floats(lanes, address, column ^ LANE_COUNT, width)
+        other_group = load_row_values(lanes, address, header, column ^ LANE_COUNT, width)
         magnitudes = simd.maximum(magnitudes, get_magnitude_bits(other_group))
     # Half a quantization step carries into the exponent if the maximum rounds up to a power of two.
     exponents = (reduce_block_maxima(magnitudes) + (1 << 24 - bit_count)) & FLOAT32_EXPONENT_MASK
@@ -51,13 +52,18 @@ def compute_shifters(
 
 @inline_kernel
 def load_rounded(
-    lanes: simd.Vector, address: Address, column: int, width: int, bit_count: int
+    lanes: simd.Vector,
+    address: Address,
+    column: int,
+    width: int,
+    bit_count: int,
+    header: int = FLOAT32_HEADER,
 ) -> simd.Vector:
-    """Return the values from `column` of a float32 vector, rounded unless `bit_count` is 0."""
-    values = load_floats(lanes, address, column, width)
+    """Return the values from `column` of a row, rounded unless `bit_count` is 0."""
+    values = load_row_values(lanes, address, header, column, width)
     if not bit_count:
         return values
-    block_shifters = compute_shifters(lanes, address, column, width, bit_count)
+    block_shifters = compute_shifters(lanes, address, header, column, width, bit_count)
     shifters = expand_block_values(lanes, block_shifters)
     return values + shifters - shifters
 
@@ -83,7 +89,7 @@ def encode_rounded(
         round_floats(lanes, source, address, width, bit_count)
         return FLOAT32_HEADER
     for column in range(0, width, simd.count_lanes(lanes)):
-        shifters = compute_shifters(lanes, source, column, width, bit_count)
+        shifters = compute_shifters(lanes, source, FLOAT32_HEADER, column, width, bit_count)
         shifted = load_floats(lanes, source, column, width) + expand_block_values(lanes, shifters)
         integers = simd.reinterpret(shifted, np.int32) - (1 << 22)
         write_short_block(locate_block(address, column, bit_count), integers, bit_count)

@@ -94,5 +94,5 @@ def initialize_rows(
         layout.initializer_key,
         INITIALIZER_CODES[layout.initializer],
         layout.initializer_scale,
-        layout.weight_quantization_step,
+        layout.seeded_quantization_step,
     )

@@ -68,7 +68,7 @@ def check_data(
 
 
 def count_table_bytes(layout: TableLayout) -> int:
-    return layout.row_count * layout.get_row_bytes(layout.width)
+    return layout.row_count * 4 * (layout.width + layout.get_state_width(layout.width))
 
 
 def list_size_warnings(schedule: StepSchedule, worker_count: int) -> Iterator[Check]:

@@ -157,6 +157,7 @@ def begin_row(base: Address, progress: int, index: int, rule: Any, row: int, wid
     """
     store_in_order(progress, 2 * index)
     target, state_width = progress + CACHE_LINE_BYTES, rule.state_width
+    width = rule.weight_bytes >> 2 if rule.weight_header else width
     target += keep_words(target, base + rule.weights + 4 * row * width, width)
     keep_words(target, base + rule.state + 4 * row * state_width, state_width)
     store_in_order(progress, 2 * index + 1)
@@ -172,7 +173,7 @@ def resume_rows(
         rule, row = rules[keys[start + index] >> ROW_KEY_BITS], keys[start + index] & ROW_MASK
         source, width, state_width = (
             progress + CACHE_LINE_BYTES,
-            rule.column_count,
+            rule.weight_bytes >> 2,
             rule.state_width,
         )
         source += restore_words(base + rule.weights + 4 * row * width, source, width)

@@ -10,7 +10,9 @@ from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import KEY_TABLE_NAME, TableLayout, list_bucket_ranges
 from shardembed.config.tables import ROW_KEY_BITS as ROW_KEY_BITS
+from shardembed.numerics.codec import FLOAT32_HEADER
 from shardembed.numerics.key_directory.buckets import USAGE_FIELD_COUNT, TableUsage, add_usage
+from shardembed.numerics.row_format import decode_block16_rows, store_block16_rows
 from shardembed.numerics.rows import initialize_rows, permute_rows
 from shardembed.storage.key_store import KeyStore
 from shardembed.storage.plan import Plan, Shard
@@ -24,6 +26,7 @@ from shardembed.system.prefaulted_block import PrefaultedBlock
 from shardembed.system.threads import map_in_threads
 
 INITIALIZATION_CHUNK_BYTES = 2**25
+SEEDED_VALUE_COUNT = 2**18  # Of block16 rows that are generated at once, and stay in the cache.
 
 
 @dataclass(frozen=True, eq=False)
@@ -32,8 +35,37 @@ class LocalShard:
 
     shard: Shard
     layout: TableLayout
-    weights: NDArray[np.float32]  # [row_count, column_count]
+    # [row_count, layout.get_weight_words(column_count)]. See numerics/row_format.py.
+    weights: NDArray[np.float32]
     state: NDArray[np.float32]  # [row_count, layout.get_state_width(column_count)]
+
+    @property
+    def weight_header(self) -> int:
+        return self.layout.get_weight_header(self.shard.column_count)
+
+    def read_weights(self, rows: slice | NDArray[np.int64]) -> NDArray[np.float32]:
+        """Return the values of local `rows`. The result for a slice may be a view."""
+        if self.weight_header == FLOAT32_HEADER:
+            return self.weights[rows] if isinstance(rows, slice) else self.weights.take(rows, 0)
+        rows = self._list_rows(rows)
+        values = np.empty((len(rows), self.shard.column_count), np.float32)
+        decode_block16_rows(self.weights, rows, values)
+        return values
+
+    def write_weights(self, rows: slice | NDArray[np.int64], values: NDArray[np.float32]) -> None:
+        """Store `values`, which the table's format can represent."""
+        if self.weight_header == FLOAT32_HEADER:
+            self.weights[rows] = values
+            return
+        rows, values = self._list_rows(rows), np.require(values, np.float32, ["C", "W"])
+        if values.shape != (len(rows), self.shard.column_count):
+            raise ValueError(f"values of shape {values.shape} do not fit {len(rows)} rows")
+        step = self.layout.weight_quantization_step
+        store_block16_rows(values, self.weights, rows, self.weight_header, step)
+
+    def read_range(self, start: int, stop: int) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
+        """See `export.rows.RowSource`."""
+        return self.read_weights(slice(start, stop)), self.state[start:stop]
 
     def get_row_ids(self, local_rows: NDArray[np.int64]) -> NDArray[np.int64]:
         inverse = pow(self.shard.row_multiplier, -1, self.layout.row_count)
@@ -46,9 +78,31 @@ class LocalShard:
 
     def initialize_range(self, start: int, stop: int) -> None:
         """Reset the local rows in `[start, stop)` to their seeded values."""
-        row_ids = self.get_row_ids(np.arange(start, stop))
-        initialize_rows(self.layout, row_ids, self.shard.column_start, self.weights[start:stop])
-        self.state[start:stop] = 0
+        if self.weight_header == FLOAT32_HEADER:
+            row_ids = self.get_row_ids(np.arange(start, stop))
+            initialize_rows(self.layout, row_ids, self.shard.column_start, self.weights[start:stop])
+            self.state[start:stop] = 0
+            return
+        stride = max(1, SEEDED_VALUE_COUNT // self.shard.column_count)
+        for first in range(start, stop, stride):
+            self.reset_rows(np.arange(first, min(first + stride, stop)))
+
+    def reset_rows(self, rows: NDArray[np.int64]) -> None:
+        """Give local rows their seeded values."""
+        if not len(rows):
+            return
+        values = np.empty((len(rows), self.shard.column_count), np.float32)
+        initialize_rows(self.layout, self.get_row_ids(rows), self.shard.column_start, values)
+        self.write_weights(rows, values)
+        self.state[rows] = 0
+
+    def _list_rows(self, rows: slice | NDArray[np.int64]) -> NDArray[np.int64]:
+        """The kernels use raw addresses."""
+        if isinstance(rows, slice):
+            return np.arange(*rows.indices(len(self.weights)))
+        if rows.min(initial=0) < 0 or rows.max(initial=-1) >= len(self.weights):
+            raise IndexError(f"a row is outside {self.shard}")
+        return np.require(rows, np.int64, ["C", "W"])
 
 
 def count_shard_bytes(shards: Iterable[LocalShard]) -> int:
@@ -225,12 +279,13 @@ class ShardStore:
     def allocate_shard(self, shard: Shard) -> LocalShard:
         layout = self.layouts[shard.table_index]
         state_width = layout.get_state_width(shard.column_count)
-        weight_bytes = 4 * shard.row_count * shard.column_count
+        word_count = layout.get_weight_words(shard.column_count)
+        weight_bytes = 4 * shard.row_count * word_count
         offset = self.prefaulted.reserve_block(weight_bytes + 4 * shard.row_count * state_width)
         return LocalShard(
             shard,
             layout,
-            self.arena.get_array(offset, np.float32, shard.row_count, shard.column_count),
+            self.arena.get_array(offset, np.float32, shard.row_count, word_count),
             self.arena.get_array(
                 ArenaOffset(offset + weight_bytes), np.float32, shard.row_count, state_width
             ),

@@ -9,10 +9,13 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from shardembed.config.tables import BLOCK16_HEADER
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.simd import LANE_COUNT
+from shardembed.jit.system_calls import call_mempcpy
 from shardembed.numerics import codec
+from shardembed.numerics.row_format import write_columns
 from shardembed.numerics.rows import multiply_modulo
 from shardembed.system.addresses import Address
 
@@ -88,6 +91,15 @@ def encode_weights(
 
 
 @inline_kernel
+def copy_block16(source: int, width: int, header_address: Address, target: int) -> int:
+    """Do as `encode_weights` for a block16 row, which is stored as it is."""
+    simd.store(header_address, np.uint16(BLOCK16_HEADER))
+    size = codec.get_encoded_size(np.int64(BLOCK16_HEADER), width)
+    call_mempcpy(target, source, size)
+    return size
+
+
+@inline_kernel
 def read_position(
     encoded: NDArray[np.uint8], is_bitmap: bool, span: int, row: int, previous: int
 ) -> int:
@@ -138,6 +150,7 @@ def decode_rows(
             header = np.int64(simd.load_scalar(address + header_offset + 2 * row, np.uint16))
             size = codec.get_encoded_size(header, width)
         is_header_invalid = 0 < header & codec.BIT_COUNT_MASK < codec.MIN_BIT_COUNT
+        is_header_invalid &= header != BLOCK16_HEADER
         if not previous < position < span or is_header_invalid or offset + size > len(encoded):
             return False
         source, offset = address + offset, offset + size
@@ -170,6 +183,8 @@ class ShardTarget(NamedTuple):
     position_start: int
     # The shard's first column minus the chunk's.
     column_shift: int
+    column_count: int
+    weight_header: int
     is_state_row_wise: bool
 
 
@@ -211,19 +226,24 @@ def place_rows(rows: ChunkRows, target: ShardTarget, version: int) -> None:
     """Copy the columns that the shard has, give the rows `version`, and mark them stale."""
     positions, weights, state = rows
     target_weights, target_state, versions, is_stale = target[:4]
-    source_width, target_width = weights.shape[1], target_weights.shape[1]
+    source_width, target_width = weights.shape[1], target.column_count
     source_column, target_column = max(0, target.column_shift), max(0, -target.column_shift)
     count = min(source_width - source_column, target_width - target_column)
     slot_count = 0 if target.is_state_row_wise else state.shape[1] // source_width
-    weight_address = simd.get_address(target_weights) + 4 * target_column
+    weight_address, row_bytes = simd.get_address(target_weights), target_weights.strides[0]
+    columns = target.weight_header, target_column, target_width
+    prefetch_offset = (2 if target.weight_header else 4) * target_column
     for index in range(len(positions)):
         ahead = positions[min(index + PREFETCH_DISTANCE, len(positions) - 1)]
         row = multiply_modulo(ahead, target.multiplier, target.modulus) - target.position_start
-        codec.prefetch_range(weight_address + 4 * row * target_width, min(4 * count, 1024))
+        codec.prefetch_range(
+            weight_address + row * row_bytes + prefetch_offset, min(4 * count, row_bytes, 1024)
+        )
         row = multiply_modulo(positions[index], target.multiplier, target.modulus)
         row -= target.position_start
         source = simd.get_address(weights) + 4 * (index * source_width + source_column)
-        copy_words(weight_address + 4 * row * target_width, source, count)
+        address = weight_address + row * row_bytes
+        write_columns(simd.get_narrow_lanes(), source, count, address, *columns)
         if target.is_state_row_wise:
             target_state[row, 0] = state[index, 0]
         for slot in range(slot_count):

@@ -33,7 +33,6 @@ from shardembed.checkpoint.restore import (
     RowLoader,
     list_row_ranges,
     read_index,
-    reset_rows,
     translate_versions,
 )
 from shardembed.checkpoint.snapshot.buffer_sizes import get_shard_row_bytes
@@ -43,6 +42,7 @@ from shardembed.faults import reach_fault_point
 from shardembed.jit import simd
 from shardembed.jit.compilation import kernel
 from shardembed.numerics.digest import DIGEST_MODULUS, hash_rows
+from shardembed.numerics.row_format import encode_weights
 from shardembed.numerics.rows import permute_rows
 from shardembed.storage.shards import LocalShard, ShardStore
 from shardembed.storage.slots import NO_ROW
@@ -233,7 +233,7 @@ class SlotLoader:
     def _reset_range(self, index: int, rows: slice) -> None:
         is_reset = self._tracker.versions[index][rows] == SEEDED_VERSION
         is_reset &= self._is_stale[self.slot_ranges[index]][rows]
-        reset_rows(self._tracker.held_shards[index], rows.start + np.flatnonzero(is_reset))
+        self._tracker.held_shards[index].reset_rows(rows.start + np.flatnonzero(is_reset))
 
     def _find_chunks(
         self, segment: Segment, slots: NDArray[np.int32], reader: FileReader
@@ -278,6 +278,7 @@ class SlotLoader:
         row_ids = permute_rows(rows.positions, inverse, layout.row_count)
         hashes = hash_rows(layout, region.table_index, row_ids, 0, rows.weights, rows.state)
         indices = self._shard_order[self._shard_starts.searchsorted(targets.slots, "right") - 1]
+        rows = rows._replace(weights=encode_weights(layout, rows.weights))
         with self._cancellation.access_rows():
             if not copy_rows_to_slots(rows, tracker.arrays.shards, indices, targets.slots):
                 raise CorruptFileError(f"a slot map puts a row of {layout.name} in another class")

@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from shardembed.checkpoint.format.chunk_kernels import (
     PREFETCH_DISTANCE,
+    copy_block16,
     copy_words,
     encode_weights,
     write_positions,
@@ -17,6 +18,7 @@ from shardembed.jit.compilation import kernel
 from shardembed.jit.indexing import find_interval
 from shardembed.numerics.codec import STREAM_PREFETCH_BYTES, prefetch_range
 from shardembed.numerics.digest import RowHasher, hash_values, write_seeded_hashes
+from shardembed.numerics.row_format import read_row
 from shardembed.numerics.rows import multiply_modulo
 
 
@@ -25,6 +27,7 @@ class ShardSweep(NamedTuple):
 
     snapshot_version: int  # Of the dirty rows. Swept rows get the next version.
     is_packed: bool
+    weight_header: int
     # Local row r has the ID `(position_start + r) * inverse_multiplier % table_row_count`.
     position_start: int
     inverse_multiplier: int
@@ -93,6 +96,8 @@ def sweep_chunk(
     row_bytes, snapshot_version = 4 * (width + state_width), sweep.snapshot_version
     change, corrupt_row_id = np.uint64(0), -1
     fill_seeded_hashes(hasher, indices, row_ids, seeded_hashes)
+    # `width` counts words. A block16 row is decoded to the hasher's scratch array, which is free.
+    decoded, column_count = simd.get_address(hasher.seeded_weights), hasher.seeded_weights.shape[1]
     state_target = simd.get_address(output) + write_positions(rows, output)
     headers = state_target + 4 * count * state_width
     target = headers + 2 * count * sweep.is_packed
@@ -127,12 +132,20 @@ def sweep_chunk(
             slots[row] = 0
             free_slots[pool["stack_offset"] + pool["free_count"]] = abs(slot) - 1
             pool["free_count"] += 1
-        row_hash = hash_values(hasher, row_ids[index], weights, state) - seeded_hashes[row]
+        values = weights
+        if sweep.weight_header:
+            values = decoded
+            read_row(simd.get_narrow_lanes(), weights, sweep.weight_header, values, column_count)
+        row_hash = hash_values(hasher, row_ids[index], values, state) - seeded_hashes[row]
         if is_clean and row_hash != hashes[row]:
             corrupt_row_id = row_ids[index]
         else:
             change += row_hash - hashes[row]
             hashes[row] = row_hash
         copy_words(state_target + 4 * index * state_width, state, state_width)
-        target += encode_weights(weights, width, sweep.is_packed, headers + 2 * index, target)
+        header = headers + 2 * index
+        if sweep.weight_header and sweep.is_packed:
+            target += copy_block16(weights, column_count, header, target)
+        else:
+            target += encode_weights(values, column_count, sweep.is_packed, header, target)
     return target - simd.get_address(output), change, corrupt_row_id

@@ -343,6 +343,7 @@ class RowTracker:
         sweep = ShardSweep(
             snapshot_version=self._snapshot_version,
             is_packed=is_packed(layout, shard.column_count),
+            weight_header=layout.get_weight_header(shard.column_count),
             position_start=shard.position_start,
             inverse_multiplier=pow(shard.row_multiplier, -1, layout.row_count),
             table_row_count=layout.row_count,

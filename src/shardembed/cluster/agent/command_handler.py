@@ -53,7 +53,7 @@ from shardembed.errors import InvalidJobError
 from shardembed.exchange.routing import list_routes
 from shardembed.export.baseline_scoring import ScoringShare, ShareResult, run_share
 from shardembed.export.location import check_output_location, raise_unavailable
-from shardembed.export.rows import build_array_source
+from shardembed.export.rows import RowSource
 from shardembed.export.warm_start import WarmStart, read_warm_start_index
 from shardembed.export.writer import translate_write_errors, write_part
 from shardembed.faults import reach_fault_point
@@ -482,7 +482,7 @@ class CommandHandler:
 
     def _export_shards(self, output: str) -> object:
         prepared = self.prepared
-        sources = [build_array_source(s.shard, s.weights, s.state) for s in prepared.store.shards]
+        sources = [RowSource(local.shard, local.read_range) for local in prepared.store.shards]
         with attribute_full_output(output, self.generation.number):
             return write_part(
                 output,

@@ -7,7 +7,7 @@ from collections.abc import Callable, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.export.rounding import find_changed_rows, store_rounded_rows
+from shardembed.export.rounding import find_changed_rows, round_chunk, store_rounded_rows
 from shardembed.export.warm_start import WarmStart
 from shardembed.faults import reach_fault_point
 from shardembed.storage.shards import LocalShard
@@ -33,9 +33,15 @@ def load_warm_start(
         if (chunk := warm_start.read_block(local.shard, start, stop)) is None:
             return
         rows = local.get_local_rows(chunk.row_ids)
-        is_changed = find_changed_rows(local.layout, chunk, local.weights, rows, warm_start.url)
-        mark_rows(local, changed_rows := rows[is_changed])
-        store_rounded_rows(local.layout, chunk.weights, is_changed, local.weights, rows)
+        if local.layout.is_block16:
+            chunk = chunk._replace(weights=np.array(chunk.weights, order="C"))
+            is_changed = round_chunk(local.layout, chunk, warm_start.url)
+            mark_rows(local, changed_rows := rows[is_changed])
+            local.write_weights(changed_rows, chunk.weights[is_changed])
+        else:
+            is_changed = find_changed_rows(local.layout, chunk, local.weights, rows, warm_start.url)
+            mark_rows(local, changed_rows := rows[is_changed])
+            store_rounded_rows(local.layout, chunk.weights, is_changed, local.weights, rows)
         local.state[changed_rows] = chunk.state if is_changed.all() else chunk.state[is_changed]
         reach_fault_point("warm_start.loaded_block")
 

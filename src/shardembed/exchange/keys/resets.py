@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from shardembed.config.job import MAX_EMBEDDING_DIM
 from shardembed.config.tables import ROW_KEY_BITS, ROW_MASK, TableLayout
 from shardembed.exchange.keys.manager import ROW_ID_BITS
 from shardembed.exchange.keys.routes import KeyRoutes
@@ -15,10 +16,12 @@ from shardembed.exchange.owner import check_message, check_messages
 from shardembed.exchange.request_lists import ExtraRows
 from shardembed.exchange.routing import Routing
 from shardembed.exchange.routing_kernels import Routes, locate_row
+from shardembed.jit import simd
 from shardembed.jit.addresses import view_memory
 from shardembed.jit.compilation import kernel
 from shardembed.jit.indexing import convert_counts_to_starts, increment_count
 from shardembed.numerics.optimizers import ROW_PREFETCH_DISTANCE, prefetch_row
+from shardembed.numerics.row_format import write_row
 from shardembed.numerics.rows import INITIALIZER_CODES, write_initial_rows
 from shardembed.storage.pre_image_kernels import begin_row, open_block, resume_rows, save_row
 from shardembed.storage.row_keys import RowKeys
@@ -42,7 +45,7 @@ def build_initializers(layouts: tuple[TableLayout, ...]) -> NDArray[Any]:
             t.initializer_key,
             INITIALIZER_CODES[t.initializer],
             t.initializer_scale,
-            t.weight_quantization_step,
+            t.seeded_quantization_step,
         )
         for t in layouts
     ]
@@ -131,6 +134,7 @@ def reset_rows(
 ) -> None:
     """`shards` and `rules` describe the held shards. The last two are those of `update_rows`."""
     keys, row_ids = resets.row_keys, np.empty(1, np.int64)
+    seeded = np.empty(MAX_EMBEDDING_DIM, np.float32)
     resumed = resume_rows(base, progress, keys, start, rules)
     block, saved_bytes = open_block(base, pre_images, keys, resumed, stop), np.int64(0)
     for index in range(resumed, stop):
@@ -142,7 +146,7 @@ def reset_rows(
         if block:
             saved_bytes = save_row(base, pre_images, block, index - resumed, saved_bytes)
         begin_row(base, progress, index - start, rule, row, width)
-        weights = view_memory(base + rule.weights + 4 * row * width, (1, width), np.float32)
+        weights = seeded[:width].reshape(1, width)
         seed, row_ids[0] = (
             initializers[resets.freed_rows[index] >> ROW_ID_BITS],
             resets.freed_rows[index] & ROW_ID_MASK,
@@ -151,4 +155,7 @@ def reset_rows(
         write_initial_rows(
             weights, row_ids, column_start, seed.key, seed.code, seed.scale, seed.step
         )
+        target = base + rule.weights + row * rule.weight_bytes
+        source = simd.get_address(seeded)
+        write_row(simd.get_narrow_lanes(), source, target, width, rule.weight_header)
         view_memory(base + rule.state + 4 * row * state_width, state_width, np.float32)[:] = 0

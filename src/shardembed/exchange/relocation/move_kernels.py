@@ -96,6 +96,11 @@ def decode_order(order: int, host_count: int, manager: int) -> tuple[int, int, i
     return int((order >> KIND_BITS) - peer + manager), int(peer), order & (1 << KIND_BITS) - 1
 
 
+@inline_kernel
+def has_same_format(first: Any, second: Any) -> bool:
+    return first.column_count == second.column_count and first.weight_bytes == second.weight_bytes
+
+
 @kernel
 def read_orders(
     base: Address,
@@ -132,7 +137,7 @@ def read_orders(
             shard, row = range_shards[slot_range], slot - range_starts[slot_range]
             if is_answer:
                 query = entry_queries[position]
-                if shards[keys[query] >> ROW_KEY_BITS].column_count != shards[shard].column_count:
+                if not has_same_format(shards[keys[query] >> ROW_KEY_BITS], shards[shard]):
                     return manager
                 if kind == READ:
                     vacated_keys[query] = shard << ROW_KEY_BITS | row
@@ -174,17 +179,18 @@ def list_row_vectors(
     """List each row's weights and, if it has any, its state, as sums of one source.
 
     Sent vectors read the row. Received ones read reference `i` and target the row's floats.
+    The words of a block16 row move as floats. None is -0.0, which packing would not preserve.
     """
     starts, sources, widths, targets = out.sums
     index = float_count = 0
     for key in row_keys:
         shard, row = shards[key >> ROW_KEY_BITS], key & ROW_MASK
-        address, width = shard.weights + 4 * row * shard.column_count, shard.column_count
+        address, width = shard.weights + row * shard.weight_bytes, shard.weight_bytes >> 2
         for _ in range(2 if state_width else 1):
             starts[index], widths[index] = index, width
             sources[index] = address << HEADER_BITS | FLOAT32_HEADER if is_sent else ~index
             targets[index] = float_count if is_sent else address // 4
             index, float_count = index + 1, float_count + width
-            address = shard.weights + 4 * (shard.row_count * shard.column_count + row * state_width)
+            address = shard.weights + shard.row_count * shard.weight_bytes + 4 * row * state_width
             width = state_width
     starts[index], targets[index] = index, float_count

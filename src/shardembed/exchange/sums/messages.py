@@ -83,10 +83,15 @@ def encode_sum(
     is_packed, min_bit_count, row_bit_count, is_gradient = encoding
     prefetch_range(target + TARGET_PREFETCH_BYTES, 4 * width)
     source, header = scratch, get_source(sources, start)[1]
-    if stop - start == 1 and simd.load_scalar(sources.sources + 8 * start, np.int64) < 0:
-        # A relay copies a received vector, unless that is a partial sum that it must round.
+    if stop - start == 1:  # A block16 row or a relayed vector is copied, unless it must be rounded.
+        is_copied = simd.load_scalar(sources.sources + 8 * start, np.int64) < 0 and not is_finished
+        if has_block_exponents(header):
+            is_copied, is_finished = (
+                (row_bit_count == 0) | (row_bit_count >= header),
+                np.bool_(True),
+            )
         size = get_encoded_size(header, width)
-        if size <= 8 * width and (has_block_exponents(header) or not is_finished):
+        if is_copied and size <= 8 * width:
             call_mempcpy(target, read_source(sources, start, width)[0], size)
             return header
     if stop - start == 1 and header == FLOAT32_HEADER:

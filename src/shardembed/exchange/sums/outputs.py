@@ -42,7 +42,7 @@ def write_sum(
     if stop - start == 1:
         address, header = read_source(sources, start, width)
         is_written = decode_float32(lanes, address, header, target, width)
-        if has_block_exponents(header):  # Its sender has rounded it.
+        if has_block_exponents(header) and header <= sources.row_bit_count:  # Already rounded.
             return
     if not is_written:
         add_sources(lanes, sources, start, stop, width, scratch, np.bool_(False))

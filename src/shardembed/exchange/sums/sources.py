@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from shardembed.config.tables import BLOCK16_HEADER
 from shardembed.exchange.sums.lists import HEADER_BITS, HEADER_MASK, SumList
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
@@ -66,10 +67,13 @@ def read_source(sources: Sources, index: int, width: int) -> tuple[int, int]:
     if index % PAGE_WALK_COUNT == 0:
         for ahead in range(index + PAGE_WALK_COUNT, min(index + 2 * PAGE_WALK_COUNT, sources.end)):
             simd.prefetch(get_source(sources, ahead)[0])
-    address, _ = get_source(sources, min(index + SOURCE_PREFETCH_DISTANCE, sources.end - 1))
-    prefetch_range(address, 4 * width)
-    # The last byte of the last load, which may be unaligned, and waits for its masked lanes too.
-    simd.prefetch(address + (4 * width - 1 | simd.CACHE_LINE_BYTES - 1))
+    address, header = get_source(sources, min(index + SOURCE_PREFETCH_DISTANCE, sources.end - 1))
+    if header == BLOCK16_HEADER:
+        prefetch_range(address, 2 * width + simd.CACHE_LINE_BYTES)
+    else:
+        prefetch_range(address, 4 * width)
+        # The last byte of the last load, which may be unaligned and waits for its masked lanes too.
+        simd.prefetch(address + (4 * width - 1 | simd.CACHE_LINE_BYTES - 1))
     return get_source(sources, index)
 
 
@@ -78,7 +82,8 @@ def read_addend(
     lanes: simd.Vector, address: Address, header: int, column: int, width: int, row_bit_count: int
 ) -> simd.Vector:
     if row_bit_count:
-        return simd.convert(load_rounded(lanes, address, column, width, row_bit_count), np.float64)
+        values = load_rounded(lanes, address, column, width, row_bit_count, header)
+        return simd.convert(values, np.float64)
     return read_block(lanes, address, header, column, width)
 
 

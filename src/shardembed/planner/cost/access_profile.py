@@ -255,6 +255,10 @@ class AccessProfile:
         return np.array([layout.width for layout in self.layouts[: self.table_count]])
 
     @cached_property
+    def is_block16(self) -> BoolArray:
+        return np.array([layout.is_block16 for layout in self.layouts[:-1]])
+
+    @cached_property
     def is_frozen(self) -> BoolArray:
         return np.array([layout.is_frozen for layout in self.layouts[: self.table_count]])
 

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from shardembed.config.tables import COLUMN_BLOCK_WIDTH, get_gradient_bit_count
+from shardembed.config.tables import COLUMN_BLOCK_WIDTH, count_block16_words, get_gradient_bit_count
 from shardembed.numerics.rows import permute_rows
 from shardembed.planner.cost.access_profile import (
     LOOKUPS,
@@ -50,6 +50,7 @@ class ValueBits(NamedTuple):
 
 
 PACKED_BITS = ValueBits(26, 28, 24, 28, 26, 39, 24)
+BLOCK16_SUM_BITS = 20  # Of a pooled bag of such rows.
 # Beyond this many dense rows, gradients were measured to pack into fewer bits.
 SMALL_DENSE_ROW_COUNT = 2**10
 LARGE_DENSE_GRADIENT_BITS = 33
@@ -182,6 +183,14 @@ def compute_shard_loads(profile: AccessProfile, shapes: ShardShapes, is_packed: 
     weight, pooled, gradient, gradient_sum, moved_weight = (
         VECTOR_HEADER_BYTES + value_bits * columns / 8 for value_bits in bits[:5]
     )
+    weight_words = columns
+    if (is_block16 := profile.is_block16[tables]).any():
+        words = np.minimum(count_block16_words(columns), columns)
+        weight_words = np.where(is_block16, words, columns)
+        weight = np.minimum(weight, VECTOR_HEADER_BYTES + 4 * weight_words)
+        moved_weight = np.minimum(moved_weight, VECTOR_HEADER_BYTES + 4 * weight_words)
+        sum_bytes = VECTOR_HEADER_BYTES + BLOCK16_SUM_BITS * columns / 8
+        pooled = np.where(is_block16 & is_packed, np.minimum(pooled, sum_bytes), pooled)
     layout = profile.layouts[0]
     peer_counts = (shapes.column_block_counts - 1) * (layout.optimizer.name == "rowwise_adagrad")
     block_sum_bytes = (
@@ -244,7 +253,7 @@ def compute_shard_loads(profile: AccessProfile, shapes: ShardShapes, is_packed: 
     gradient_bytes = gradient_count * gradient + gradient_sum_count * (gradient_sum - gradient)
     fixed_state_width = layout.get_state_width(0)
     state_widths = fixed_state_width + (layout.get_state_width(1) - fixed_state_width) * columns
-    value_bytes = shapes.row_counts * 4 * (columns + state_widths)
+    value_bytes = shapes.row_counts * 4 * (weight_words + state_widths)
     is_replicated = (replicated[:, LOOKUPS] > 0) & (sharded[:, LOOKUPS] == 0)
     return ShardLoads(
         reply_bytes=(bag_requests * pooled + row_requests * weight) * (1 - moving),
@@ -270,7 +279,7 @@ def compute_shard_loads(profile: AccessProfile, shapes: ShardShapes, is_packed: 
         updated_row_counts=updates,
         value_bytes=value_bytes,
         stored_bytes=value_bytes + shapes.row_counts * bookkeeping_bytes,
-        pre_image_bytes=(updates - moving * move_count) * 4 * (columns + state_widths),
+        pre_image_bytes=(updates - moving * move_count) * 4 * (weight_words + state_widths),
     )
 
 
