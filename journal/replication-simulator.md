@@ -47,7 +47,7 @@ passes without it, and shrinks it. It begins at a known seed, since the 1,500 fi
 | `notice` | [Slow outbound link](bug-slow-outbound-link-delays-copies.md), [ignored replacement](bug-early-hand-over-ignores-replacement.md), [omitted pending head](bug-hand-over-omits-pending-head.md), [the same without a coordinator](bug-hand-over-without-coordinator.md) |
 | `other_run` | [Another run at the URL](bug-upgraded-job-waits-at-complete-url.md), [heads ordered by sequence](bug-etcd-loss-deletes-commit-of-absent-hosts.md) |
 | `release` | [Another run's pieces](bug-leaving-host-drops-archived-pieces.md), [corrupt piece](bug-corrupt-piece-on-remaining-host.md), [other history](bug-hand-over-protects-other-history.md), [lost receiver](bug-early-hand-over-ignores-lost-receiver.md), [`stop`](bug-stop-releases-leaving-hosts.md) |
-| `tolerance` | [Leaving members refuse the repair](bug-leaving-members-prevent-repair.md) |
+| `tolerance` | [A commit after a failed repair](piece-repair.md#a-repair-that-fails), and together with it, [leaving members refuse the repair](bug-leaving-members-prevent-repair.md) |
 | `publication` | [Head published after failed copies](bug-withheld-head-published-after-notice.md), [no copies before the last commit](bug-slow-member-delays-hand-over.md) |
 | `progress` | [Corrupt stripe](bug-corrupt-stripe-during-repair.md) |
 
@@ -95,18 +95,16 @@ A schedule takes about 12 ms of an idle core. The three runs shared a busy machi
 Only the 229 failing seeds were repeated on `8aeeb707`, which has all fixes. 167 pass. Among them are all 18 failures of `release`,
 after a correction of the oracle: in the three traces read, it had expected the wrong head once etcd had lost an unreported one.
 
-### Open cases
+The other 62 had four kinds. Each ended by one rule, and 50,000 or more new schedules then passed with each rule.
 
-62 seeds still fail. The causes are from a few traces of each kind, and from the faults in the others' minimal schedules.
+| Check | Count | Seeds | Cause | Rule |
+|---|---|---|---|---|
+| `tolerance` | 46 | 22582, 550188, 514018 | After a loss, a corrupt piece (38 schedules), a blocked disk, a broken link or lost replies failed the repair, and the commit was reported | [That commit fails](piece-repair.md#a-repair-that-fails), and the next one rewrites the rows |
+| `notice` | 5 | 26545, 625058, 296912 | A receiver that had failed was not tried again, and a hedge replaced only receivers, one at a time | Errors expire, and [a receiver abandons a slow copy](replication.md#slow-and-failed-hosts-during-a-notice). Three attempts per receiver were too many if all sources are slow (2013280), so there are three in all |
+| `progress` | 8 | 502505 | etcd was emptied, and a leaving host had another run. Only a generation refused a disk, so a `stop` waited forever | A decommission refuses it too |
+| `other_run` | 3 | 625038, 648473 | The same, and a new coordinator did not learn the run before the others restarted | [Heartbeats carry the run](commit-histories.md#while-etcd-has-no-run) in both directions |
 
-| Check | Count | Seeds | Cause |
-|---|---|---|---|
-| `tolerance` | 46 | 22582, 550188, 514018 | After a loss, a corrupt piece (38 schedules), a blocked disk, a broken link or lost replies fail the repair. The commit is reported below its tolerance, and the next one rewrites the rows |
-| `notice` | 5 | 26545, 625058, 296912 | The copies take longer than necessary. A receiver that has failed is not tried again while another copies. A piece may be read from a slow remaining host, and a hedge replaces only receivers |
-| `progress` | 8 | 502505 | etcd is emptied, so a host with the disk of another run is not refused at its start. If it is leaving, it is never released, and a `stop` waits for it |
-| `other_run` | 3 | 625038, 648473 | The same host, once every agent that knew the run has exited. The other run is then continued or copied |
-
-One more is no longer generated: with an emptied etcd, a leaving host of another run of 0.4.0 gave its later head to a member,
+One more schedule is no longer generated: with an emptied etcd, a leaving host of another run of 0.4.0 gave its later head to a member,
 which was then refused. Heads without a run ID have only an order, and ignoring the later one would omit needed copies after
 a restore of etcd.
 
@@ -116,4 +114,5 @@ a restore of etcd.
 - It counted disks that were lost before a commit among that commit's promised losses, which hid every failed repair.
 - It checked a notice only at its end, when the small files had arrived anyway. It now assumes that the notice may end at any time.
 - It blamed the faults if etcd applied a delayed head that nobody had copied. That head must be protected too.
-- One check was weakened: a receiver with an earlier fault counts with the rate of the slowest one. See the open cases.
+- The `notice` check was once weakened, so that a receiver with an earlier fault counted with the rate of the slowest one. That hid
+  real delays. It is restored, and also expects a slow source to be avoided.
