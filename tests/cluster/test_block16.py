@@ -9,6 +9,7 @@ import pytest
 
 import shardembed
 from shardembed.errors import InvalidJobError
+from shardembed.export.serving.serving_model import ServingModel
 from shardembed.reference.trainer import run_reference
 from tests.cluster.test_commit_on_failure import RELOCATION
 from tests.numerics.test_row_format import compute_spacings
@@ -79,7 +80,7 @@ def test_predictions_equal_those_of_the_serving_export(harness):
     labels = samples["label"].to_numpy()
     log_loss = -np.log(np.where(labels, predictions, 1 - predictions)).mean()
     assert log_loss == pytest.approx(summary["eval_log_loss"], rel=1e-5)
-    np.testing.assert_allclose(shardembed.load_model(serving).predict(samples), predictions, 1e-5)
+    np.testing.assert_allclose(ServingModel(serving).predict(samples), predictions, 1e-5)
 
 
 def test_shards_and_replies_are_smaller(tmp_path):
