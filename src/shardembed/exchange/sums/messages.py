@@ -86,10 +86,8 @@ def encode_sum(
     if stop - start == 1:  # A block16 row or a relayed vector is copied, unless it must be rounded.
         is_copied = simd.load_scalar(sources.sources + 8 * start, np.int64) < 0 and not is_finished
         if has_block_exponents(header):
-            is_copied, is_finished = (
-                (row_bit_count == 0) | (row_bit_count >= header),
-                np.bool_(True),
-            )
+            is_copied = (row_bit_count == 0) | (row_bit_count >= header)
+            is_finished |= not is_copied
         size = get_encoded_size(header, width)
         if is_copied and size <= 8 * width:
             call_mempcpy(target, read_source(sources, start, width)[0], size)
