@@ -48,10 +48,15 @@ def draw_copies(byte_count: int, *shape: int) -> Tensor:
     return torch.randn(int(np.clip(byte_count // (4 * np.prod(shape)), 1, 32)), *shape)
 
 
-def build_layer_cases(row_count: int, input_width: int, output_width: int) -> dict[str, Operands]:
+def build_layer_cases(
+    row_count: int, input_width: int, output_width: int, is_padded: bool = False
+) -> dict[str, Operands]:
     weights = draw_copies(WEIGHT_BYTES, output_width, input_width)
     inputs = draw_copies(ACTIVATION_BYTES, row_count, input_width)
     gradients = draw_copies(ACTIVATION_BYTES, row_count, output_width)
+    if is_padded:  # Sequences of 64 tokens, of which about 55% are padding.
+        lengths = torch.empty(row_count // 64, 1).exponential_(1 / 32)
+        gradients *= (torch.arange(64) < lengths).reshape(-1, 1)
     return {
         "forward": [(inputs[i % len(inputs)], x.T) for i, x in enumerate(weights)],
         "input gradient": [(gradients[i % len(gradients)], x) for i, x in enumerate(weights)],
@@ -109,6 +114,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("pattern", nargs="?", default="*", help="selects shapes, as in '256 *'")
     parser.add_argument("--precision", nargs="+", default=["float32"])
+    parser.add_argument("--padded", action="store_true", help="zero the gradients of padding")
     arguments = parser.parse_args()
     torch.set_num_threads(1)
     functions: list[Callable[..., Tensor]] = [torch.matmul]
@@ -116,7 +122,11 @@ def main() -> None:
     print("Each cell:", " / ".join(["PyTorch", *arguments.precision]))
     for shape in (*LAYERS, *ATTENTIONS):
         if fnmatch.fnmatch(name := " ".join(map(str, shape)), arguments.pattern):
-            cases = (build_layer_cases if len(shape) == 3 else build_attention_cases)(*shape)
+            cases = (
+                build_attention_cases(*shape)
+                if len(shape) == 4
+                else build_layer_cases(*shape, arguments.padded)
+            )
             cells = (
                 f"{label} {' / '.join(f'{x:3.0f}' for x in measure_rates(functions, operands))}"
                 for label, operands in cases.items()

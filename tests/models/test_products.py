@@ -78,6 +78,28 @@ def test_large_product_is_close_to_float64_and_independent_of_its_layout(precisi
         assert product.equal(torch.cat(parts))
 
 
+@pytest.mark.parametrize("seed", range(24))
+def test_skipped_padding_changes_no_bit(seed):
+    """The rows of padding are equal in the forward pass, and zero in the backward pass."""
+    rng, _ = np.random.default_rng(seed), torch.manual_seed(seed)
+    length, width, output_width = rng.choice([3, 9, 40, 70]), *rng.choice(SIZES[:14], 2)
+    mask = torch.tensor(np.arange(length) < rng.integers(0, length + 1, (9, 1))).reshape(-1, 1)
+    inputs, weight = torch.randn(len(mask), width), torch.randn(width, output_width)
+    inputs = torch.where(mask, inputs, inputs[:9].repeat_interleave(int(length), 0))
+    gradients = torch.randn(len(mask), output_width) * mask
+    for matrix, value in ((inputs, math.inf), (inputs, 1), (gradients, 1)):
+        matrix[rng.integers(len(mask)), -1] = value  # A row may differ only in its last value.
+    pairs = [(inputs, weight), (gradients, weight.T), (gradients.T, inputs), (inputs.T, gradients)]
+    for left, right in pairs:
+        bias = torch.randn(right.shape[1])
+        with np.errstate(invalid="ignore"):
+            expected = compute_chains(left, right, bias)
+        np.testing.assert_array_equal(multiply(left, right, bias), expected)
+        if HAS_BFLOAT16:  # Neither operand of these layouts has a contiguous slice to skip.
+            unskipped = multiply(left.T.contiguous().T, right.T.contiguous().T, bias, "bfloat16")
+            np.testing.assert_array_equal(multiply(left, right, bias, "bfloat16"), unskipped)
+
+
 def add_stored_rows(gradients, shape, sample_count, precision, boundaries):
     """Return whether all gradients are finite, and their rounded sum."""
     store = OperandStore([(3, 5), shape], sample_count, precision)

@@ -20,6 +20,14 @@ from shardembed.models.products.packing import (
     pack_panels,
     pack_rows,
 )
+from shardembed.models.products.skipping import (
+    RUN_BYTES,
+    count_run_elements,
+    get_run,
+    list_distinct_rows,
+    list_nonzero_words,
+    repeat_rows,
+)
 from shardembed.models.products.tiles import GROUP_ROW_COUNT, PanelProduct, multiply_tiles
 
 CHAIN_WORD_COUNT = 256
@@ -31,11 +39,13 @@ MAX_UNPACKED_STRIDE, MAX_UNPACKED_BYTES = 1024, 2**16
 # A smaller right operand stays in the L2 cache from one block of rows to the next.
 MAX_CACHED_BYTES = 2**18
 
-# Scratch memory has a packed block of the left operand, a panel of the right one, zeros, and the
-# addresses of the next ones' cache lines.
+# Scratch memory has a packed block of the left operand, a panel of the right one, zeros, runs, and
+# the addresses of the next ones' cache lines.
 PANEL_OFFSET = BLOCK_ROW_COUNT * (4 * CHAIN_WORD_COUNT + CACHE_LINE_BYTES)
 ZEROS_OFFSET = PANEL_OFFSET + CHAIN_WORD_COUNT * TILE_ROW_BYTES
-LINES_OFFSET = ZEROS_OFFSET + TILE_ROW_BYTES
+ROW_RUNS_OFFSET = ZEROS_OFFSET + TILE_ROW_BYTES
+WORD_RUNS_OFFSET = ROW_RUNS_OFFSET + RUN_BYTES * BLOCK_ROW_COUNT
+LINES_OFFSET = WORD_RUNS_OFFSET + RUN_BYTES * CHAIN_WORD_COUNT
 SCRATCH_BYTES = LINES_OFFSET + 2**18
 
 # Strides are in bytes. Each operand has a stride of 4 in one of its last two dimensions.
@@ -66,15 +76,15 @@ def multiply_passes(
     word: Any, left: Any, right: Any, initial: Any, output: Any, shape: Any, lines: Any
 ) -> None:
     """The arguments are the fields of a `PanelProduct`, and the start and end of its lines."""
-    pass_count = (shape[2] + PASS_WIDTH - 1) // PASS_WIDTH if PASS_WIDTH < TILE_WIDTH else 1
+    pass_count = (shape[1] + PASS_WIDTH - 1) // PASS_WIDTH if PASS_WIDTH < TILE_WIDTH else 1
     line_count = (lines[1] - lines[0]) // 8 // pass_count
     for index in range(pass_count):
         offset = 4 * PASS_WIDTH * index
         product = PanelProduct(  # type: ignore[call-arg]
             *left,
             *(right[0] + offset, right[1], initial[0] + offset, initial[1]),
-            *(output[0] + offset, output[1], shape[0], shape[1]),
-            min(shape[2] - PASS_WIDTH * index, PASS_WIDTH),
+            *(output[0] + offset, output[1], shape[0]),
+            *(min(shape[1] - PASS_WIDTH * index, PASS_WIDTH), *shape[2:]),
             *(lines[0] + 8 * line_count * index, line_count),
         )
         multiply_panel(word, product)
@@ -102,11 +112,11 @@ def get_left_block(product: Record, left: int, position: Position, chain_length:
 
 @inline_kernel
 def get_right_block(
-    product: Record, right: int, position: Position, column: int, chain_length: int
+    product: Record, right: int, position: Position, column: int, width: int, chain_length: int
 ) -> Block:
     right += position.outer * product.right_outer + position.inner * product.right_inner
     right += column * product.right_column + position.depth * product.right_depth
-    count = min(product.column_count - column, TILE_WIDTH)
+    count = min(product.column_count - column, width)
     depth = min(product.depth - position.depth, chain_length)
     return Block(right, product.right_column, product.right_depth, count, depth)
 
@@ -147,38 +157,56 @@ def multiply_blocks(
 ) -> None:
     chain_length = product.chain_word_count * count_word_values(word)
     panel_count, lines = -(-product.column_count // TILE_WIDTH), scratch + LINES_OFFSET
+    width = -(-product.column_count // (panel_count * LANE_COUNT)) * LANE_COUNT  # 80 is 48 + 32.
     is_right_small = 4 * product.depth * product.column_count <= MAX_CACHED_BYTES
-    zero = int(np.int64(0))
-    position = Position(zero, zero, zero, zero)
+    zero, row_bytes = int(np.int64(0)), product.output_row
+    position, row_runs = Position(zero, zero, zero, zero), scratch + ROW_RUNS_OFFSET
+    row_runs_end, word_runs = row_runs, scratch + WORD_RUNS_OFFSET
     while position.outer < product.outer_count:
         upcoming = advance_position(product, position, chain_length)
         has_upcoming = upcoming.outer < product.outer_count
         left_block = get_left_block(product, left, position, chain_length)
+        if position.depth == 0:
+            row_runs_end = list_distinct_rows(Block(*left_block[:4], product.depth), row_runs)
+        block = get_right_block(product, right, position, zero, product.column_count, chain_length)
+        word_runs_end = list_nonzero_words(word, left_block, block, word_runs)
+        words = (word_runs, word_runs_end, count_run_elements(word_runs, word_runs_end))
+        row_count = count_run_elements(row_runs, row_runs_end)
         rows = prepare_left_block(word, left_block, panel_count > 1, scratch)
         target = (
             output + position.outer * product.output_outer + position.inner * product.output_inner
         )
-        target += position.row * product.output_row
+        target += position.row * row_bytes
         for panel in range(panel_count):
-            column, end = panel * TILE_WIDTH, lines
-            block = get_right_block(product, right, position, column, chain_length)
+            column, end = panel * width, lines
+            block = get_right_block(product, right, position, column, width, chain_length)
             columns = prepare_right_block(word, block, scratch + PANEL_OFFSET)
             is_last = panel + 1 == panel_count
             next_position = upcoming if is_last else position
             if (has_upcoming or not is_last) and not (is_right_small and next_position.row):
-                next_column = 0 if is_last else column + TILE_WIDTH
+                next_column = 0 if is_last else column + width
                 next_block = get_right_block(
-                    product, right, next_position, next_column, chain_length
+                    product, right, next_position, next_column, width, chain_length
                 )
                 end = list_lines(end, next_block, 0, 1)
             if has_upcoming:
                 next_block = get_left_block(product, left, upcoming, chain_length)
                 end = list_lines(end, next_block, panel, panel_count)
-            initial = outputs = (target + 4 * column, product.output_row)
-            if position.depth == 0:
-                initial = (bias + 4 * column if bias else scratch + ZEROS_OFFSET, zero)
-            shape = (left_block.size, count_words(word, block.depth), block.size)
-            multiply_passes(word, rows, columns, initial, outputs, shape, (lines, end))
+            first_line, lines_per_row = lines, (end - lines) * 32 // row_count
+            for run in range(row_runs, row_runs_end, RUN_BYTES):
+                start, stop = get_run(run)
+                initial = outputs = (target + start * row_bytes + 4 * column, row_bytes)
+                if position.depth == 0:
+                    initial = (bias + 4 * column if bias else scratch + ZEROS_OFFSET, zero)
+                part = (first_line, first_line + 8 * (lines_per_row * (stop - start) >> 8))
+                left_rows, shape = (
+                    (rows[0] + start * rows[1], *rows[1:]),
+                    (stop - start, block.size),
+                )
+                multiply_passes(word, left_rows, columns, initial, outputs, shape + words, part)
+                first_line = part[1]
+        if upcoming.depth == 0 and row_count < left_block.size:
+            repeat_rows(row_runs, row_runs_end, target, row_bytes, left_block.size)
         position = upcoming
 
 

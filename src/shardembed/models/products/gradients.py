@@ -11,6 +11,7 @@ from shardembed.jit.simd import LANE_COUNT
 from shardembed.models.products.blocks import CHAIN_WORD_COUNT
 from shardembed.models.products.layouts import KERNELS, get_layout, normalize_strides, scratch
 from shardembed.models.products.packing import Block
+from shardembed.models.products.skipping import RUN_BYTES
 from shardembed.models.products.stored_products import (
     Slots,
     add_stored_products,
@@ -78,7 +79,7 @@ class OperandStore:
             not isinstance(gradient, ProductGradient)
             or not 0 < len(gradient.right) <= self._max_depth
         ):
-            memory[self._offsets[matrix_index] :][:8] = 0
+            memory[self._offsets[matrix_index] :][:RUN_BYTES] = 0
             return False
         rows = [ensure_unit_stride(each) for each in (gradient.left, gradient.right.T)]
         assert [len(each) for each in rows] == list(self._shapes[matrix_index])

@@ -9,7 +9,6 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from shardembed.jit import simd
-from shardembed.jit.addresses import load_word
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.simd import CACHE_LINE_BYTES, LANE_COUNT
 from shardembed.models.kernels.tiles import TILE_ROW_BYTES, TILE_WIDTH
@@ -20,6 +19,7 @@ from shardembed.models.products.blocks import (
     multiply_passes,
 )
 from shardembed.models.products.packing import Block, count_words, list_lines, pack_panels
+from shardembed.models.products.skipping import RUN_BYTES, get_run
 from shardembed.models.products.tiles import GROUP_ROW_COUNT
 from shardembed.numerics.dense_sums import Accumulator, add_segment
 
@@ -30,7 +30,7 @@ SUMS_OFFSET = TILE_ROW_COUNT * TILE_ROW_BYTES
 
 
 class Slots(NamedTuple):
-    """A slot has its word count, which may be 0, then groups of rows, then panels of columns."""
+    """A slot has a run of words, which may be empty, groups of rows, and panels of columns."""
 
     address: int
     stride: int
@@ -62,7 +62,8 @@ def locate_panel(slots: Slots, slot: int, column: int) -> int:
 
 @kernel
 def store_operands(word: Any, slots: Slots, slot: int, left: Block, right: Block) -> None:
-    simd.store(slots.address + slot * slots.stride, count_words(word, left.depth))
+    simd.store(slots.address + slot * slots.stride, np.int64(0))
+    simd.store(slots.address + slot * slots.stride + 8, count_words(word, left.depth))
     for block, target, width in (
         (left, locate_row(slots, slot, 0), int(np.int64(GROUP_ROW_COUNT))),
         (right, locate_panel(slots, slot, 0), int(np.int64(TILE_WIDTH))),
@@ -75,7 +76,8 @@ def multiply_slot(
     word: Any, slots: Slots, slot: int, tile: tuple[int, ...], scratch: int, lines: tuple[int, int]
 ) -> bool:
     """Write the product for the row, column, height and width in `tile`, unless `slot` is empty."""
-    word_count = load_word(slots.address + slot * slots.stride)
+    run = slots.address + slot * slots.stride
+    word_count = get_run(run)[1]
     if word_count:
         left = (
             locate_row(slots, slot, tile[0]),
@@ -85,7 +87,15 @@ def multiply_slot(
         )
         right = (locate_panel(slots, slot, tile[1]), np.int64(TILE_ROW_BYTES))
         initial, output = (scratch + ZEROS_OFFSET, np.int64(0)), (scratch, np.int64(TILE_ROW_BYTES))
-        multiply_passes(word, left, right, initial, output, (tile[2], word_count, tile[3]), lines)
+        multiply_passes(
+            word,
+            left,
+            right,
+            initial,
+            output,
+            (tile[2], tile[3], run, run + RUN_BYTES, word_count),
+            lines,
+        )
     return word_count > 0
 
 

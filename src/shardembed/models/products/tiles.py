@@ -4,6 +4,8 @@ A *word* has one float32 value, or two bfloat16 values that are consecutive in d
 argument is a scalar whose type selects between them: float32 or uint32.
 """
 
+import contextlib
+from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 from llvmlite import ir
@@ -58,8 +60,11 @@ class PanelProduct(NamedTuple):
     output: Any
     output_stride: Any
     row_count: Any
-    word_count: Any
     width: Any
+    # The address and the end of the runs of words in depth, and their total length.
+    runs: Any
+    runs_end: Any
+    word_count: Any
     # The addresses of cache lines, which are prefetched at an even rate during the product.
     lines: Any
     line_count: Any
@@ -89,9 +94,8 @@ class TileEmitter:
         max_row_count = 8 if HAS_AVX512 and len(vectors) < TILE_VECTOR_COUNT else 6
         remainder = builder.urem(product.row_count, INT64(max_row_count))
         tile_count = builder.udiv(product.row_count, INT64(max_row_count))
-        step_count = builder.mul(
-            builder.add(tile_count, builder.ctpop(remainder)), product.word_count
-        )
+        word_count = emit_call(builder, "llvm.smax.i64", INT64, product.word_count, INT64(1))
+        step_count = builder.mul(builder.add(tile_count, builder.ctpop(remainder)), word_count)
         rate = builder.udiv(builder.shl(product.line_count, INT64(RATE_BITS)), step_count)
         self._rate = emit_call(builder, "llvm.smin.i64", INT64, rate, INT64(1 << RATE_BITS))
         builder.store(INT64(0), self._row)
@@ -141,6 +145,17 @@ class TileEmitter:
             operands = (builder.fadd(total, initial), target, INT32(1), mask)
             emit_call(builder, "llvm.masked.store.v16f32.p0", ir.VoidType(), *operands)
 
+    @contextlib.contextmanager
+    def _iterate_words(self) -> Iterator[Any]:
+        builder, product = self._builder, self._product
+        with cgutils.for_range_slice(builder, product.runs, product.runs_end, INT64(16)) as (
+            run,
+            _,
+        ):
+            start, stop = (builder.load(emit_pointer(builder, run, x, INT64)) for x in (0, 8))
+            with cgutils.for_range_slice(builder, start, stop, INT64(1)) as (index, _):
+                yield index
+
     def _emit_chains(self, lefts: list[Any], vectors: range) -> dict[tuple[int, int], Any]:
         builder, product, vector_type = self._builder, self._product, VectorType(types.float32)
         totals = {
@@ -148,19 +163,19 @@ class TileEmitter:
             for row in range(len(lefts))
             for vector in vectors
         }
-        with cgutils.for_range(builder, product.word_count) as loop:
+        with self._iterate_words() as index:
             position = builder.load(self._line_position)
             builder.store(builder.add(position, self._rate), self._line_position)
             offset = builder.shl(builder.lshr(position, INT64(RATE_BITS)), INT64(3))
             emit_prefetch(
                 builder, builder.load(emit_pointer(builder, product.lines, offset, POINTER)), 2
             )
-            right = builder.add(product.right, builder.mul(loop.index, product.right_stride))
+            right = builder.add(product.right, builder.mul(index, product.right_stride))
             columns = {
                 vector: builder.load(emit_pointer(builder, right, vector * VECTOR_BYTES), align=1)
                 for vector in vectors
             }
-            offset = builder.mul(loop.index, product.word_stride)
+            offset = builder.mul(index, product.word_stride)
             for row, left in enumerate(lefts):
                 scalar = builder.load(emit_pointer(builder, left, offset, ir.FloatType()), align=1)
                 factor = emit_broadcast(self._context, builder, scalar, types.float32, vector_type)
