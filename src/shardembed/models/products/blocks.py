@@ -34,8 +34,9 @@ CHAIN_WORD_COUNT = 256
 BLOCK_ROW_COUNT = 6 * GROUP_ROW_COUNT
 GROUP_ROW_BYTES = 4 * GROUP_ROW_COUNT
 PASS_WIDTH = TILE_WIDTH if HAS_AVX512 else LANE_COUNT
-# With a longer stride, the rows of a block compete for few sets of the caches.
-MAX_UNPACKED_STRIDE, MAX_UNPACKED_BYTES = 1024, 2**16
+# With a multiple of this stride, the rows of a left block compete for few sets of the L2 cache.
+CONFLICTING_STRIDE = 2**13
+MAX_UNPACKED_PANEL_BYTES = 2**16
 # A smaller right operand stays in the L2 cache from one block of rows to the next.
 MAX_CACHED_BYTES = 2**18
 
@@ -126,8 +127,8 @@ def prepare_left_block(
     word: Any, block: Block, is_reused: bool, target: int
 ) -> tuple[int, int, int, int]:
     """Return the first four fields of a `PanelProduct`."""
-    is_sparse = max(block.stride, block.depth_stride) > MAX_UNPACKED_STRIDE
-    if count_word_values(word) == 1 and not (is_sparse and is_reused):
+    has_conflicts = max(block.stride, block.depth_stride) % CONFLICTING_STRIDE == 0
+    if count_word_values(word) == 1 and not (has_conflicts and is_reused):
         return block.address, block.stride, block.depth_stride, GROUP_ROW_COUNT * block.stride
     word_count = count_words(word, block.depth) + LANE_COUNT - 1 & -LANE_COUNT
     if block.depth_stride == 4:
@@ -144,7 +145,7 @@ def prepare_left_block(
 def prepare_right_block(word: Any, block: Block, target: int) -> tuple[int, int]:
     row_bytes = 4 * (block.size + LANE_COUNT - 1 & -LANE_COUNT)
     is_aligned = (block.address | block.depth_stride | 4 * block.size) % CACHE_LINE_BYTES == 0
-    is_compact = block.stride == 4 and block.depth_stride * block.depth <= MAX_UNPACKED_BYTES
+    is_compact = block.stride == 4 and block.depth_stride * block.depth <= MAX_UNPACKED_PANEL_BYTES
     if count_word_values(word) == 1 and is_aligned and is_compact:
         return block.address, block.depth_stride
     pack_panels(word, block, target, row_bytes // 4, row_bytes, row_bytes * block.depth)
@@ -167,7 +168,8 @@ def multiply_blocks(
         has_upcoming = upcoming.outer < product.outer_count
         left_block = get_left_block(product, left, position, chain_length)
         if position.depth == 0:
-            row_runs_end = list_distinct_rows(Block(*left_block[:4], product.depth), row_runs)
+            whole_rows = get_left_block(product, left, position, product.depth)
+            row_runs_end = list_distinct_rows(whole_rows, row_runs)
         block = get_right_block(product, right, position, zero, product.column_count, chain_length)
         word_runs_end = list_nonzero_words(word, left_block, block, word_runs)
         words = (word_runs, word_runs_end, count_run_elements(word_runs, word_runs_end))

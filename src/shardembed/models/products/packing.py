@@ -13,7 +13,7 @@ from shardembed.models.kernels.tiles import FLOAT_VECTOR, INT64, emit_pointer, e
 from shardembed.models.products.tiles import BFLOAT_VECTOR
 
 HALF_VECTOR = ir.VectorType(ir.IntType(16), 2 * LANE_COUNT)
-LINE_OFFSETS = CACHE_LINE_BYTES * np.arange(LANE_COUNT)
+LANES = np.arange(LANE_COUNT)
 
 
 class Block(NamedTuple):
@@ -160,11 +160,24 @@ def list_lines(lines: int, block: Block, part: int, part_count: int) -> int:
     stride, run_count, run_bytes = block.stride, block.size, 4 * block.depth
     if block.stride == 4:
         stride, run_count, run_bytes = block.depth_stride, block.depth, 4 * block.size
-    offsets = simd.load(simd.get_address(LINE_OFFSETS), np.int64)
-    for run in range(run_count * part // part_count, run_count * (part + 1) // part_count):
-        first, last = block.address + run * stride, block.address + run * stride + run_bytes - 1
-        line_count = (last >> 6) - (first >> 6) + 1
-        for index in range(0, line_count, LANE_COUNT):
-            simd.store(lines + 8 * index, offsets + (first + index * CACHE_LINE_BYTES))
-        lines += 8 * line_count
+    start, stop = run_count * part // part_count, run_count * (part + 1) // part_count
+    first = block.address + start * stride
+    if stride == run_bytes:
+        run_bytes, stop = run_bytes * (stop - start), start + 1
+    run_bytes += CACHE_LINE_BYTES - 4 if stride % CACHE_LINE_BYTES else first % CACHE_LINE_BYTES
+    line_count, lanes = (
+        (run_bytes + CACHE_LINE_BYTES - 1) >> 6,
+        simd.load(simd.get_address(LANES), np.int64),
+    )
+    if line_count >= LANE_COUNT // 2:
+        for run in range(stop - start):
+            for line in range(0, line_count, LANE_COUNT):
+                simd.store(lines + 8 * line, (lanes + line << 6) + (first + run * stride))
+            lines += 8 * line_count
+        return lines
+    offsets = simd.convert(simd.convert(lanes, np.float64) * stride, np.int64)
+    for run in range(0, stop - start, LANE_COUNT):
+        for line in range(line_count):
+            simd.store(lines, offsets + (first + run * stride + line * CACHE_LINE_BYTES))
+            lines += 8 * min(stop - start - run, LANE_COUNT)
     return lines

@@ -77,8 +77,8 @@ def emit_multiply_add(builder: Any, word: Any, factor: Any, vector: Any, total: 
     return emit_call(builder, "llvm.x86.avx512bf16.dpbf16ps.512", FLOAT_VECTOR, total, *pairs)
 
 
-def emit_prefetch(builder: Any, pointer: Any, locality: int) -> None:
-    operands = (builder.bitcast(pointer, POINTER), INT32(0), INT32(locality), INT32(1))
+def emit_prefetch(builder: Any, pointer: Any) -> None:
+    operands = (builder.bitcast(pointer, POINTER), INT32(0), INT32(3), INT32(1))
     emit_call(builder, "llvm.prefetch.p0", ir.VoidType(), *operands)
 
 
@@ -123,7 +123,7 @@ class TileEmitter:
             product.output, product.output_stride, first_row, row_count
         ):
             for vector in vectors:
-                emit_prefetch(builder, emit_pointer(builder, output, vector * VECTOR_BYTES), 3)
+                emit_prefetch(builder, emit_pointer(builder, output, vector * VECTOR_BYTES))
         totals = self._emit_chains(lefts, vectors)
         # An opaque row index keeps these addresses out of the registers during the loop.
         identity = ir.FunctionType(INT64, [INT64])
@@ -168,7 +168,7 @@ class TileEmitter:
             builder.store(builder.add(position, self._rate), self._line_position)
             offset = builder.shl(builder.lshr(position, INT64(RATE_BITS)), INT64(3))
             emit_prefetch(
-                builder, builder.load(emit_pointer(builder, product.lines, offset, POINTER)), 2
+                builder, builder.load(emit_pointer(builder, product.lines, offset, POINTER))
             )
             right = builder.add(product.right, builder.mul(index, product.right_stride))
             columns = {
