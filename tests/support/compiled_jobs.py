@@ -8,11 +8,11 @@ from tests.support.rankers import WIDTH
 BATCH_SIZE, MICRO_BATCH_SIZE = 96, 24
 
 
-def get_job_options(name, loss_name=None, max_length=4, execution="compiled"):
+def get_job_options(name, loss_name=None, max_length=4, execution="compiled", **model_options):
     table = {"num_embeddings": 50, "embedding_dim": WIDTH, "initializer_scale": 0.5}
     tables = [table | {"name": each} for each in ("user", "item", "history")]
     tables[-1] |= {"pooling": "none", "max_length": max_length}
-    model = {"factory": f"{architectures.__name__}:{name}", "execution": execution}
+    model = {"factory": f"{architectures.__name__}:{name}", "execution": execution} | model_options
     if loss_name:
         model |= {"loss": f"{architectures.__name__}:{loss_name}", "raw_outputs": []}
     return {

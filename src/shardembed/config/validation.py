@@ -268,6 +268,12 @@ def validate_training(job: Job) -> None:
             f'model.{key} = {reference!r} must have the form "package.module:function".',
         )
     require(
+        model.precision == "float32" or (model.may_compile and not training.portable_arithmetic),
+        f'model.precision = "{model.precision}" requires compiled execution of dlrm, dcn_v2 or '
+        'model.factory, without training.portable_arithmetic. Set `precision = "float32"` in '
+        '[model], or `execution = "compiled"` for such a model.',
+    )
+    require(
         model.loss is None or model.raw_outputs is not None,
         "model.loss requires model.raw_outputs: the labels whose output is not a logit, such as a "
         "duration or a probability, and is served without a sigmoid. Add `raw_outputs = []` to "

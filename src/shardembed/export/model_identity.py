@@ -20,6 +20,7 @@ TRAINING_ONLY_SETTINGS = (
     "data.negative_sampling_rate",
     "data.sample_weight",
     "data.shuffle",
+    "model.precision",
     "training.epochs",
     "training.lr_schedule",
     "training.max_",

@@ -35,7 +35,7 @@ NO_VALUES = np.empty(0, np.float32)
 
 
 def select_deferred_tensors(job: Job, layout: DenseLayout) -> list[int]:
-    if job.model.is_compiled or job.model.execution in ("traced", "eager"):
+    if not job.model.may_compile:
         return []
     return [
         index
@@ -59,7 +59,7 @@ class DeferredProducts:
         self.tensor_indices = select_deferred_tensors(job, layout)
         shapes = [layout.tensors[index].shape for index in self.tensor_indices]
         size = min(job.training.micro_batch_size, job.training.batch_size)
-        self._store = OperandStore(shapes, size, "float32")
+        self._store = OperandStore(shapes, size, job.model.precision)
         max_bytes = MAX_OPERAND_BYTES * layout.row_count * DENSE_ROW_WIDTH * graph.worker_count
         self._micro_batch_limit = max_bytes // self._store.micro_batch_bytes
         self._operands = GrowingBuffer(graph.scope)

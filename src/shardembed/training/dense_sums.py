@@ -87,4 +87,4 @@ def load_shared_sum_kernels(job: Job) -> None:
     if job.model.is_compiled:
         load_kernel(add_shared_product, batch, 0, sums, 0, NO_LOCKS)
     else:
-        load_product_kernels("float32")
+        load_product_kernels(job.model.precision)

@@ -31,6 +31,7 @@ from shardembed.models.graphs.recorder import list_tensors
 from shardembed.models.graphs.scoring_paths import VECTOR_SCALE, bind_perturbed_values
 from shardembed.models.graphs.tracing import UntraceableModelError, trace_training
 from shardembed.models.layout import DenseLayout
+from shardembed.models.products.gradients import check_precision
 from shardembed.models.programs.execution import ProgramRunner
 from shardembed.models.programs.records import (
     TRACED_REMEDY,
@@ -186,7 +187,7 @@ def load_program(runner: DenseRunner, layout: DenseLayout, example: SyntheticInp
     entry = load_entry(key, lambda: call_in_fork(create_entry, runner, example))
     if entry.program is None:
         raise UncompilableModelError(entry.refusal)
-    precision = "float32"
+    precision = runner.job.model.precision
     program = ProgramRunner(entry.program, runner.layout, example.batch.sample_count, precision)
     fingerprint = call_in_fork(check_program, runner, program, example)
     runner.program = program
@@ -199,7 +200,8 @@ def select_execution(runner: DenseRunner, layout: DenseLayout, sample_count: int
     `runner` has passed the model checks and has its initial values. `sample_count` is an epoch's.
     """
     model = runner.job.model
-    is_auto = model.execution == "auto"
+    is_auto = model.execution == "auto" and model.precision == "float32"
+    check_precision(model.precision)
     if not model.may_compile or (is_auto and sample_count < MIN_COMPILED_SAMPLE_COUNT):
         return ""
     try:

@@ -6,8 +6,10 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from shardembed.errors import InvalidJobError
 from shardembed.jit.compilation import load_kernel
 from shardembed.jit.simd import LANE_COUNT
+from shardembed.models.kernels.tiles import HAS_BFLOAT16
 from shardembed.models.products.blocks import CHAIN_WORD_COUNT
 from shardembed.models.products.layouts import KERNELS, get_layout, normalize_strides, scratch
 from shardembed.models.products.packing import Block
@@ -110,7 +112,18 @@ class OperandStore:
         )
 
 
+def check_precision(precision: str) -> None:
+    """An emulation would be slower than float32."""
+    if precision == "bfloat16" and not HAS_BFLOAT16:
+        raise InvalidJobError(
+            'model.precision = "bfloat16" requires a CPU with AVX512-BF16, which this host lacks. '
+            'Use another host, or set `precision = "float32"` in [model] for a new run.'
+        )
+
+
 def load_product_kernels(precision: str) -> None:
+    if precision == "bfloat16" and not HAS_BFLOAT16:  # `check_precision` refuses the job.
+        return
     word, slots, block = WORDS[precision], Slots(0, 0, 0, 0, 0, 0), Block(0, 0, 0, 0, 0)
     load_kernel(KERNELS[precision], 0, 0, 0, 0, 0, 0)
     load_kernel(store_operands, word, slots, 0, block, block)
