@@ -5,6 +5,10 @@ from typing import NamedTuple
 REQUEST_LOG = "request_log"
 # After a name of `shardembed generate`: the same samples with 64-bit IDs, in dynamic tables.
 DYNAMIC_SUFFIX = "_dynamic"
+SHARED_HSTU = (
+    'model={factory="benchmarks.throughput.models:SharedHstuRanker"}',
+    "data.request_column=request_id",
+)
 MLPERF_DCN = (
     "model.name=dcn_v2",
     "model.cross_layer_count=3",
@@ -68,6 +72,7 @@ CASES = {
     "dcn_v2": Case("multihot", 12_000, Targets(1.5), overrides=MLPERF_DCN),
     **MODEL_CASES,
     **UNLIMITED_MODEL_CASES,
+    "hstu_shared": Case(REQUEST_LOG, 100_000, link_bandwidth="none", overrides=SHARED_HSTU),
     "one_worker": Case(
         "marketplace", 8_000, Targets(2), "none", 1, 1, ("training.batch_size=256",)
     ),

@@ -146,7 +146,20 @@ class HstuRanker(nn.Module):
             tokens = layer(tokens, attention_mask)
         return (tokens * mask[..., None]).sum(1) / mask.sum(1, keepdim=True).clamp(min=1)
 
+    def encode_user(self, embeddings: Any) -> Tensor:
+        return self.encode_history(*embeddings.get_sequence("history"))
+
     def forward(self, dense: Tensor, embeddings: Any) -> Tensor:
         padded = embeddings.get_padded()
-        user = self.encode_history(*embeddings.get_sequence("history"))
+        user = self.encode_user(embeddings)
         return self.mlp(torch.cat([padded, user, user * select_candidate(padded), dense], dim=1))
+
+
+class SharedHstuRanker(HstuRanker):
+    """The same function, with each request's history encoded once."""
+
+    def encode_user(self, embeddings: Any) -> Tensor:
+        first_indices, request_indices = embeddings.get_requests()
+        history, mask = embeddings.get_sequence("history")
+        users = self.encode_history(history.index_select(0, first_indices), mask[first_indices])
+        return users.index_select(0, request_indices)

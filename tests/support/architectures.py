@@ -143,6 +143,15 @@ class GatedSequentialUnit(PlainRanker):
         return ((weights @ value).transpose(1, 2).flatten(2) * gate * mask[..., None]).sum(1)
 
 
+class SharedSequentialUnit(GatedSequentialUnit):
+    def forward(self, dense, embeddings):
+        first_indices, request_indices = embeddings.get_requests()
+        history, mask = embeddings.get_sequence("history")
+        user = self.encode_history(history[first_indices], mask[first_indices], None)
+        inputs = [embeddings["user"], embeddings["item"], user[request_indices], dense]
+        return self.compute_logits(torch.cat(inputs, 1))
+
+
 class GatedRecurrence(PlainRanker):
     def __init__(self, spec):
         super().__init__(spec)

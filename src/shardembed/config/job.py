@@ -55,6 +55,9 @@ class DataConfig(Section, frozen=True, kw_only=True):
     column_defaults: dict[str, bool | int | float | str] = {}
     label: str | tuple[str, ...] = "label"
     sample_weight: str | None = None
+    # Lets a model compute user-side features once per request. It is unset because the model must
+    # call `get_requests`. See journal/compiled-execution.md.
+    request_column: Annotated[str, Meta(min_length=1)] | None = None
     # The share of the rows whose first label is 0 that `train` has kept, and that `eval` has.
     negative_sampling_rate: SamplingRate = 1.0
     eval_negative_sampling_rate: SamplingRate = 1.0
@@ -438,5 +441,6 @@ class Job(Section, frozen=True, kw_only=True, dict=True):
             *self.data.dense_features,
             *(feature.name for feature in self.features),
             *(feature.weight_column for feature in self.features),
+            self.data.request_column if has_labels else None,
         ]
         return [name for name in dict.fromkeys(names) if name is not None]

@@ -18,6 +18,7 @@ from shardembed.data.kernels.bags import (
 from shardembed.errors import InvalidInputError
 
 MAX_IDS_PER_BATCH = 2**31 - 1
+NO_KEY = -1
 
 Allocator = Callable[[DTypeLike, int], NDArray]
 
@@ -44,6 +45,8 @@ class SampleBatch(NamedTuple):
     sequence_masks: Bags | None = None
     # Which values of `dense` were null, if any. Only the host that has decoded them knows it.
     dense_nulls: NDArray[np.bool_] | None = None
+    # The hash of each sample's `data.request_column`, or NO_KEY. None if it was not read.
+    request_keys: NDArray[np.int64] | None = None
 
     @property
     def sample_count(self) -> int:
@@ -77,6 +80,11 @@ def find_placeholders(batch: SampleBatch) -> NDArray[np.bool_]:
         for offsets, _, _ in filter(None, (batch.bags, batch.sequence_masks)):
             is_placeholder &= ~np.diff(offsets).reshape(-1, batch.sample_count).any(axis=0)
     return is_placeholder
+
+
+def get_request_keys(batch: SampleBatch) -> NDArray[np.int64]:
+    keys = batch.request_keys
+    return np.full(batch.sample_count, NO_KEY) if keys is None else keys
 
 
 def allocate_array(dtype: DTypeLike, length: int) -> NDArray:
@@ -116,6 +124,7 @@ def slice_batch(batch: SampleBatch, start: int, stop: int) -> SampleBatch:
         *slice_bags(*batch.bags, batch.sample_count, start, stop),
         batch.sequence_masks and slice_bags(*batch.sequence_masks, batch.sample_count, start, stop),
         None if batch.dense_nulls is None else batch.dense_nulls[start:stop],
+        None if batch.request_keys is None else batch.request_keys[start:stop],
     )
 
 
@@ -137,6 +146,7 @@ def permute_batch(
         *permute_bags(batch.bags),
         batch.sequence_masks and permute_bags(batch.sequence_masks),
         None if batch.dense_nulls is None else batch.dense_nulls[order],
+        None if batch.request_keys is None else batch.request_keys[order],
     )
 
 
@@ -186,7 +196,9 @@ def concatenate_batches(batches: Sequence[SampleBatch]) -> SampleBatch:
         return (parts or batches)[0]
     sample_counts = [part.sample_count for part in parts]
     masks = [part.sequence_masks for part in parts if part.sequence_masks]
-    dense_nulls = None
+    dense_nulls = request_keys = None
+    if any(part.request_keys is not None for part in parts):
+        request_keys = np.concatenate(list(map(get_request_keys, parts)))
     if any(part.dense_nulls is not None for part in parts):
         dense_nulls = np.concatenate(
             [
@@ -203,6 +215,7 @@ def concatenate_batches(batches: Sequence[SampleBatch]) -> SampleBatch:
         *concatenate_bags([part.bags for part in parts], sample_counts),
         concatenate_bags(masks, sample_counts) if masks else None,
         dense_nulls,
+        request_keys,
     )
 
 

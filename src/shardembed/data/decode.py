@@ -34,6 +34,7 @@ from shardembed.data.ids import (
 from shardembed.data.kernels import arrow_bags
 from shardembed.data.kernels.bags import Bags
 from shardembed.data.kernels.keys import apply_signed_log1p
+from shardembed.data.key_columns import build_key_job, extract_keys
 from shardembed.data.list_text import split_text
 from shardembed.data.transforms import ColumnTransformer, TransformError
 from shardembed.errors import InvalidInputError
@@ -194,6 +195,9 @@ class SampleDecoder:
         self.nested_names = nested.select_nested_names(job.get_column_names(has_labels))
         self.transformer = ColumnTransformer(job, has_labels)
         data = job.data
+        self.request_decoder: SampleDecoder | None = None
+        if has_labels and data.request_column:
+            self.request_decoder = SampleDecoder(build_key_job(job, data.request_column), False)
         weight_names = [data.sample_weight] if data.sample_weight else []
         target_names = [*data.label_names, *weight_names] if has_labels else []
         self.number_names = [*data.dense_features, *target_names]
@@ -234,7 +238,8 @@ class SampleDecoder:
             self.described_schema = batch.schema
         labels, weights, dense, dense_nulls = self.decode_numbers(rows)
         if bags := self.decode_bags(rows, batch, self.descriptors):
-            return SampleBatch(labels, weights, dense, *bags, dense_nulls)
+            keys = extract_keys(self.request_decoder.decode(rows)) if self.request_decoder else None
+            return SampleBatch(labels, weights, dense, *bags, dense_nulls, keys)
         for index in np.flatnonzero(self.descriptors["needs_conversion"]):
             self.converted_names.add(self.job.features[index].name)
         self.plan = None

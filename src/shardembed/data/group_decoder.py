@@ -3,35 +3,21 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.config.job import DataConfig, Job, TableConfig
+from shardembed.config.job import Job
+from shardembed.data.batch import NO_KEY
 from shardembed.data.decode import RawRows, SampleDecoder
+from shardembed.data.key_columns import build_key_job, extract_keys
 
-KEY_COUNT = 2**62
-NO_GROUP = -1
+NO_GROUP = NO_KEY
 
 
 class GroupDecoder:
     def __init__(self, job: Job) -> None:
         assert job.evaluation.group_column
-        self.column_name = column = job.evaluation.group_column
-        # A value that is an ID of a feature is also a group.
-        tables = [job.tables[each.table_index] for each in job.features if each.name == column]
-        table = TableConfig(
-            name=column,
-            num_embeddings=KEY_COUNT,
-            embedding_dim=1,
-            hash=True,
-            max_length=1,
-            verbatim_ids=any(each.has_keys and each.verbatim_ids for each in tables),
-        )
-        na_is_null = job.data.na_is_null or any(not each.has_keys for each in tables)
-        data = DataConfig(train=(), na_is_null=na_is_null, id_notations=job.data.id_notations)
-        self._decoder = SampleDecoder(Job(data=data, tables=(table,)), False)
+        self.column_name = job.evaluation.group_column
+        self._decoder = SampleDecoder(build_key_job(job, self.column_name), False)
 
     def decode_keys(self, rows: RawRows) -> NDArray[np.int64]:
-        """Values are decoded as hashed IDs. Null is NO_GROUP, and a list has its last ID's key."""
-        keys = np.full(rows.batch.num_rows, NO_GROUP)
-        if not rows.parse_error:
-            batch = self._decoder.decode(rows)
-            keys[np.diff(batch.offsets) > 0] = batch.ids
-        return keys
+        if rows.parse_error:
+            return np.full(rows.batch.num_rows, NO_GROUP)
+        return extract_keys(self._decoder.decode(rows))

@@ -14,7 +14,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.job import MAX_BAG_LENGTH, Job
-from shardembed.data.batch import Allocator, SampleBatch, allocate_array, allocate_bags
+from shardembed.data.batch import (
+    Allocator,
+    SampleBatch,
+    allocate_array,
+    allocate_bags,
+    get_request_keys,
+)
 from shardembed.data.kernels.bags import Bags
 from shardembed.data.kernels.bit_packing import (
     KEY_WIDTH,
@@ -55,7 +61,9 @@ class SampleCodec:
         self.label_count = len(job.data.label_names)
         has_sample_weights = job.data.has_sample_weights or bool(job.data.max_invalid_rows)
         self.dense_start = self.label_count + has_sample_weights
-        self.float_count = self.dense_start + len(job.data.dense_features)
+        self.dense_stop = self.dense_start + len(job.data.dense_features)
+        # A request's key takes the bytes of two floats.
+        self.float_count = self.dense_stop + 2 * bool(job.data.request_column)
         self.mask_count = count = len(job.masked_feature_indices)
         self.mask_widths, self.has_mask_weights = (
             np.ones(count, np.int64),
@@ -98,7 +106,9 @@ class SampleCodec:
         floats = self.view_floats(content, stop - start)
         floats[:, : self.label_count] = batch.labels[start:stop]
         floats[:, self.label_count : self.dense_start] = batch.sample_weights[start:stop, None]
-        floats[:, self.dense_start :] = batch.dense[start:stop]
+        floats[:, self.dense_start : self.dense_stop] = batch.dense[start:stop]
+        if self.float_count > self.dense_stop:
+            floats[:, self.dense_stop :].view(np.int64)[:, 0] = get_request_keys(batch)[start:stop]
         return content
 
     def split_message(self, sample_message: Buffer) -> Iterable[EncodedSampleRange]:
@@ -178,11 +188,14 @@ class SampleCodec:
             floats[:, self.label_count].copy()
             if has_sample_weights
             else np.ones(stop - start, np.float32),
-            floats[:, self.dense_start :].copy(),
+            floats[:, self.dense_start : self.dense_stop].copy(),
             offsets,
             ids,
             id_weights,
             masks,
+            request_keys=floats[:, self.dense_stop :].copy().view(np.int64).ravel()
+            if self.float_count > self.dense_stop
+            else None,
         )
 
     def allocate_masks(self, sample_ranges: list[EncodedSampleRange], allocate: Allocator) -> Bags:

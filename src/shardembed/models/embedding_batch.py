@@ -7,6 +7,7 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
+from shardembed.data.batch import NO_KEY, get_request_keys
 from shardembed.errors import InvalidJobError
 from shardembed.models.kernels.interaction import copy_slices
 from shardembed.models.vectors import PooledVectors
@@ -36,6 +37,13 @@ class UnpaddedSequence(NamedTuple):
     vectors: Tensor  # [id_count, embedding_dim]
     sample_indices: Tensor  # [id_count], int64
     positions: Tensor  # [id_count], int64, within the sample's sequence
+
+
+class Requests(NamedTuple):
+    """`values[first_indices][request_indices]` equals `values` if each request shares them."""
+
+    first_indices: Tensor  # [request_count], int64, of each request's first sample
+    request_indices: Tensor  # [sample_count], int64
 
 
 class ScatterVectors(torch.autograd.Function):
@@ -137,6 +145,13 @@ class EmbeddingBatch:
     def get_lengths(self, name: str, table: str | None = None) -> Tensor:
         """Return the number of IDs in each sample's bag or sequence: int64 [sample_count]."""
         return torch.from_numpy(self._get_lengths(self.spec.get_feature_index(name, table)))
+
+    def get_requests(self) -> Requests:
+        """Group adjacent samples with one value of `data.request_column`, if it was read."""
+        keys = get_request_keys(self.flat_vectors.batch)
+        is_first = (keys == NO_KEY) | (np.diff(keys, prepend=NO_KEY) != 0)
+        is_first[-1] |= not is_first[1:].any()  # A compiled program needs two requests.
+        return Requests(*map(torch.from_numpy, (np.flatnonzero(is_first), is_first.cumsum() - 1)))
 
     def _get_lengths(self, feature: int) -> NDArray[np.int64]:
         offsets = self.flat_vectors.batch.offsets[feature * self.sample_count :]

@@ -28,6 +28,7 @@ def remove_samples(batch: SampleBatch, is_removed: NDArray[np.bool_]) -> SampleB
         labels=batch.labels[is_kept],
         sample_weights=batch.sample_weights[is_kept],
         dense=batch.dense[is_kept],
+        request_keys=None if batch.request_keys is None else batch.request_keys[is_kept],
         offsets=select_offsets(batch.offsets),
         sequence_masks=masks and (select_offsets(masks[0]), *masks[1:]),
     )

@@ -7,7 +7,13 @@ import torch
 from torch import Tensor
 from torch.utils._pytree import tree_map
 
-from shardembed.models.embedding_batch import Bags, EmbeddingBatch, PaddedSequence, UnpaddedSequence
+from shardembed.models.embedding_batch import (
+    Bags,
+    EmbeddingBatch,
+    PaddedSequence,
+    Requests,
+    UnpaddedSequence,
+)
 from shardembed.models.specification import ModelSpec
 
 
@@ -90,3 +96,6 @@ class TensorEmbeddingBatch(EmbeddingBatch):
 
     def get_lengths(self, name: str, table: str | None = None) -> Tensor:
         return self._lengths[:, self.spec.get_feature_index(name, table)].clone()
+
+    def get_requests(self) -> Requests:
+        return Requests(torch.arange(self.sample_count), torch.arange(self.sample_count))

@@ -121,7 +121,8 @@ def run_checks(
         check_writable(job.commit.url, "commit.url")
         yield Check("commit.url", f"{job.commit.url} is writable")
 
-    trainer = ReferenceTrainer(msgspec.structs.replace(job, warm_start=None), step_count)
+    cold_job = msgspec.structs.replace(job, warm_start=None)
+    trainer = ReferenceTrainer(cold_job, step_count, listing.sample_count)
     layouts, dense_layout = trainer.layouts, trainer.dense_layout
     table_mebibytes = sum(map(count_table_bytes, layouts)) / 2**20
     yield Check(
@@ -160,6 +161,8 @@ def run_checks(
         f"{parameter_count:,} dense parameters, deterministic, loss "
         f"{trainer.progress.train_loss:.4f} on {micro_batch.sample_count} samples at seeded values",
     )
+    if trainer.runner.program:
+        yield Check("execution", "compiled; the program is now in this machine's cache")
     types = (
         f"{name} is {'a raw value' if name in trainer.dense_layout.raw_labels else 'a logit'}"
         for name in job.data.label_names

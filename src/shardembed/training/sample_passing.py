@@ -22,7 +22,10 @@ def list_contents(task: Task, node: Node) -> list[Buffer]:
 def copy_to_arena(task: Task, batch: SampleBatch) -> SampleBatch:
     """Copy the arrays that `SampleCodec.decode_messages` does not take from its allocator."""
     labels, sample_weights, dense = map(task.scope.copy_array, batch[:3])
-    return batch._replace(labels=labels, sample_weights=sample_weights, dense=dense)
+    keys = None if batch.request_keys is None else task.scope.copy_array(batch.request_keys)
+    return batch._replace(
+        labels=labels, sample_weights=sample_weights, dense=dense, request_keys=keys
+    )
 
 
 def list_overlaps(bounds: NDArray[np.int64], start: int, stop: int) -> list[tuple[int, int, int]]:

@@ -17,6 +17,7 @@ from torch.utils._pytree import tree_leaves, tree_map_only
 
 from shardembed.models.determinism import SyntheticInput
 from shardembed.models.embedding_batch import EmbeddingBatch
+from shardembed.models.graphs.records import SELECTING_METHODS
 from shardembed.models.loss import check_shape, extract_logits
 from shardembed.models.programs.inputs import ProgramInputs
 from shardembed.models.programs.records import InputCall, UncompilableModelError
@@ -63,6 +64,9 @@ class CapturedEmbeddings(EmbeddingBatch):
 
     def get_lengths(self, name: str, table: str | None = None) -> Any:
         return self._copy_result("get_lengths", self.spec.get_feature_index(name, table))
+
+    def get_requests(self) -> Any:
+        return self._copy_result("get_requests", 0)
 
     def _copy_result(self, method_name: str, argument: int) -> Any:
         return tree_map_only(Tensor, Tensor.clone, self._get_result((method_name, int(argument))))
@@ -137,12 +141,12 @@ def list_shapes(spec: ModelSpec, results: dict[InputCall, Any]) -> tuple[list[An
     """Return `Signature.shapes`, and the example's value of each size that differs by input."""
     shapes, sizes = [], list[int]()
     for (name, argument), result in results.items():
-        dimension = {"get_bags": 0, "get_unpadded_sequence": 0}.get(name)
+        dimension = 0 if name in SELECTING_METHODS else None
         if name == "get_sequence" and argument in spec.list_unbounded_sequences():
             dimension = 1
-        for tensor in tree_leaves(result):
+        for index, tensor in enumerate(tree_leaves(result)):
             shapes.append(list(tensor.shape))
-            if dimension is not None:
+            if dimension is not None and (name, index) != ("get_requests", 1):
                 shapes[-1][dimension] = ~len(sizes)
         if dimension is not None:
             sizes.append(result[0].shape[dimension])

@@ -156,11 +156,11 @@ class ProductRewriter:
                 user
                 for user in node.users
                 if is_pointwise(user) or user.target is aten.expand.default
-                if statically_known_true(get_value(user).numel() >= MIN_BROADCAST_SIZE)
+                if not statically_known_true(get_value(user).numel() < MIN_BROADCAST_SIZE)
                 if statically_known_true(get_value(user).numel() >= 2 * value.numel())
             ]
-            if users and value.dim() and all(isinstance(size, int) for size in value.shape):
-                strides = torch.empty(value.shape, device="meta").stride()
+            if users and value.dim() and all(isinstance(size, int) for size in value.shape[1:]):
+                strides = torch.empty(2, *value.shape[1:], device="meta").stride()
                 with self._graph.inserting_after(node):
                     stored = self._add_call(inductor_prims.force_stride_order, node, strides)
                 for user in users:
@@ -201,12 +201,12 @@ class ProductRewriter:
         shapes = [get_value(source).shape[:2] for source in sources if source]
         if not shapes or not has_same_shape(shapes[0], shapes[-1]):
             return operands
-        if not all(isinstance(size, int) for size in shapes[0]):
-            return operands
+        model = next(filter(None, sources))
+        sizes = [self._get_size(model, 0), self._get_size(model, 1)]
         return tuple(
             source
             or self._add_call(
-                aten.view.default, x, [*shapes[0], self._get_size(x, 1), self._get_size(x, 2)]
+                aten.view.default, x, [*sizes, self._get_size(x, 1), self._get_size(x, 2)]
             )
             for source, x in zip(sources, operands, strict=True)
         )

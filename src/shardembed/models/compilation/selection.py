@@ -63,7 +63,8 @@ def create_example(runner: DenseRunner) -> SyntheticInput:
         spec, apply_length_pattern(spec, lengths), 0, VECTOR_SCALE
     )
     weights = draw_values(batch.sample_count, 5) + np.float32(0.5)
-    return SyntheticInput(batch._replace(sample_weights=weights), vectors)
+    keys = np.arange(batch.sample_count) // 2 if runner.job.data.request_column else None
+    return SyntheticInput(batch._replace(sample_weights=weights, request_keys=keys), vectors)
 
 
 class OperationCounter(TorchDispatchMode):

@@ -31,6 +31,7 @@ from shardembed.models.graphs.records import (
     ARRAY,
     CONSTANT,
     GUARD,
+    SELECTING_METHODS,
     STATE,
     Node,
     UnsupportedArgumentError,
@@ -198,8 +199,9 @@ class GraphRecorder(TorchFunctionMode):
             index = self.add_node(function_name, *args, **kwargs)
             self._dependences[index] = Dependence.VALUES
             result = function(*remove_tracing(args), **remove_tracing(kwargs))
-            if function_name in ("get_bags", "get_unpadded_sequence"):
-                self._selection_ids.update(map(id, result))
+            if function_name in SELECTING_METHODS:
+                selections = result[:1] if function_name == "get_requests" else result
+                self._selection_ids.update(map(id, selections))
             return self._trace_result(result, index)
 
     def record_arithmetic(self, function_name: str, *operands: Any) -> Any:

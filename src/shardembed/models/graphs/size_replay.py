@@ -14,6 +14,7 @@ from shardembed.models.graphs.recorder import list_tensors
 from shardembed.models.graphs.records import (
     GUARD,
     SAMPLE_COUNT,
+    SELECTING_METHODS,
     Node,
     decode_argument,
     iterate_references,
@@ -114,7 +115,7 @@ class SizeReplay:
                     continue
                 if limits_memory and node.function in RECURRENT_FUNCTIONS:
                     function = create_recurrent_placeholder(node)
-                mode.has_read_values = node.function in ("get_bags", "get_unpadded_sequence")
+                mode.has_read_values = node.function in SELECTING_METHODS
                 mode.has_placeholder = not placeholder_indices.isdisjoint(arguments)
                 try:
                     result = function(results)

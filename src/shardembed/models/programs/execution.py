@@ -19,7 +19,7 @@ from shardembed.models.layout import DenseLayout
 from shardembed.models.products.gradients import ProductGradient
 from shardembed.models.products.operators import multiply, multiply_each
 from shardembed.models.programs.inputs import ProgramInputs
-from shardembed.models.programs.records import Program
+from shardembed.models.programs.records import INTEGER_METHODS, Program
 from shardembed.models.vectors import PooledVectors
 
 NO_VALUES = np.empty(0, np.float32)
@@ -185,7 +185,7 @@ class ProgramRunner:
             return None
         self.has_accepted_input, outputs = True, iter(finished.outputs[2:])
         calls = self._signature.calls
-        finished.inputs.add_gradients([next(outputs) for x, _ in calls if x != "get_lengths"])
+        finished.inputs.add_gradients([next(outputs) for x, _ in calls if x not in INTEGER_METHODS])
         gradients: list[DenseGradient] = []
         for kind in self._signature.gradient_kinds:
             if kind == "product":

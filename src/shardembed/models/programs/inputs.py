@@ -22,8 +22,10 @@ class ProgramInputs(EmbeddingBatch):
 
     def call_method(self, call: InputCall) -> Any:
         name, argument = call
-        if name in ("get_padded", "get_bags"):
-            return self.get_bags(argument) if name == "get_bags" else self.get_padded()
+        if name in ("get_padded", "get_requests"):
+            return getattr(self, name)()
+        if name == "get_bags":
+            return self.get_bags(argument)
         feature = self.spec.features[argument]
         return getattr(self, name)(feature.name, self.spec.table_names[feature.table_index])
 

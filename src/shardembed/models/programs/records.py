@@ -10,6 +10,7 @@ TRACED_REMEDY = 'To train without compiling, set `execution = "traced"` in [mode
 
 # The name of a method of `EmbeddingBatch`, and a feature's index or the width of the bags.
 InputCall = tuple[str, int]
+INTEGER_METHODS = ("get_lengths", "get_requests")  # The others return vectors.
 # A gradient is absent, one output, or the product of two outputs.
 GradientKind = Literal["none", "values", "product"]
 
