@@ -41,7 +41,9 @@ def test_any_bits_are_reproduced(bit_count):
     group_count = (-(-WIDTHS // 16)).sum()
     assert len(message) <= 8 + COPIES.nbytes + group_count * (1 + 2 * bit_count)
     decoded = np.empty(get_size(message, len(replicas)), np.uint8)
-    read_differences(message.ctypes.data, replicas, decoded.ctypes.data)
+    change = read_differences(message.ctypes.data, replicas, decoded.ctypes.data)
+    terms = (rows.astype(np.int64) - previous) * (2 * np.arange(len(rows)) + 1)
+    assert change == terms.sum()
     assert decoded.tobytes() == np.int64(len(COPIES)).tobytes() + COPIES.tobytes() + rows.tobytes()
 
 
@@ -54,5 +56,15 @@ def test_invalid_messages_are_rejected():
     assert {get_size(message[:length], len(replicas)) for length in range(len(message))} == {-1}
     repeated_row = np.array([2, 16, 16, 0], np.int64).view(np.uint8)[:26]
     assert (get_size(repeated_row, 32), get_size(repeated_row, 16)) == (152, -1)
-    too_wide = np.array([1, 16, 33, *[0] * 8], np.int64).view(np.uint8)[: 17 + 66]
+    too_wide = np.array([1, 16, 34, *[0] * 9], np.int64).view(np.uint8)[: 17 + 68]
     assert get_size(too_wide, 16) == -1
+
+
+def test_checksum_change_ignores_the_unused_lanes_of_a_group():
+    """The message has the differences 1 to 16 for a row of 15 values."""
+    replicas, rows = np.zeros(32, np.float32), np.arange(1, 17, dtype=np.uint32)
+    copies, message, decoded = np.array([3 << WIDTH_BITS | 16]), *np.zeros((2, 256), np.uint8)
+    write_differences(rows.ctypes.data, np.array([0]), copies, replicas, message.ctypes.data)
+    message[8] = 15
+    change = read_differences(message.ctypes.data, replicas, decoded.ctypes.data)
+    assert change == sum((2 * (3 + column) + 1) * (1 + column) for column in range(15))

@@ -2,23 +2,26 @@
 
 This is a lossless encoding of the owner's values: a replica adds integers, and computes no update.
 A message holds the count and the copies of `exchange.replica_kernels`, one byte per group of 16
-values with its bit count, and the groups. A group is packed as in `numerics.codec`, is empty if it
-is unchanged, or has its int32 differences if packing saves nothing. See journal/grid-relays.md.
+values with its bit count, and the groups of `numerics.bit_groups`. A row's last group has its int32
+differences if it is so short that packing saves nothing. See journal/dense-traffic.md.
 """
 
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.exchange.replica_kernels import WIDTH_BITS, WIDTH_MASK
+from shardembed.exchange.replica_kernels import WIDTH_BITS, WIDTH_MASK, compute_checksum_terms
 from shardembed.exchange.sums.lists import HEADER_BITS, HEADER_MASK
 from shardembed.jit import simd
+from shardembed.jit.addresses import view_memory
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.simd import LANE_COUNT
-from shardembed.numerics.codec import read_int32_block, write_int32_block
+from shardembed.numerics.bit_groups import MAX_BIT_COUNT, OVERRUN_BYTES, read_group, write_group
+from shardembed.numerics.codec import STREAM_PREFETCH_BYTES
 from shardembed.numerics.row_format import load_row_values
 from shardembed.system.addresses import Address
 
-UNPACKED_BIT_COUNT = 32
+UNPACKED = MAX_BIT_COUNT + 1  # Instead of a bit count.
+COPY_PREFETCH_DISTANCE = 6
 
 
 @inline_kernel
@@ -28,20 +31,28 @@ def count_groups(copy: int) -> int:
 
 @inline_kernel
 def get_group_size(bit_count: int, value_count: int) -> int:
-    return 4 * min(value_count, LANE_COUNT) if bit_count == UNPACKED_BIT_COUNT else 2 * bit_count
+    return 4 * min(value_count, LANE_COUNT) if bit_count == UNPACKED else 2 * bit_count
 
 
 @inline_kernel
-def count_signed_bits(values: simd.Vector) -> int:
-    """Return the width of the narrowest signed integers that hold `values`, or 0 for zeros."""
-    magnitude = 2 * np.int64(simd.reduce_or(values ^ values >> 31)) + 1
-    bit_count = (simd.reinterpret(np.float64(magnitude), np.int64) >> 52) - 1022
-    return bit_count if simd.reduce_or(values) else 0
+def locate_replica(replicas: NDArray[np.float32], copy: int) -> int:
+    return simd.get_address(replicas) + 4 * (copy >> WIDTH_BITS)
+
+
+@inline_kernel
+def write_copies(message: int, copies: NDArray[np.int64]) -> int:
+    """Begin a message with `copies`, and return the number of their groups."""
+    simd.store(message, len(copies))
+    group_count = 0
+    for index in range(len(copies)):
+        simd.store(message + 8 + 8 * index, copies[index])
+        group_count += count_groups(copies[index])
+    return group_count
 
 
 @kernel
 def get_difference_capacity(copies: NDArray[np.int64]) -> int:
-    byte_count = 8
+    byte_count = 8 + OVERRUN_BYTES
     for copy in copies:
         byte_count += 8 + count_groups(copy) + 4 * (copy & WIDTH_MASK)
     return byte_count
@@ -56,27 +67,30 @@ def write_differences(
     message: int,
 ) -> int:
     """Write a message to an address, and return its length."""
-    simd.store(message, len(copies))
-    header = address = message + 8 + 8 * len(copies)
+    header = message + 8 + 8 * len(copies)
+    address = header + write_copies(message, copies)
     for index in range(len(copies)):
-        simd.store(message + 8 + 8 * index, copies[index])
-        address += count_groups(copies[index])
-    for index in range(len(copies)):
-        source, width = base + (sources[index] >> HEADER_BITS), copies[index] & WIDTH_MASK
-        replica = simd.get_address(replicas) + 4 * (copies[index] >> WIDTH_BITS)
+        later = min(index + COPY_PREFETCH_DISTANCE, len(copies) - 1)
+        source, later_source = sources[index] >> HEADER_BITS, sources[later] >> HEADER_BITS
+        replica, width = locate_replica(replicas, copies[index]), copies[index] & WIDTH_MASK
+        later_replica, row_header = (
+            locate_replica(replicas, copies[later]),
+            sources[index] & HEADER_MASK,
+        )
         for column in range(0, width, LANE_COUNT):
             count = width - column
+            simd.prefetch(base + later_source + 4 * column)
+            simd.prefetch(later_replica + 4 * column)
+            simd.prefetch(address + STREAM_PREFETCH_BYTES)
             floats = load_row_values(
-                simd.get_narrow_lanes(), source, sources[index] & HEADER_MASK, column, width
+                simd.get_narrow_lanes(), base + source, row_header, column, width
             )
             values = simd.reinterpret(floats, np.int32)
             differences = values - simd.load_prefix(replica + 4 * column, np.int32, count)
-            bit_count = count_signed_bits(differences)
-            if 2 * bit_count >= get_group_size(UNPACKED_BIT_COUNT, count):
-                bit_count = UNPACKED_BIT_COUNT
-                simd.store_prefix(address, differences, count)
-            elif bit_count:
-                write_int32_block(address, differences, bit_count)
+            bit_count = write_group(address, differences)
+            if count < LANE_COUNT and 2 * count <= bit_count:
+                bit_count = UNPACKED
+                simd.store(address, differences)
             simd.store(header, np.uint8(bit_count))
             header, address = header + 1, address + get_group_size(bit_count, count)
     return address - message
@@ -99,7 +113,7 @@ def get_decoded_size(message: int, length: int, replica_count: int) -> int:
             return -1
         for column in range(0, width, LANE_COUNT):
             bit_count = np.int64(simd.load_scalar(message + header, np.uint8))
-            if bit_count > UNPACKED_BIT_COUNT:
+            if bit_count > UNPACKED:
                 return -1
             header += 1
             encoded_size += 1 + get_group_size(bit_count, width - column)
@@ -110,26 +124,33 @@ def get_decoded_size(message: int, length: int, replica_count: int) -> int:
 
 
 @kernel
-def read_differences(message: int, replicas: NDArray[np.float32], output: int) -> None:
-    """Convert a valid message to one of `exchange.replica_kernels` at the address `output`."""
-    count = simd.load_scalar(message, np.int64)
-    simd.store(output, count)
-    header = address = message + 8 + 8 * count
-    for index in range(count):
-        copy = simd.load_scalar(message + 8 + 8 * index, np.int64)
-        simd.store(output + 8 + 8 * index, copy)
-        address += count_groups(copy)
-    target = output + 8 + 8 * count
-    for index in range(count):
-        copy = simd.load_scalar(message + 8 + 8 * index, np.int64)
-        replica, width = simd.get_address(replicas) + 4 * (copy >> WIDTH_BITS), copy & WIDTH_MASK
+def read_differences(message: int, replicas: NDArray[np.float32], output: int) -> int:
+    """Convert a valid message to one of `exchange.replica_kernels` at the address `output`.
+
+    Return the amount by which its install changes the checksum of the replicas.
+    """
+    copies = view_memory(message + 8, simd.load_scalar(message, np.int64), np.int64)
+    header, target = message + 8 + 8 * len(copies), output + 8 + 8 * len(copies)
+    address, change = header + write_copies(output, copies), simd.broadcast(0, np.uint64)
+    for index in range(len(copies)):
+        copy, later = copies[index], min(index + COPY_PREFETCH_DISTANCE, len(copies) - 1)
+        replica, width = locate_replica(replicas, copy), copy & WIDTH_MASK
+        later_replica = locate_replica(replicas, copies[later])
         for column in range(0, width, LANE_COUNT):
-            bit_count = np.int64(simd.load_scalar(header, np.uint8))
-            values = simd.load_prefix(replica + 4 * column, np.int32, width - column)
-            if bit_count == UNPACKED_BIT_COUNT:
-                values += simd.load_prefix(address, np.int32, width - column)
-            elif bit_count:
-                values += read_int32_block(simd.get_narrow_lanes(), address, bit_count)
-            simd.store_prefix(target + 4 * column, values, width - column)
-            header, address = header + 1, address + get_group_size(bit_count, width - column)
+            simd.prefetch(later_replica + 4 * column)
+            simd.prefetch(address + STREAM_PREFETCH_BYTES)
+            bit_count, count = np.int64(simd.load_scalar(header, np.uint8)), width - column
+            previous = simd.load_prefix(replica + 4 * column, np.int32, count)
+            if bit_count == UNPACKED:
+                values = previous + simd.load_prefix(address, np.int32, count)
+            else:
+                values = previous + read_group(address, bit_count)
+            simd.store_prefix(target + 4 * column, values, count)
+            if count < LANE_COUNT:  # A message may have anything in the other lanes.
+                values = simd.load_prefix(target + 4 * column, np.int32, count)
+            float_index = (copy >> WIDTH_BITS) + column
+            change += compute_checksum_terms(values, float_index)
+            change -= compute_checksum_terms(previous, float_index)
+            header, address = header + 1, address + get_group_size(bit_count, count)
         target += 4 * width
+    return int(np.int64(simd.reduce_integer_sum(change)))

@@ -23,6 +23,7 @@ from shardembed.system.addresses import Address
 
 WIDTH_BITS = 16
 WIDTH_MASK = 2**WIDTH_BITS - 1
+LANE_INDICES = np.arange(simd.LANE_COUNT, dtype=np.uint32)
 
 # The sum of one worker's changes to the replicas. While `message` is not 0, the worker copies the
 # rows at that arena offset, and the sum then becomes `next_checksum`.
@@ -57,13 +58,20 @@ def list_copies(
 
 
 @inline_kernel
+def compute_checksum_terms(bits: simd.Vector, float_index: int) -> simd.Vector:
+    """Return each float's bits times an odd number that its replica index determines."""
+    indices = simd.load(simd.get_address(LANE_INDICES), np.uint32) + float_index
+    factors = simd.convert(indices << 1 | 1, np.uint64)
+    return simd.convert(simd.reinterpret(bits, np.uint32), np.uint64) * factors
+
+
+@inline_kernel
 def compute_checksum(address: Address, float_index: int, width: int) -> np.uint64:
-    """Return the sum of each float's bits times an odd number that its replica index determines."""
-    total = np.uint64(0)
-    for column in range(width):
-        bits = np.uint64(simd.load_scalar(address + 4 * column, np.uint32))
-        total += bits * np.uint64(np.uint32(2 * (float_index + column) + 1))
-    return total
+    total = simd.broadcast(0, np.uint64)
+    for column in range(0, width, simd.LANE_COUNT):
+        bits = simd.load_prefix(address + 4 * column, np.int32, width - column)
+        total += compute_checksum_terms(bits, float_index + column)
+    return simd.reduce_integer_sum(total)
 
 
 @kernel
@@ -105,6 +113,20 @@ def finish_install(base: Address, running_address: Address, replicas: NDArray[np
     store_in_order(locate_field(running, "message"), 0)
 
 
+@inline_kernel
+def install_valid_message(
+    base: Address,
+    message: int,
+    checksum_change: int,
+    running_address: Address,
+    replicas: NDArray[np.float32],
+) -> None:
+    running = view_record(running_address, RUNNING_CHECKSUM)
+    running.next_checksum = running.checksum + checksum_change
+    store_in_order(locate_field(running, "message"), message - base)
+    finish_install(base, running_address, replicas)
+
+
 @kernel
 def install_replica_message(
     base: Address,
@@ -133,10 +155,7 @@ def install_replica_message(
         address += 4 * width
     if address != end:
         return False
-    running = view_record(running_address, RUNNING_CHECKSUM)
-    running.next_checksum = running.checksum + np.int64(change)
-    store_in_order(locate_field(running, "message"), message - base)
-    finish_install(base, running_address, replicas)
+    install_valid_message(base, message, np.int64(change), running_address, replicas)
     return True
 
 

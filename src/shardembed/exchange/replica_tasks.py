@@ -27,6 +27,7 @@ from shardembed.exchange.replica_kernels import (
     RUNNING_CHECKSUM,
     get_replica_message_size,
     install_replica_message,
+    install_valid_message,
     write_replica_message,
 )
 from shardembed.exchange.task_arguments import COPY_LIST, view_array
@@ -106,10 +107,10 @@ def install_differences(
         return False
     block = create_frame(worker, byte_count, 0, 1)
     values = locate_payload(block)
-    read_differences(message, replicas, values)
-    is_valid = install_replica_message(engine.base, values, byte_count, running_address, replicas)
+    checksum_change = read_differences(message, replicas, values)
+    install_valid_message(engine.base, values, checksum_change, running_address, replicas)
     free_block(engine, locate_record(block))
-    return is_valid
+    return True
 
 
 @kernel
