@@ -135,12 +135,23 @@ class CostModel(TimeModel):
         # A host lists the rows that it reads in place without deduplication.
         added_requests = (loads.local_request_counts - request_counts) * is_local
         added_rows = (loads.lookup_counts * is_trained - served_rows) * is_local
+        # The other users of a row that moves request its vacated slot too.
+        updates = np.maximum(loads.updated_row_counts, 1e-30)
+        move_fractions = np.maximum(1 - loads.request_counts / (updates * profile.host_count), 0)
+        moving = self.shapes.relocated_fractions
+        vacated_reads = moving * move_fractions * np.maximum(loads.request_counts - updates, 0)
+        request_count = request_counts.sum() + vacated_reads.sum()
+        served_rows = served_rows + added_rows * shares[self.shard_hosts] + vacated_reads
+
+        def sum_by_holder(counts: FloatArray) -> FloatArray:
+            """Relocated rows are held by the hosts that use them."""
+            return self.sum_by_host(counts * (1 - moving)) + shares * (counts @ moving)
+
         return {
             "lookup_count": profile.access_counts[:, LOOKUPS].sum() * shares,
-            "request_count": (request_counts.sum() + self.sum_by_host(added_requests)) * shares,
-            "served_row_count": self.sum_by_host(served_rows)
-            + self.sum_by_host(added_rows) * shares,
-            "updated_row_count": self.sum_by_host(loads.updated_row_counts * is_first_column),
+            "request_count": (request_count + self.sum_by_host(added_requests)) * shares,
+            "served_row_count": sum_by_holder(served_rows),
+            "updated_row_count": sum_by_holder(loads.updated_row_counts * is_first_column),
         }
 
     def build_estimate(self, round_count: int) -> Estimate:
