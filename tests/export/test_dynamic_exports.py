@@ -1,6 +1,7 @@
 """Dynamic tables in exports, warm starts and serving exports."""
 
 import json
+import re
 
 import numpy as np
 import pyarrow as pa
@@ -19,6 +20,7 @@ from shardembed.export.serving.serving_model import ServingModel
 from shardembed.export.warm_start import WarmStart
 from shardembed.numerics.key_directory.buckets import list_keys
 from shardembed.reference.trainer import ReferenceTrainer, run_reference
+from tests.export.test_documented_reader import MANUAL_PATH
 from tests.support.dynamic_tables import (
     KEYS,
     SPECIAL_KEYS,
@@ -91,6 +93,15 @@ def test_export_has_the_row_of_each_key(tmp_path, seed):
     assert model.unseen_id_count == trainer.evaluate([batch]).unseen_id_count
     with pytest.raises(InvalidInputError, match="'city' is not dynamic"):
         model.list_keys("city")
+
+
+def test_documented_reader_lists_the_keys(tmp_path):
+    _, models = train_sharded_export(tmp_path, seed=1)
+    blocks = re.findall(r"```python\n(.*?)```", MANUAL_PATH.read_text(), re.DOTALL)
+    source = "".join(each for each in blocks if "table_index" in each or "key_rows" in each)
+    source = source.replace('Path("model"), 0', f'Path("{tmp_path}/model"), 3')
+    exec(source, variables := {"bucket_count": 1})
+    assert dict(zip(variables["key_rows"], variables["keys"], strict=True)) == models["user"].keys
 
 
 def test_strings_have_rows_of_their_own_in_every_command(tmp_path):

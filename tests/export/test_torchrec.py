@@ -312,3 +312,16 @@ def test_predictions_equal_those_of_sharded_torchrec(tmp_path):
     np.testing.assert_allclose(actual, samples["torchrec_probability"], rtol=0, atol=1e-6)
     assert np.ptp(actual) > 0.1
     assert all(chunk.state.any() for chunk in load_warm_trainer(tmp_path).get_chunks()[:2])
+
+
+def test_dynamic_table_is_imported_empty_and_never_from_rows(tmp_path):
+    torch.save({ITEM_KEY: torch.ones(128, 8)}, path := tmp_path / "state.pt")
+    table = {"name": "item", "num_embeddings": 128, "embedding_dim": 8}
+    job = create_job(tmp_path, tables=[table | {"name": "user", "dynamic": True}, table])
+    import_checkpoint(job, path, url := str(tmp_path / "model"))
+    assert not len(load_model(url).list_keys("user"))
+    assert load_model(url).read_rows("item", [5]).all()
+    summary = run_reference(replace(job, warm_start=WarmStartConfig(path=url)))
+    assert summary["dynamic_tables"]["user"]["key_count"] > 0
+    with pytest.raises(InvalidJobError, match="'item' has dynamic = true"):
+        import_checkpoint(create_job(tmp_path, tables=[table | {"dynamic": True}]), path, url)
