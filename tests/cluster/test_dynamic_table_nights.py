@@ -43,7 +43,8 @@ def check_export(harness, url):
 def test_warm_starts_with_other_capacities_and_hosts_equal_the_reference(tmp_path):
     for night, (host_count, capacity) in enumerate([(2, 601), (3, 601), (2, 1409), (3, 256)]):
         tables = list_tables(**ADMISSION)
-        tables[-1]["num_embeddings"] = capacity
+        tables[-1] |= {"num_embeddings": capacity, "embedding_dim": 32}
+        tables[-1]["weight_dtype"] = "block16" if night > 1 else "float32"
         plan = {"sharding": "row_wise", "relocation": night in (1, 2)}
         with open_night(tmp_path, night, tables, plan=plan) as harness:
             summary = harness.check_result(harness.start_train(host_count))

@@ -71,8 +71,9 @@ def test_id_without_a_row_is_like_a_null(tmp_path, missing_ids):
         "d": {"pooling": "none"},
     }
     table = TABLE | {"num_embeddings": 5, "feature_names": list("abcde"), "features": overrides}
+    static_job = create_job(tmp_path, tables=[table | {"dynamic": False}])
     job = create_job(tmp_path, tables=[table])
-    samples = draw_samples(job, 70, np.random.default_rng(0))
+    samples = draw_samples(static_job, 70, np.random.default_rng(0))
     samples = samples.set_column(samples.column_names.index("c"), "c", [[[9]] * 70])
     with_nulls = samples.to_pydict()
     for name in "abde":

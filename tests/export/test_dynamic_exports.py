@@ -146,6 +146,8 @@ def test_warm_starts_evict_the_keys_of_an_uninterrupted_job(tmp_path, settings):
         ({"admission_threshold": 2}, {}, 1),
         ({}, {"admission_threshold": 2}, 1),
         ({"admission_threshold": 2}, {"admission_threshold": 2}, 5),
+        ({"weight_dtype": "block16"}, {}, 1),
+        ({"weight_dtype": "block16"}, {"weight_dtype": "block16", "num_embeddings": 900}, 1),
         ({}, {"num_embeddings": 1280}, 1),
         (ADMISSION, ADMISSION | {"num_embeddings": 887}, 1),
         ({}, {"num_embeddings": 256}, 5),

@@ -60,7 +60,7 @@ def build_range_map(matches: Sequence[TableMatch]) -> RangeMap:
 
 
 def has_same_seeded_values(layout: TableLayout, stored: TableLayout) -> bool:
-    fields = ("initializer", "initializer_scale", "initializer_key")
+    fields = ("initializer", "initializer_scale", "initializer_key", "is_block16")
     return all(getattr(layout, name) == getattr(stored, name) for name in fields)
 
 
