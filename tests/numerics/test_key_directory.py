@@ -9,9 +9,25 @@ import pytest
 from shardembed.config.job import TableConfig
 from shardembed.config.tables import ADMISSION_COUNTER_WIDTH, BUCKET_WIDTH
 from shardembed.numerics.key_directory import buckets as layout
-from shardembed.numerics.key_directory.buckets import TableUsage, find_rows, get_usage, list_keys
-from shardembed.numerics.key_directory.resolution import resolve_step
+from shardembed.numerics.key_directory.buckets import (
+    TableLookups,
+    TableUsage,
+    find_rows,
+    get_usage,
+    list_keys,
+    locate_buckets,
+)
+from shardembed.numerics.key_directory.resolution import (
+    KEY_RULES,
+    build_key_rules,
+    expire_keys,
+    list_swept_buckets,
+    resolve_keys,
+    resolve_step,
+)
 from shardembed.numerics.key_directory.warm_start import list_source_buckets, load_buckets
+from shardembed.storage.key_store import KeyStore
+from shardembed.system.arena import Arena, Scope
 from tests.support.dynamic_table_model import DynamicTable, TableSettings
 
 # Also with the bits of NaN and of -0.0 in either word.
@@ -109,3 +125,38 @@ def test_frozen_table_admits_and_expires_no_key():
     frozen, expected = create_table(TableSettings(1, ttl_steps=1), frozen=True)[0], buckets.copy()
     rows, resets = resolve_step(buckets, frozen, np.array([7, 8]), 9)
     assert (rows.tolist(), len(resets)) == ([row, -1], 0) and np.array_equal(buckets, expected)
+
+
+def test_stored_directory_is_that_of_any_logged_step_while_later_ones_are_resolved():
+    """The stored buckets go forward and back. Each change is marked, also after an undo."""
+    generator, (table, expected) = random.Random(0), create_table(TableSettings(7, 2, 5))
+    stored, scope, history = np.zeros_like(expected), Scope(Arena()), [expected.copy()]
+    store = KeyStore(scope, {3: stored[:2], 8: stored[2:]}, stored.shape[1])
+    store.load_directory(0)
+    rules, marked = np.array([build_key_rules(table)], KEY_RULES)[0], []
+
+    def run_step():
+        clock, count = len(history), generator.choice([0, 3, 900, 20_000])
+        keys = np.array([generator.randrange(3000) for _ in range(count)], np.int64)
+        resolve_step(expected, table, keys, clock)
+        history.append(expected.copy())
+        store.begin_step(clock)
+        writer, lookups = store.create_writer(clock, scope), TableLookups(store.live, keys)
+        resolve_keys(writer, rules, lookups.addresses)
+        swept = list_swept_buckets(rules, clock, 0, len(stored))
+        expire_keys(writer, rules, swept, locate_buckets(store.live, swept))
+
+    def mark_rows(keys):
+        marked.extend((key & 0xFFFFFFFF) + 2 * (key >> 32 == 8) for key in keys.tolist())
+        run_step()  # Between the selection of the buckets and their copy.
+
+    for _ in range(40):
+        run_step()
+        clock, previous, marked[:] = (
+            max(0, len(history) - 1 - generator.randrange(8)),
+            stored.copy(),
+            [],
+        )
+        store.store_directory(clock, mark_rows)
+        assert np.array_equal(stored, history[clock])
+        assert set(np.flatnonzero((stored != previous).any(axis=1))) <= set(marked)

@@ -1,11 +1,14 @@
 """Access statistics of each table, from a sample of the input. They serve any host count."""
 
+import functools
 import itertools
 import math
 from collections import Counter
+from collections.abc import Callable
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shardembed.config.job import Job, TableConfig
@@ -13,6 +16,8 @@ from shardembed.data.batch import SampleBatch, concatenate_batches
 from shardembed.data.listing import Listing
 from shardembed.data.reader import iterate_batches
 from shardembed.data.sampling import read_sample_batches
+from shardembed.numerics.key_directory.buckets import NO_ROW
+from shardembed.planner.hot_keys import ArraysByTable, predict_rows
 
 SAMPLE_COUNT = 2**14
 # Fewer samples are read if they are so large that SAMPLE_COUNT of them exceed this size on disk.
@@ -52,17 +57,34 @@ def collect_statistics(job: Job, listing: Listing, start_step: int | None = None
     """Sample the whole training input or, with `start_step`, the batches from that step on."""
     sample_bytes = sum(file.size for file in listing.files) / max(listing.sample_count, 1)
     sample_count = int(np.clip(MAX_SAMPLE_BYTES / sample_bytes, MIN_SAMPLE_COUNT, SAMPLE_COUNT))
-    batches = []
+    batches, step_count = [], -(-sample_count // job.training.batch_size)
     if start_step is not None:
-        step_count = -(-sample_count // job.training.batch_size)
         batches = list(
             itertools.islice(iterate_batches(job, listing, "train", start_step), step_count)
         )
     batches = batches or read_sample_batches(job, listing, sample_count)
-    return compute_statistics(job, concatenate_batches(batches), listing.sample_count)
+    predict = functools.partial(predict_rows, job, listing, step_count)
+    return compute_statistics(job, concatenate_batches(batches), listing.sample_count, predict)
 
 
-def compute_statistics(job: Job, batch: SampleBatch, epoch_sample_count: int) -> Statistics:
+def replace_hot_keys(table: TableStatistics, rows: NDArray[np.int64]) -> TableStatistics:
+    """`rows` has the row or NO_ROW of each of the first keys in `table.hot_rows`."""
+    indices = np.flatnonzero(rows != NO_ROW).tolist()
+    return replace(
+        table,
+        hot_rows=tuple(rows[indices].tolist()),
+        hot_lookup_counts=tuple(table.hot_lookup_counts[index] for index in indices),
+        hot_sample_counts=tuple(table.hot_sample_counts[index] for index in indices),
+    )
+
+
+def compute_statistics(
+    job: Job,
+    batch: SampleBatch,
+    epoch_sample_count: int,
+    predict: Callable[[ArraysByTable], ArraysByTable] | None = None,
+) -> Statistics:
+    """A dynamic table has hot rows only if the job sets their number, and `predict` finds them."""
     sample_count = batch.sample_count
     level_count = max(sample_count - 1, 0).bit_length() + 1
     window_counts = np.ceil(max(sample_count, 1) / 2.0 ** np.arange(level_count))
@@ -70,7 +92,7 @@ def compute_statistics(job: Job, batch: SampleBatch, epoch_sample_count: int) ->
     is_per_id = np.array([feature.is_per_id for feature in job.features])
     table_indices = [feature.table_index for feature in job.features]
     feature_starts = np.searchsorted(table_indices, np.arange(len(job.tables) + 1))
-    tables = tuple(
+    tables = [
         compute_table_statistics(
             batch.ids[batch.offsets[start * sample_count] : batch.offsets[stop * sample_count]],
             lengths[start:stop],
@@ -80,9 +102,17 @@ def compute_statistics(job: Job, batch: SampleBatch, epoch_sample_count: int) ->
             table.dynamic,
         )
         for table, (start, stop) in zip(job.tables, itertools.pairwise(feature_starts), strict=True)
-    )
+    ]
+    hot_keys = {
+        index: np.array(tables[index].hot_rows, np.int64)
+        for index in job.dynamic_table_indices
+        if get_forced_hot_row_count(job, job.tables[index])
+    }
+    rows = predict(hot_keys) if predict and hot_keys else {}
+    for index in job.dynamic_table_indices:
+        tables[index] = replace_hot_keys(tables[index], rows.get(index, np.empty(0, np.int64)))
     window_sizes = max(sample_count, 1) / window_counts
-    return Statistics(epoch_sample_count, tuple(window_sizes.tolist()), tables)
+    return Statistics(epoch_sample_count, tuple(window_sizes.tolist()), tuple(tables))
 
 
 def list_vector_rates(job: Job, statistics: Statistics) -> tuple[float, ...]:
@@ -119,7 +149,7 @@ def compute_table_statistics(
 ) -> TableStatistics:
     """Summarize one table. `lengths` is [feature count, sample count]."""
     if has_keys:
-        _, ids = np.unique(ids, return_inverse=True)
+        distinct_keys, ids = np.unique(ids, return_inverse=True)
     feature_count, sample_count = lengths.shape
     divisor = max(sample_count, 1)
     level_count = len(window_counts)
@@ -139,7 +169,7 @@ def compute_table_statistics(
     is_forced = forced_hot_row_count is not None
     hot = np.flatnonzero(lookup_counts >= (1 if is_forced else MIN_HOT_ROW_LOOKUP_COUNT))
     hot = hot[np.argsort(-lookup_counts[hot], kind="stable")]
-    hot = hot[: 0 if has_keys else max(MAX_HOT_ROW_COUNT, forced_hot_row_count or 0)]
+    hot = hot[: max(MAX_HOT_ROW_COUNT, forced_hot_row_count or 0)]
     repeats_in_sample = np.flatnonzero(levels == 0)
     repeat_bounds = np.searchsorted(repeats_in_sample, [row_starts[hot], row_starts[hot + 1]])
     hot_sample_counts = lookup_counts[hot] - (repeat_bounds[1] - repeat_bounds[0])
@@ -155,7 +185,9 @@ def compute_table_statistics(
         bag_lengths=tuple((np.bincount(buckets, bag_lengths) / np.maximum(bag_counts, 1)).tolist()),
         distinct_row_counts=tuple(((len(ids) - repeat_counts) / window_counts).tolist()),
         single_row_counts=tuple(((len(ids) - shared_counts) / window_counts).tolist()),
-        hot_rows=tuple((keys[row_starts[hot]] >> level_count).tolist()),
+        hot_rows=tuple(
+            (distinct_keys[hot] if has_keys else keys[row_starts[hot]] >> level_count).tolist()
+        ),
         hot_lookup_counts=tuple(lookup_counts[hot].tolist()),
         hot_sample_counts=tuple(hot_sample_counts.tolist()),
     )

@@ -1,6 +1,5 @@
 """The key directories of the reference's dynamic tables."""
 
-import mmap
 from collections.abc import Callable
 from concurrent.futures import Executor
 
@@ -11,7 +10,12 @@ from shardembed.config.job import Job
 from shardembed.config.tables import TableLayout, list_bucket_ranges
 from shardembed.data.batch import SampleBatch, copy_bags, remove_missing_rows
 from shardembed.export.rows import RowChunk
-from shardembed.numerics.key_directory.buckets import TableUsage, find_rows, get_usage
+from shardembed.numerics.key_directory.buckets import (
+    TableUsage,
+    create_buckets,
+    find_rows,
+    get_usage,
+)
 from shardembed.numerics.key_directory.resolution import resolve_step
 
 
@@ -20,10 +24,7 @@ class KeyDirectories:
 
     def __init__(self, job: Job, layout: TableLayout, executor: Executor) -> None:
         self._job, self._executor = job, executor
-        memory = mmap.mmap(
-            -1, layout.row_count * layout.get_row_bytes(layout.width), mmap.MAP_PRIVATE
-        )
-        self._words = np.frombuffer(memory, np.uint32).reshape(layout.row_count, layout.width)
+        self._words = create_buckets(layout.row_count, layout.width)
         self.buckets = {
             table_index: self._words[rows.start : rows.stop]
             for table_index, rows in list_bucket_ranges(job).items()

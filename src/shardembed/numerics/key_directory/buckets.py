@@ -10,6 +10,7 @@ row of the hidden key table, as uint32 words. All zeros is an empty bucket.
 | 1728 | If a table has an admission threshold: WAY_COUNT sets of four 16-bit admission counters  |
 """
 
+import mmap
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -223,6 +224,12 @@ class TableLookups:
 
     def compute_rows(self) -> NDArray[np.int64]:
         return np.where(self._ways == NO_WAY, NO_ROW, self._indices * WAY_COUNT + self._ways)
+
+
+def create_buckets(bucket_count: int, width: int) -> Buckets:
+    """Return empty buckets, which use no memory until they are written."""
+    memory = mmap.mmap(-1, 4 * bucket_count * width, mmap.MAP_PRIVATE)
+    return np.frombuffer(memory, np.uint32).reshape(bucket_count, width)
 
 
 def locate_buckets(buckets: Buckets, indices: NDArray[np.int64]) -> NDArray[np.int64]:

@@ -1,11 +1,12 @@
 """The memory and disk space that a host needs."""
 
+from collections import Counter
 from collections.abc import Sequence
 
 import numpy as np
 
 from shardembed.config.job import Job
-from shardembed.config.tables import TableLayout, get_relocation_class
+from shardembed.config.tables import KEY_TABLE_NAME, TableLayout, get_relocation_class
 from shardembed.data.sample_loader import count_decoding_threads
 from shardembed.numerics.expansions import compute_max_term_count
 from shardembed.planner.cluster import HOST_BYTES, WORKER_BYTES, HostDescription
@@ -71,16 +72,18 @@ def compute_max_heap_bytes(
     job: Job, layouts: Sequence[TableLayout], plan: Plan, host_index: int, host: HostDescription
 ) -> int:
     """Return the limit of a host's step buffers: the planned ones, and all unplanned memory."""
-    shard_bytes = sum(
-        shard.row_count * layouts[shard.table_index].get_row_bytes(shard.column_count)
-        for owner, shard in plan.iterate_shards()
-        if owner == host_index
-    )
+    table_bytes = Counter[str]()
+    for owner, shard in plan.iterate_shards():
+        if owner == host_index:
+            layout = layouts[shard.table_index]
+            table_bytes[layout.name] += shard.row_count * layout.get_row_bytes(shard.column_count)
+    shard_bytes = table_bytes.total()
     buffer_fraction = min(job.commit.buffer_fraction, plan.max_buffer_fraction or 1.0)
     return (
         host.memory_bytes
         - compute_base_bytes(job, layouts[-1], host.worker_count)
         - shard_bytes
+        - table_bytes[KEY_TABLE_NAME]  # The live directory.
         - get_snapshot_budget(shard_bytes, buffer_fraction)
         - compute_copy_bytes(layouts, plan.embedding_tables, plan.relocation_pool_row_count)
     )
