@@ -2,6 +2,43 @@
 
 Users and items are open sets of strings and 64-bit integers. They had to be hashed into a table that cannot grow.
 
+## The directory
+
+A key hashes to a bucket of 128 consecutive rows, so it never moves, and one manager decides alone. A prototype lost these shares of
+4 million keys to full buckets:
+
+| Ways | Load 0.7 | 0.8 | 0.9 |
+|---|---|---|---|
+| 16 | 2.2% | 4.8% | 8.6% |
+| 64 | 0.04% | 0.46% | 2.3% |
+| 128 | 0.0006% | 0.08% | 1.1% |
+| 256 | 0 | 0.002% | 0.23% |
+
+| Question | Options | Choice |
+|---|---|---|
+| A new key's initial value | Seeded by the key at admission: that writes before the step's reads, and races with early replies, moves and replicas. Seeded by the row at eviction | The latter. Each bucket keeps 4 rows free, which costs 3% of the capacity. With 2, it deferred 3% of the misses instead of 0.04% |
+| Storage | A file format of its own, one hidden table per dynamic table, or one for all | One for all: 600 more tables would double the shards. So one admission threshold widens every bucket |
+| Tags | Derived at each start, or stored | Stored, at 1 byte per row. A restore is then a copy, and evaluation reads the stored buckets in place |
+| Event counts | In the manifest, or in each bucket | In the buckets. They are undone, committed, resharded and hashed without further code |
+| The directory of a snapshot's step | Resolve at the step: two more round trips on the critical path. Replay into the stored copy: doubles the random writes. Undo in a copy | Undo. It needs no pause: each word that a concurrent copy can get wrong has a record, and the logs are read after the copy, the newest first |
+| The log's memory | The worst case is 30 times the usual size per key | Tasks take chunks of a sparse reservation |
+| Managers after a loss | Divide the table again: each host would reload all its buckets, 5% of its bytes, beside the 6.7% that it takes over on 16 hosts | Survivors keep their shards and share the lost ones |
+| Hot rows | Ask the managers: a plan precedes them. Predict | Predict, and only if `hot_rows` is set. Without any hot rows, the predicted step of four workloads on 4 and 16 hosts was 0% to 1.5% longer |
+
+## Speed of the resolution
+
+`marketplace` has 301 IDs per sample, and 151 distinct keys per sample in each host's 1,024. Its 10 million rows have 34 MB of buckets
+on each of 4 hosts, which a step reads about once: 10 ns per key from memory. A large table needs 3.3 cache lines per key.
+
+| Microseconds per sample on one busy core, with cold caches | Requester | Manager, first epoch | Manager, all hits |
+|---|---|---|---|
+| Kernels that pass arrays; an exact hash table; `argsort` of the misses | 4.2 | 16.7 | 10.0 to 11.7 |
+| Addresses instead of arrays, two candidate ways without a branch, a counting sort | | 4.2 | 3.4 to 4.2 |
+| A direct-mapped cache, which repeats 0.6% of the keys | 1.6 to 2.5 | | |
+
+The first version looked bound by memory, but Numba counted references to each array of a tuple atomically, several times per written word.
+The manager's three changes were measured only together.
+
 ## Quality
 
 Hashing costs 0.004 to 0.009 of AUC at 0.5 to 1 live IDs per row, and more with each week of churn, because a new ID inherits a
