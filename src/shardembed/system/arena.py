@@ -136,6 +136,11 @@ class Arena:
             self._release_pages(offset, self._block_sizes[offset])
         self.free(offset)
 
+    def release_zeros(self, array: NDArray[Any]) -> None:
+        """Return the huge pages inside a contiguous array of zeros to the operating system."""
+        with self._lock:
+            self._release_pages(self.get_offset(array), array.nbytes)
+
     def populate_pages(self, offset: ArenaOffset, byte_count: int) -> None:
         """Back a range with huge pages without changing its contents.
 

@@ -46,6 +46,8 @@ class DenseGradientNodes:
         self._batch, self._sums, self._products = batch, sums, products
         indices = products.tensor_indices if products else []
         self._tensors = {index: layout.tensors[index] for index in indices}
+        for tensor in self._tensors.values():  # Few steps add to their shared sums.
+            scope.arena.release_zeros(sums.dense_sums.terms[0, tensor.row_start : tensor.row_stop])
         host = (graph.routing.host_index, graph.worker_count)
         schedule = DenseSchedule(routing.blocks, self._tensors, *host)
         records, self._frame_bounds = schedule.list_frames()
