@@ -1,4 +1,4 @@
-"""Measures model quality with each `training.exchange_bits` against the default arithmetic.
+"""Measures model quality with each `training.exchange_bits`, or other setting, against its default.
 
 Usage: python -m benchmarks.micro.exchange_bits JOB_FILE...
 
@@ -31,20 +31,23 @@ def format_metric(values: NDArray[np.float64], default_values: NDArray[np.float6
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("job_paths", type=Path, nargs="+")
-    parser.add_argument("--bits", type=int, nargs="+", default=[16, 12, 8])
+    parser.add_argument("--bits", "--values", nargs="+", default=[16, 12, 8])
     parser.add_argument("--seed-count", type=int, default=3)
     parser.add_argument("--set", action="append", default=[], help="Override a job setting.")
+    parser.add_argument(
+        "--setting", default="training.exchange_bits", help="The setting that is varied."
+    )
     arguments = parser.parse_args()
-    print("| Data | Bits | AUC | Spread | Change | Log loss | Spread | Change |")
+    print("| Data | Value | AUC | Spread | Change | Log loss | Spread | Change |")
     print("|---" * 8 + "|")
     for job_path in arguments.job_paths:
         metrics = default_metrics = measure_quality(job_path, arguments.set, arguments.seed_count)
-        for bit_count in ("default", *arguments.bits):
-            if bit_count != "default":
-                overrides = [*arguments.set, f"training.exchange_bits={bit_count}"]
+        for value in ("default", *arguments.bits):
+            if value != "default":
+                overrides = [*arguments.set, f"{arguments.setting}={value}"]
                 metrics = measure_quality(job_path, overrides, arguments.seed_count)
             cells = " | ".join(map(format_metric, metrics, default_metrics))
-            print(f"| {job_path.resolve().parent.name} | {bit_count} | {cells} |", flush=True)
+            print(f"| {job_path.resolve().parent.name} | {value} | {cells} |", flush=True)
 
 
 if __name__ == "__main__":
