@@ -25,8 +25,8 @@ from torch import Tensor, nn
 from benchmarks.throughput.models import build_mlp
 
 NAMES = [f"sparse_{index}" for index in range(26)]
-DENSE_COUNT, WIDTH, ROW_COUNT, BATCH_SIZE, STEP_COUNT = 13, 16, 500_000, 8192, 40
-CHUNK_SIZES = (512, 2048, 8192)
+DENSE_COUNT, WIDTH, ROW_COUNT, BATCH_SIZE, STEP_COUNT = 13, 16, 500_000, 8192, 128
+CHUNK_SIZES, PYTORCH_STEP_COUNT = (512, 2048, 8192), 20
 SKEW_EXPONENT = 6
 JOB = f"""data.train = "train.parquet"
 data.dense_features = ["dense_{{0..{DENSE_COUNT - 1}}}"]
@@ -69,7 +69,7 @@ def measure_pytorch(columns: dict[str, np.ndarray], chunk_size: int) -> float:
     optimizers = [torch.optim.Adagrad(tables.parameters()), torch.optim.Adam(model.parameters())]
     tensors = {name: torch.from_numpy(values) for name, values in columns.items()}
     dense, times = torch.stack([tensors[f"dense_{i}"] for i in range(DENSE_COUNT)], 1), []
-    for step in range(STEP_COUNT // 2):
+    for step in range(PYTORCH_STEP_COUNT):
         times.append(time.perf_counter())
         for start in range(step * BATCH_SIZE, (step + 1) * BATCH_SIZE, chunk_size):
             rows = slice(start, start + chunk_size)

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from shardembed.errors import InvalidJobError
+from shardembed.models.compilation import selection
 from shardembed.models.kernels.tiles import HAS_BFLOAT16
 from shardembed.models.products import gradients
 from shardembed.reference.trainer import run_reference
@@ -19,8 +20,10 @@ BFLOAT16 = {"precision": "bfloat16"}
 
 
 @requires_bfloat16
-def test_updates_are_close_to_those_of_float32(tmp_path):
+def test_updates_are_close_to_those_of_float32(tmp_path, monkeypatch):
     """The job is too small for "auto" to compile it in float32."""
+    for name in ("TOLERANCE", "BFLOAT16_TOLERANCE"):  # The launch's comparison does not round.
+        monkeypatch.setattr(selection, name, 1e-3)
     jobs = [
         create_ranker_job(tmp_path, "GatedSequentialUnit", None, 17, "auto", precision=each)
         for each in ("bfloat16", "float32")

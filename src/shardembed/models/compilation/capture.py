@@ -43,12 +43,23 @@ class CapturedEmbeddings(EmbeddingBatch):
     """Each distinct call is answered by `get_result`."""
 
     def __init__(
-        self, spec: ModelSpec, sample_count: int, get_result: Callable[[InputCall], Any]
+        self,
+        spec: ModelSpec,
+        sample_count: int,
+        get_result: Callable[[InputCall], Any],
+        splits_padded: bool = False,
     ) -> None:
         self.spec, self.sample_count, self._get_result = spec, sample_count, get_result
+        self._features: Sequence[Tensor] = ()
+        if splits_padded:  # The backward pass of one `split` is one `cat`.
+            widths = np.diff(spec.columns.padded_starts).tolist()
+            self._features = get_result(("get_padded", 0)).split(widths, 1)
 
     def get_feature(self, name: str, table: str | None = None) -> Any:
-        return self._copy_result("get_feature", self._find_feature(name, table, False))
+        feature = self._find_feature(name, table, False)
+        if self._features:
+            return self._features[feature].clone(memory_format=torch.contiguous_format)
+        return self._copy_result("get_feature", feature)
 
     def get_padded(self) -> Any:
         return self._copy_result("get_padded", 0)
@@ -189,6 +200,15 @@ def capture_training(runner: DenseRunner, example: SyntheticInput) -> Capture:
     with BranchRecorder() as branches:
         compute_loss(runner, samples, CapturedEmbeddings(spec, batch.sample_count, record_call))
     runner.state.load_copies()
+    # Each call has a fixed cost, which exceeds that of copying a few unused vectors.
+    features = [index for name, index in results if name == "get_feature"]
+    if (
+        splits_padded := len(features) > 1
+        and 2 * spec.columns.widths[features].sum() > spec.padded_width
+    ):
+        for index in features:
+            del results["get_feature", index]
+        record_call(("get_padded", 0))
     state = runner.module.state_dict(keep_vars=True)
     tensors = [state[entry.name] for entry in layout.tensors]
     shapes, hints = list_shapes(spec, results)
@@ -218,7 +238,7 @@ def capture_training(runner: DenseRunner, example: SyntheticInput) -> Capture:
             for hook in (tensor._backward_hooks or {}).values():
                 leaf.register_hook(hook)
         traced = tree_map_only(Tensor, lambda _: next(inputs), results)
-        embeddings = CapturedEmbeddings(spec, batch.sample_count, traced.__getitem__)
+        embeddings = CapturedEmbeddings(spec, batch.sample_count, traced.__getitem__, splits_padded)
         substitute_tensors(runner.module, substitutes)
         with CaptureMode(branches.outcomes, substitutes) as mode:
             loss = compute_loss(runner, leaves[len(tensors) :][: len(samples)], embeddings)

@@ -46,9 +46,9 @@ from shardembed.system.forks import call_in_fork
 # "auto" compiles if one epoch has this many operations: about 20 core-seconds without compiling.
 MIN_COMPILED_OPERATION_COUNT = 10**12
 MIN_COMPILED_SAMPLE_COUNT = 4096
-OPERATIONS_PER_WRITTEN_VALUE = 16
+OPERATIONS_PER_WRITTEN_VALUE, OPERATIONS_PER_CALL = 16, 2**18
 EXAMPLE_SEQUENCE_LENGTH, EXAMPLE_BAG_LENGTH = 32, 2
-# Of a gradient's norm. It admits a ReLU that rounding switches, or products in bfloat16.
+# Of a gradient's norm. It admits a ReLU that rounding switches, or the code's own bfloat16.
 TOLERANCE, BFLOAT16_TOLERANCE = 0.02, 0.2
 PRODUCT_NAMES = frozenset({"mm", "addmm", "bmm", "baddbmm"})
 
@@ -68,7 +68,7 @@ def create_example(runner: DenseRunner) -> SyntheticInput:
 
 
 class OperationCounter(TorchDispatchMode):
-    """Counts the multiplications and additions of products, and the values that operators write."""
+    """Counts the arithmetic of products, the values that operators write, and their calls."""
 
     count = 0
 
@@ -82,7 +82,7 @@ class OperationCounter(TorchDispatchMode):
         result = function(*args, **(kwargs or {}))
         value_count = 0 if function.is_view else sum(x.numel() for x in list_tensors(result))
         depth = args[-1].shape[-2] if function.overloadpacket.__name__ in PRODUCT_NAMES else 0
-        self.count += value_count * (2 * depth + OPERATIONS_PER_WRITTEN_VALUE)
+        self.count += value_count * (2 * depth + OPERATIONS_PER_WRITTEN_VALUE) + OPERATIONS_PER_CALL
         return result
 
 
@@ -110,7 +110,7 @@ def compute_key(runner: DenseRunner, layout: DenseLayout, example: SyntheticInpu
     except UntraceableModelError:
         raise UncompilableModelError("a full micro-batch of it cannot be traced") from None
     parts = (
-        replace(job.model, execution="auto"),
+        replace(job.model, execution="auto", precision="float32"),
         (layout.tensors, layout.buffer_row_start, layout.code and layout.code.sources),
         graph_hash,
         (features, spec.label_names, spec.length_pattern, example.batch.dense.shape),
@@ -180,6 +180,10 @@ def check_program(runner: DenseRunner, program: ProgramRunner, example: Syntheti
         error = np.linalg.norm(np.where(np.isfinite(pair[1]), pair[0] - pair[1], 0))
         if not error <= tolerance * (norms[name] + 0.001 * largest):
             raise UncompilableModelError(f"{name} differs from that of eager execution")
+    return hash_results(results)
+
+
+def hash_results(results: dict[str, NDArray]) -> str:
     return xxhash.xxh3_64_hexdigest("".join(map(hash_array, results.values())).encode())
 
 
@@ -188,9 +192,13 @@ def load_program(runner: DenseRunner, layout: DenseLayout, example: SyntheticInp
     entry = load_entry(key, lambda: call_in_fork(create_entry, runner, example))
     if entry.program is None:
         raise UncompilableModelError(entry.refusal)
-    precision = runner.job.model.precision
-    program = ProgramRunner(entry.program, runner.layout, example.batch.sample_count, precision)
+    arguments = (entry.program, runner.layout, example.batch.sample_count)
+    program = ProgramRunner(*arguments, "float32")
     fingerprint = call_in_fork(check_program, runner, program, example)
+    if (precision := runner.job.model.precision) != "float32":
+        # Its rounding switches ReLUs, so no tolerance would suit a comparison with the code.
+        runner.program = program = ProgramRunner(*arguments, precision)
+        fingerprint += hash_results(call_in_fork(list_results, runner, example))
     runner.program = program
     return fingerprint
 

@@ -90,7 +90,7 @@ class ProgramRunner:
         self._program, self._signature, self._layout = program, program.signature, layout
         self.sample_count, self._precision = sample_count, precision
         self.prefers_lockstep = program.prefers_lockstep
-        self.uses_bfloat16 = "torch.bfloat16" in program.source or precision == "bfloat16"
+        self.uses_bfloat16 = "torch.bfloat16" in program.source
         # The copies have PyTorch's alignment, by which BLAS libraries choose their summation order.
         tensors = {name: x.clone() for name, x in safetensors.torch.load(program.tensors).items()}
         self._constants = [tensors.pop(str(x)) for x in range(self._signature.constant_count)]
