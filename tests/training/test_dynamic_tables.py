@@ -12,6 +12,7 @@ from shardembed.numerics.key_directory.buckets import TableUsage
 from shardembed.training import split_rows
 from shardembed.training.hooks import CommitFlags
 from tests.support import hosts
+from tests.support.dynamic_tables import create_keyed_job, draw_keyed_samples, list_tables
 from tests.support.jobs import create_job
 from tests.training import test_task_order, test_undo
 from tests.training.test_random_plans import OPTIMIZERS, draw_table
@@ -118,6 +119,18 @@ def test_step_with_many_tasks_equals_the_reference(tmp_path):
         usage = sum_usage(job, cluster.stores)
         query_count = sum(each.admission_count + each.deferral_count for each in usage)
         assert query_count > 5 * 2 * manager.TASK_QUERY_COUNT
+
+
+def test_ids_without_rows_in_sequences_and_weighted_bags_equal_the_reference(tmp_path):
+    tables = list_tables(has_sequence=True, admission_threshold=2)
+    job = create_keyed_job(tmp_path, draw_keyed_samples(12), tables, data={"eval_fraction": 0.2})
+    expected, rng = hosts.train_reference(job), np.random.default_rng(0)
+    assert expected[2].unseen_id_count
+    gc.collect()
+    with hosts.ThreadCluster(job, worker_counts=[1, 2, 1]) as cluster:
+        for host_count in (3, 2, 3):
+            plan = hosts.draw_plan(rng, cluster.layouts, host_count)
+            assert cluster.train(plan) == expected, plan
 
 
 @pytest.fixture

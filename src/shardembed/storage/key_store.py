@@ -129,6 +129,7 @@ class KeyStore:
                 shard = (self.stored[index], self.starts[index], selected)
                 undo_log.undo_step(self._headers[log], self._locate_records(log), *shard)
             self.check_log(later_clock)
+        assert self._log_clocks.max() <= clock + LOGGED_STEP_COUNT, "a needed log was discarded"
         self._stored_clock = clock
 
     def _locate_records(self, log_index: int) -> int:
