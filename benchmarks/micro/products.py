@@ -65,12 +65,13 @@ def build_layer_cases(
 
 
 def build_attention_cases(samples: int, heads: int, tokens: int, width: int) -> dict[str, Operands]:
-    query, key, value = torch.randn(samples, tokens, 3, heads, width).permute(2, 0, 3, 1, 4)
-    weights = torch.randn(samples, heads, tokens, tokens)
+    projections = draw_copies(WEIGHT_BYTES // 2, samples, tokens, 4, heads, width)
+    _, queries, keys, values = projections.permute(3, 0, 1, 4, 2, 5)
+    weights = torch.randn(len(queries), samples, heads, tokens, tokens)
     return {
-        "scores": [(query, key.mT)],
-        "outputs": [(weights, value)],
-        "value gradient": [(weights.mT, query)],
+        "scores": list(zip(queries, keys.mT, strict=True)),
+        "outputs": list(zip(weights, values, strict=True)),
+        "value gradient": list(zip(weights.mT, queries, strict=True)),
     }
 
 

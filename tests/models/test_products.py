@@ -74,8 +74,9 @@ def test_large_product_is_close_to_float64_and_independent_of_its_layout(precisi
         product, dtype = multiply(left, right, None, precision), getattr(torch, precision)
         assert (product - left.to(dtype).double() @ right.to(dtype).double()).abs().max() < 1e-3
         assert product.equal(multiply(right.T, left.T, None, precision).T)
-        parts = multiply_each(left.contiguous().split(64), right.T.contiguous().T, None, precision)
+        parts = multiply_each(left.contiguous().split(50), right.T.contiguous().T, None, precision)
         assert product.equal(torch.cat(parts))
+        assert not any(part.data_ptr() % 64 for part in parts)
 
 
 @pytest.mark.parametrize("seed", range(24))
@@ -171,7 +172,8 @@ def test_avx2_has_the_same_bits():
     code = (
         f"import {__name__} as tests, shardembed.models.kernels.tiles as tiles\n"
         "assert not tiles.HAS_AVX512\n"
-        "tests.test_product_has_the_bits_of_its_chains(range(40))"
+        "tests.test_product_has_the_bits_of_its_chains(range(40))\n"
+        "tests.test_stored_products_have_the_exact_sum('float32', 30)"
     )
     environment = os.environ | variables | {"PYTHONPATH": os.pathsep.join(sys.path)}
     subprocess.run([sys.executable, "-c", code], env=environment, check=True)

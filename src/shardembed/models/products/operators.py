@@ -5,6 +5,7 @@ from collections.abc import Sequence
 import torch
 from torch import Tensor
 
+from shardembed.jit.simd import CACHE_LINE_BYTES
 from shardembed.models.products.blocks import CHAIN_WORD_COUNT
 from shardembed.models.products.layouts import KERNELS, get_layout, scratch
 
@@ -35,13 +36,8 @@ def multiply(
     output = allocate_tensor(layout.output_shape, layout.output_strides, torch.float32)
     if not layout.address:
         if left.numel() and right.numel():
-            return multiply(
-                ensure_unit_stride(left),
-                ensure_unit_stride(right),
-                bias,
-                precision,
-                chain_word_count,
-            )
+            left, right = map(ensure_unit_stride, (left, right))
+            return multiply(left, right, bias, precision, chain_word_count)
         return output.zero_() if bias is None else output.copy_(bias)
     if bias is not None and (bias.shape != layout.output_shape[-1:] or not bias.is_contiguous()):
         bias = bias.expand(layout.output_shape[-1]).contiguous()
@@ -58,4 +54,6 @@ def multiply_each(
     if len(lefts) == 1:
         return [multiply(lefts[0], right, bias, precision)]
     output = multiply(torch.cat(list(lefts)), right, bias, precision)
-    return list(output.split([len(left) for left in lefts]))
+    parts = output.split_with_sizes([left.shape[0] for left in lefts])
+    # BLAS libraries choose their summation order by the alignment of an operand.
+    return [part.clone() if part.data_ptr() % CACHE_LINE_BYTES else part for part in parts]
