@@ -54,7 +54,8 @@ trained row. `benchmarks.micro.id_churn` gives these differences from a table wi
 | Dynamic, 4 | -0.0213 (-0.0224 to -0.0207) | -0.0239 (-0.0273 to -0.0196) |
 | Dynamic, 4, threshold 2 | -0.0174 (-0.0183 to -0.0166) | -0.0190 (-0.0223 to -0.0138) |
 
-The target was 0.001 at 0.5. The expectation that a dynamic table always beats hashing was wrong: at 4 IDs per row, a key is evicted after
+The target was 0.001 at 0.5. A second generator of the same distribution, scored through `predict`, gave -0.0002 to +0.0001 after
+7 nights and +0.0001 to +0.0004 after 28. The expectation that a dynamic table always beats hashing was wrong: at 4 IDs per row, a key is evicted after
 27 unused steps, before it has learned anything. The Criteo sample has 0.7329, 0.7356 and 0.7317 hashed, 0.7345, 0.7356 and 0.7315 dynamic,
 and 0.7360, 0.7371 and 0.7334 with a threshold of 2, which its example uses.
 
@@ -93,3 +94,6 @@ One table of 12.8 million rows of 32 values at 80% load, on 4 cores of a busy AM
 | Into twice and half the capacity | | 4.0 and 2.9 |
 | `export-serving --dtype int8`, and an update | 5.1 and 4.2 | 4.2 and 5.5 |
 | `ServingModel.predict` of a million rows | 0.86 | 1.07 |
+
+With all 600 tables of `marketplace` dynamic and full, a served request of 500 rows took 87 ms instead of 75, and on an overloaded machine
+369 instead of 282 ms of CPU time. A step of the reference took 338 instead of 217 ms of CPU time, since it resolves every lookup, table by table.
