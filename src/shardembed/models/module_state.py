@@ -153,6 +153,7 @@ class ModuleState:
         self._overlaps = check_separate_memory(self._tensors)
         self._overlapping_copies: dict[str, Tensor] = {}
         self.layout = build_layout(self._tensors)
+        self.tensors = [named.tensor for named in self._tensors]  # Those of `layout.tensors`.
         self.parameters = [named.tensor for named in self._tensors if named.kind == TRAINED]
         self._buffer_count = sum(named.kind == BUFFER for named in self._tensors)
         self._parameter_owners = [

@@ -17,6 +17,7 @@ from torch.utils._pytree import tree_leaves, tree_map_only
 
 from shardembed.models.determinism import SyntheticInput
 from shardembed.models.embedding_batch import EmbeddingBatch
+from shardembed.models.graphs.recorder import get_storage_key, list_tensors
 from shardembed.models.graphs.records import SELECTING_METHODS
 from shardembed.models.loss import check_shape, extract_logits
 from shardembed.models.programs.inputs import ProgramInputs
@@ -25,8 +26,10 @@ from shardembed.models.runner import DenseRunner
 from shardembed.models.specification import ModelSpec
 from shardembed.models.vectors import PooledVectors, ReusableBuffer
 
+aten = torch.ops.aten
 # Up to this length, attention as two products is faster than PyTorch's fused operator.
 MAX_UNFUSED_ATTENTION_LENGTH = 256
+MAX_PRODUCT_KERNEL_SIZE = 8
 
 
 class Capture(NamedTuple):
@@ -43,23 +46,18 @@ class CapturedEmbeddings(EmbeddingBatch):
     """Each distinct call is answered by `get_result`."""
 
     def __init__(
-        self,
-        spec: ModelSpec,
-        sample_count: int,
-        get_result: Callable[[InputCall], Any],
-        splits_padded: bool = False,
+        self, spec: ModelSpec, sample_count: int, get_result: Callable[[InputCall], Any]
     ) -> None:
         self.spec, self.sample_count, self._get_result = spec, sample_count, get_result
         self._features: Sequence[Tensor] = ()
-        if splits_padded:  # The backward pass of one `split` is one `cat`.
-            widths = np.diff(spec.columns.padded_starts).tolist()
-            self._features = get_result(("get_padded", 0)).split(widths, 1)
 
     def get_feature(self, name: str, table: str | None = None) -> Any:
-        feature = self._find_feature(name, table, False)
-        if self._features:
-            return self._features[feature].clone(memory_format=torch.contiguous_format)
-        return self._copy_result("get_feature", feature)
+        """One input and one gradient for all features are cheaper to copy than one for each."""
+        if not self._features:
+            widths = np.diff(self.spec.columns.padded_starts).tolist()
+            self._features = self._get_result(("get_padded", 0)).split(widths, 1)
+        feature = self._features[self._find_feature(name, table, False)]
+        return feature.clone(memory_format=torch.contiguous_format)
 
     def get_padded(self) -> Any:
         return self._copy_result("get_padded", 0)
@@ -99,6 +97,21 @@ class BranchRecorder(TorchFunctionMode):
         return result
 
 
+def convolve_as_product(
+    inputs: Tensor, weight: Tensor, bias: Any = None, *options: Any
+) -> Tensor | None:
+    """Return None unless `conv1d` has a short kernel, and no stride, dilation or groups."""
+    if len(options) != 4 or inputs.dim() != 3 or weight.shape[2] > MAX_PRODUCT_KERNEL_SIZE:
+        return None
+    stride, padding, dilation, group_count = (np.ravel(each)[0].item() for each in options)
+    if (stride, dilation, group_count) != (1, 1, 1) or isinstance(padding, str):
+        return None
+    tokens = functional.pad(inputs.mT, (0, 0, padding, padding))
+    length = tokens.shape[1] - weight.shape[2] + 1
+    windows = torch.cat([tokens[:, start : start + length] for start in range(weight.shape[2])], 2)
+    return functional.linear(windows, weight.mT.flatten(1), bias).mT.contiguous()
+
+
 class CaptureMode(TorchFunctionMode):
     """Repeats those outcomes, and substitutes the dense tensors wherever the code holds them."""
 
@@ -111,6 +124,12 @@ class CaptureMode(TorchFunctionMode):
         self, function: Any, types: object, args: Sequence[Any] = (), kwargs: Any = None
     ) -> Any:
         args, kwargs = self._substitute(args), kwargs or {}
+        if (
+            function is torch.conv1d
+            and not kwargs
+            and (result := convolve_as_product(*args)) is not None
+        ):
+            return result
         if function is not Tensor.__bool__:
             return function(*args, **{key: self._substitute(x) for key, x in kwargs.items()})
         outcome = next(self._outcomes)
@@ -164,6 +183,22 @@ def list_shapes(spec: ModelSpec, results: dict[InputCall, Any]) -> tuple[list[An
     return list(map(tuple, shapes)), sizes
 
 
+def relax_operators(graph: fx.Graph) -> None:
+    """Inductor traces the graph again, with constants as arguments and partly other strides."""
+    written_keys = {
+        get_storage_key(tensor)
+        for node in graph.nodes
+        if isinstance(node.target, torch._ops.OpOverload) and node.target._schema.is_mutable
+        for tensor in list_tensors([each.meta.get("val") for each in node.all_input_nodes])
+    }
+    for node in graph.nodes:
+        if node.target is aten.lift_fresh_copy.default:
+            node.target = aten.clone.default
+        elif node.target in (aten.view.default, aten._unsafe_view.default):
+            is_written = get_storage_key(node.meta["val"]) in written_keys
+            node.target = node.target if is_written else aten.reshape.default
+
+
 def lift_constants(
     module: fx.GraphModule, dense_values: np.ndarray
 ) -> tuple[fx.GraphModule, list[Tensor]]:
@@ -179,9 +214,6 @@ def lift_constants(
                 node.replace_all_uses_with(graph.placeholder(f"constant_{len(constants)}"))
             graph.erase_node(node)
             constants.append(tensor.detach().contiguous())
-    for node in list(graph.nodes):  # It requires a constant.
-        if node.target is torch.ops.aten.lift_fresh_copy.default:
-            node.target = torch.ops.aten.clone.default
     graph.set_codegen(fx.graph.CodeGen())
     return fx.GraphModule(module, graph), constants
 
@@ -200,17 +232,7 @@ def capture_training(runner: DenseRunner, example: SyntheticInput) -> Capture:
     with BranchRecorder() as branches:
         compute_loss(runner, samples, CapturedEmbeddings(spec, batch.sample_count, record_call))
     runner.state.load_copies()
-    # Each call has a fixed cost, which exceeds that of copying a few unused vectors.
-    features = [index for name, index in results if name == "get_feature"]
-    if (
-        splits_padded := len(features) > 1
-        and 2 * spec.columns.widths[features].sum() > spec.padded_width
-    ):
-        for index in features:
-            del results["get_feature", index]
-        record_call(("get_padded", 0))
-    state = runner.module.state_dict(keep_vars=True)
-    tensors = [state[entry.name] for entry in layout.tensors]
+    tensors = runner.state.tensors
     shapes, hints = list_shapes(spec, results)
     shape_env = ShapeEnv(duck_shape=False)
     fake_mode = FakeTensorMode(shape_env=shape_env, allow_non_fake_inputs=True, static_shapes=True)
@@ -238,7 +260,7 @@ def capture_training(runner: DenseRunner, example: SyntheticInput) -> Capture:
             for hook in (tensor._backward_hooks or {}).values():
                 leaf.register_hook(hook)
         traced = tree_map_only(Tensor, lambda _: next(inputs), results)
-        embeddings = CapturedEmbeddings(spec, batch.sample_count, traced.__getitem__, splits_padded)
+        embeddings = CapturedEmbeddings(spec, batch.sample_count, traced.__getitem__)
         substitute_tensors(runner.module, substitutes)
         with CaptureMode(branches.outcomes, substitutes) as mode:
             loss = compute_loss(runner, leaves[len(tensors) :][: len(samples)], embeddings)
@@ -262,6 +284,7 @@ def capture_training(runner: DenseRunner, example: SyntheticInput) -> Capture:
     with torch.enable_grad(), sdpa_kernel(backends):
         trace = make_fx(compute_results, tracing_mode="symbolic", _allow_non_fake_inputs=True)
         module = trace(*sizes, *arguments)
+    relax_operators(module.graph)
     module, constants = lift_constants(module, runner.bound_values)
     arguments = [*sizes, *arguments, *map(fake_mode.from_tensor, constants)]
     return Capture(module, arguments, fake_mode, list(results), shapes, len(sizes), constants)

@@ -18,6 +18,10 @@ from torch._inductor.decomposition import select_decomp_table
 from torch._inductor.graph import GraphLowering
 
 from shardembed.models.compilation.capture import Capture, capture_training
+from shardembed.models.compilation.elementwise_rewriting import (
+    rewrite_dropout,
+    store_broadcast_operands,
+)
 from shardembed.models.compilation.native_build import Kernel, build_library, get_vector_bit_count
 from shardembed.models.compilation.product_rewriting import PRODUCT_DECOMPOSITIONS, ProductRewriter
 from shardembed.models.determinism import SyntheticInput
@@ -61,9 +65,11 @@ class CallRewriter(ast.NodeTransformer):
         if kernel := self._kernels.get(name):
             pairs = zip(arguments, kernel.argument_types, strict=True)
             arguments = [f"{x}.data_ptr()" if kind.endswith("*") else x for x, kind in pairs]
-            text = f"{name}({', '.join(arguments)}) and raise_kernel_error()"
+            text = f"check_status({name}({', '.join(arguments)}))"
         elif name == "torch.ops.shardembed.multiply.default":
             text = f"multiply({', '.join(arguments)}, precision=precision)"
+        elif name == "torch.ops.shardembed.draw_mask.default":
+            text = f"draw_mask({', '.join(arguments)})"
         elif name == "torch.ops.shardembed.multiply_shared.default":
             text = f"(yield {', '.join(arguments)})"
         else:
@@ -103,10 +109,14 @@ def generate_program(runner: DenseRunner, example: SyntheticInput) -> Program:
         if any(x.target is torch.ops.aten.copy_.default for x in module.graph.nodes):
             raise UncompilableModelError("it writes to a tensor outside its state_dict")
         weights = module.graph.find_nodes(op="placeholder")[capture.size_count :]
-        rewriter = ProductRewriter(module, weights[: len(layout.tensors)], len(example.batch.dense))
+        rewriter = ProductRewriter(
+            module.graph, weights[: len(layout.tensors)], len(example.batch.dense)
+        )
         findings["gradient_kinds"] = rewriter.rewrite_outputs(2 + vector_count)
         rewriter.rewrite_products()
-        rewriter.store_broadcast_operands()
+        rewrite_dropout(module.graph)
+        store_broadcast_operands(module.graph)
+        module.recompile()
         findings["prefers_lockstep"] = rewriter.shared_weight_size > 0
         findings["draws_random_numbers"] = any(
             isinstance(node.target, torch._ops.OpOverload)

@@ -59,14 +59,15 @@ def check_host() -> None:
 
 
 def format_kernel(name: str, kernel: Kernel) -> str:
-    """The exported function returns 1 after an exception, as for an index that is out of range."""
+    """The exported function returns 2 without memory, and 1 after another exception."""
     parameters = ", ".join(f"{kind} x{index}" for index, kind in enumerate(kernel.argument_types))
     arguments = ", ".join(f"x{index}" for index in range(len(kernel.argument_types)))
     source = KERNEL_PATTERN.sub(f"static void run_{name}(", kernel.source.replace(HEADER, ""))
     source = substitute_functions(source)
     return f"""{source}
 extern "C" int {name}({parameters}) {{
-    try {{ run_{name}({arguments}); return 0; }} catch (...) {{ return 1; }}
+    try {{ run_{name}({arguments}); return 0; }}
+    catch (const std::bad_alloc&) {{ return 2; }} catch (...) {{ return 1; }}
 }}
 """
 

@@ -5,9 +5,14 @@ from typing import Any
 
 import torch
 from torch import Tensor, fx
-from torch._inductor import inductor_prims
 from torch.fx.experimental.symbolic_shapes import statically_known_true
 
+from shardembed.models.compilation.graph_editing import (
+    add_call,
+    define_operator,
+    get_size,
+    get_value,
+)
 from shardembed.models.programs.records import GradientKind
 
 aten = torch.ops.aten
@@ -15,20 +20,17 @@ aten = torch.ops.aten
 MIN_SHARED_WEIGHT_SIZE = 2**16
 # A smaller gradient is cheaper to add as an array than to keep its operands for.
 MIN_PRODUCT_GRADIENT_SIZE = 2**14
-MIN_BROADCAST_SIZE = 2**16
 VIEW_OPERATORS = (aten.view.default, aten.reshape.default, aten._unsafe_view.default)
 
-library = torch.library.Library("shardembed", "DEF")
-for _name in ("multiply", "multiply_shared"):
-    library.define(
-        f"{_name}(Tensor left, Tensor right, Tensor? bias) -> Tensor",
-        tags=[torch.Tag.flexible_layout],
-    )
-    torch.library.register_fake(
-        f"shardembed::{_name}",
-        lambda left, right, _: left.new_empty(*left.shape[:-1], right.shape[-1]),
-        lib=library,
-    )
+
+def create_product(left: Tensor, right: Tensor, bias: Tensor | None) -> Tensor:
+    return left.new_empty(*left.shape[:-1], right.shape[-1])
+
+
+MULTIPLY, MULTIPLY_SHARED = (
+    define_operator(f"{name}(Tensor left, Tensor right, Tensor? bias) -> Tensor", create_product)
+    for name in ("multiply", "multiply_shared")
+)
 
 
 def decompose_vector_product(left: Tensor, right: Tensor) -> Any:
@@ -65,10 +67,6 @@ PRODUCT_DECOMPOSITIONS: dict[Any, Callable[..., Any]] = {
 }
 
 
-def get_value(node: fx.Node) -> Tensor:
-    return node.meta["val"]
-
-
 def has_same_shape(first: Any, second: Any) -> bool:
     pairs = zip(first, second, strict=False)
     return len(first) == len(second) and all(statically_known_true(x == y) for x, y in pairs)
@@ -87,20 +85,9 @@ def strip_transposes(node: Any) -> tuple[Any, bool]:
         node = node.args[0]
 
 
-def is_pointwise(node: fx.Node) -> bool:
-    is_conversion = node.target is torch.ops.prims.convert_element_type.default
-    return is_conversion or torch.Tag.pointwise in getattr(node.target, "tags", ())
-
-
-def find_view_source(node: Any) -> fx.Node:
-    while getattr(node.target, "is_view", False):
-        node = node.args[0]
-    return node
-
-
 class ProductRewriter:
-    def __init__(self, module: fx.GraphModule, weights: list[fx.Node], sample_count: int) -> None:
-        self._module, self._graph = module, module.graph
+    def __init__(self, graph: fx.Graph, weights: list[fx.Node], sample_count: int) -> None:
+        self._graph = graph
         self._weights, self._sample_count = set(weights), sample_count
         self.shared_weight_size = 0  # Counted once per product.
 
@@ -120,7 +107,6 @@ class ProductRewriter:
         return kinds
 
     def rewrite_products(self) -> None:
-        operators = torch.ops.shardembed
         for node in list(self._graph.nodes):
             if node.target not in (aten.mm.default, aten.addmm.default, aten.bmm.default):
                 continue
@@ -137,50 +123,17 @@ class ProductRewriter:
             with self._graph.inserting_before(node):
                 if node.target is aten.bmm.default:
                     left, right = self._skip_batch_copies(left, right)
-                operator = operators.multiply_shared if is_shared else operators.multiply
-                product = self._add_call(operator.default, left, right, bias)
+                operator = MULTIPLY_SHARED if is_shared else MULTIPLY
+                product = add_call(self._graph, operator, left, right, bias)
                 if get_value(product).dim() == 4:
-                    sizes = [-1, self._get_size(product, 2), self._get_size(product, 3)]
-                    product = self._add_call(aten.view.default, product, sizes)
+                    sizes = [-1, get_size(product, 2), get_size(product, 3)]
+                    product = add_call(self._graph, aten.view.default, product, sizes)
             node.replace_all_uses_with(product)
         self._graph.eliminate_dead_code()
-        self._module.recompile()
-
-    def store_broadcast_operands(self) -> None:
-        """Inductor would compute such an operand, as a causal mask, again for each repetition."""
-        for node in list(self._graph.nodes):
-            value = node.meta.get("val")
-            if not isinstance(value, Tensor) or not is_pointwise(find_view_source(node)):
-                continue
-            users = [
-                user
-                for user in node.users
-                if is_pointwise(user) or user.target is aten.expand.default
-                if not statically_known_true(get_value(user).numel() < MIN_BROADCAST_SIZE)
-                if statically_known_true(get_value(user).numel() >= 2 * value.numel())
-            ]
-            if users and value.dim() and all(isinstance(size, int) for size in value.shape[1:]):
-                strides = torch.empty(2, *value.shape[1:], device="meta").stride()
-                with self._graph.inserting_after(node):
-                    stored = self._add_call(inductor_prims.force_stride_order, node, strides)
-                for user in users:
-                    user.replace_input_with(node, stored)
-        self._module.recompile()
-
-    def _add_call(self, function: Any, *args: Any) -> fx.Node:
-        node = self._graph.call_function(function, args)
-        values = fx.node.map_arg(args, get_value)
-        with get_value(args[0]).fake_mode:  # type: ignore[attr-defined]
-            node.meta["val"] = function(*values)
-        return node
-
-    def _get_size(self, node: fx.Node, dimension: int) -> Any:
-        size = get_value(node).shape[dimension]
-        return size if isinstance(size, int) else self._add_call(aten.sym_size.int, node, dimension)
 
     def _transpose(self, node: fx.Node) -> fx.Node:
         *batch, row, column = range(get_value(node).dim())
-        return self._add_call(aten.permute.default, node, [*batch, column, row])
+        return add_call(self._graph, aten.permute.default, node, [*batch, column, row])
 
     def _split_gradient(self, gradient: fx.Node) -> list[fx.Node]:
         product, is_transposed = strip_transposes(gradient)
@@ -202,12 +155,10 @@ class ProductRewriter:
         if not shapes or not has_same_shape(shapes[0], shapes[-1]):
             return operands
         model = next(filter(None, sources))
-        sizes = [self._get_size(model, 0), self._get_size(model, 1)]
+        sizes = [get_size(model, 0), get_size(model, 1)]
         return tuple(
             source
-            or self._add_call(
-                aten.view.default, x, [*sizes, self._get_size(x, 1), self._get_size(x, 2)]
-            )
+            or add_call(self._graph, aten.view.default, x, [*sizes, get_size(x, 1), get_size(x, 2)])
             for source, x in zip(sources, operands, strict=True)
         )
 

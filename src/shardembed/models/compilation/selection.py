@@ -33,6 +33,7 @@ from shardembed.models.graphs.tracing import UntraceableModelError, trace_traini
 from shardembed.models.layout import DenseLayout
 from shardembed.models.products.gradients import check_precision
 from shardembed.models.programs.execution import ProgramRunner
+from shardembed.models.programs.inputs import ProgramInputs
 from shardembed.models.programs.records import (
     TRACED_REMEDY,
     CacheEntry,
@@ -41,12 +42,14 @@ from shardembed.models.programs.records import (
 from shardembed.models.runner import DenseRunner
 from shardembed.models.synthetic_lengths import apply_length_pattern
 from shardembed.models.user_code import ALLOCATION_ERROR_TEXTS
+from shardembed.models.vectors import PooledVectors, ReusableBuffer
 from shardembed.system.forks import call_in_fork
 
 # "auto" compiles if one epoch has this many operations: about 20 core-seconds without compiling.
 MIN_COMPILED_OPERATION_COUNT = 10**12
 MIN_COMPILED_SAMPLE_COUNT = 4096
 OPERATIONS_PER_WRITTEN_VALUE, OPERATIONS_PER_CALL = 16, 2**18
+MAX_CALL_COUNT, CALLS_PER_RECURRENT_STEP = 10_000, 25
 EXAMPLE_SEQUENCE_LENGTH, EXAMPLE_BAG_LENGTH = 32, 2
 # Of a gradient's norm. It admits a ReLU that rounding switches, or the code's own bfloat16.
 TOLERANCE, BFLOAT16_TOLERANCE = 0.02, 0.2
@@ -70,7 +73,7 @@ def create_example(runner: DenseRunner) -> SyntheticInput:
 class OperationCounter(TorchDispatchMode):
     """Counts the arithmetic of products, the values that operators write, and their calls."""
 
-    count = 0
+    count = call_count = 0
 
     @classmethod
     def _should_skip_dynamo(cls) -> bool:
@@ -82,12 +85,15 @@ class OperationCounter(TorchDispatchMode):
         result = function(*args, **(kwargs or {}))
         value_count = 0 if function.is_view else sum(x.numel() for x in list_tensors(result))
         depth = args[-1].shape[-2] if function.overloadpacket.__name__ in PRODUCT_NAMES else 0
+        # The compiler has one group of operators for each step of a recurrent layer.
+        is_recurrent = "rnn_layer" in function.name()
+        self.call_count += len(args[0]) * CALLS_PER_RECURRENT_STEP if is_recurrent else 1
         self.count += value_count * (2 * depth + OPERATIONS_PER_WRITTEN_VALUE) + OPERATIONS_PER_CALL
         return result
 
 
-def select_example(runner: DenseRunner) -> tuple[SyntheticInput, float]:
-    """Return a micro-batch that the code accepts, and its operations per sample."""
+def select_example(runner: DenseRunner) -> tuple[SyntheticInput, float, int]:
+    """Return a micro-batch that the code accepts, its operations per sample, and its calls."""
     example = create_example(runner)
     for each in (example, create_synthetic_input(runner.spec, example.batch.sample_count, key=0)):
         try:
@@ -97,7 +103,7 @@ def select_example(runner: DenseRunner) -> tuple[SyntheticInput, float]:
             raise
         except (InvalidJobError, SystemExit):
             continue
-        return each, counter.count / each.batch.sample_count
+        return each, counter.count / each.batch.sample_count, counter.call_count
     raise UncompilableModelError("it rejects the fixed micro-batches of full size")
 
 
@@ -199,6 +205,10 @@ def load_program(runner: DenseRunner, layout: DenseLayout, example: SyntheticInp
         # Its rounding switches ReLUs, so no tolerance would suit a comparison with the code.
         runner.program = program = ProgramRunner(*arguments, precision)
         fingerprint += hash_results(call_in_fork(list_results, runner, example))
+    # Loads its kernels once for all workers.
+    ProgramInputs(
+        PooledVectors(runner.spec, *example, example.vectors, ReusableBuffer())
+    ).get_padded()
     runner.program = program
     return fingerprint
 
@@ -214,9 +224,11 @@ def select_execution(runner: DenseRunner, layout: DenseLayout, sample_count: int
     if not model.may_compile or (is_auto and sample_count < MIN_COMPILED_SAMPLE_COUNT):
         return ""
     try:
-        example, operation_count = call_in_fork(select_example, runner)
+        example, operation_count, call_count = call_in_fork(select_example, runner)
         if is_auto and operation_count * sample_count < MIN_COMPILED_OPERATION_COUNT:
             return ""
+        if is_auto and call_count > MAX_CALL_COUNT:
+            raise UncompilableModelError(f"its {call_count:,} operators would take minutes")
         return load_program(runner, layout, example)
     except UncompilableModelError as error:
         if is_auto:

@@ -18,8 +18,10 @@ from shardembed.models.compiled import DenseGradient
 from shardembed.models.layout import DenseLayout
 from shardembed.models.products.gradients import ProductGradient
 from shardembed.models.products.operators import multiply, multiply_each
+from shardembed.models.programs.dropout import draw_mask
 from shardembed.models.programs.inputs import ProgramInputs
 from shardembed.models.programs.records import INTEGER_METHODS, Program
+from shardembed.models.user_code import ALLOCATION_ERROR_TEXTS
 from shardembed.models.vectors import PooledVectors
 
 NO_VALUES = np.empty(0, np.float32)
@@ -57,15 +59,16 @@ class Pass:
             self.operands = self._generator.send(product)
         except StopIteration as stop:
             self.outputs = stop.value
-        except (RuntimeError, IndexError) as error:
-            if "DefaultCPUAllocator" in str(error):  # Another host would not fall back.
-                raise
+        except (RuntimeError, IndexError, ArithmeticError) as error:
+            if any(text in str(error) for text in ALLOCATION_ERROR_TEXTS):
+                raise  # Another host would not run the code instead.
         if self._random_state is not None:
             self._random_state = torch.get_rng_state()
 
 
-def raise_kernel_error() -> None:
-    raise RuntimeError("a check in a compiled kernel has failed")
+def check_status(status: int) -> None:
+    if status:
+        raise MemoryError if status == 2 else RuntimeError("a check in a kernel has failed")
 
 
 def load_kernels(program: Program) -> dict[str, Any]:
@@ -108,7 +111,8 @@ class ProgramRunner:
             "nanj": cmath.nanj,
             "precision": precision,
             "multiply": multiply,
-            "raise_kernel_error": raise_kernel_error,
+            "check_status": check_status,
+            "draw_mask": draw_mask,
             "empty_strided": torch.empty_strided,
             "empty_strided_cpu": native._empty_strided_cpu,
             "reinterpret_tensor": native._reinterpret_tensor,
@@ -116,6 +120,8 @@ class ProgramRunner:
         exec(compile(program.source, "<compiled program>", "exec"), self._globals)
         self._size_condition = compile(program.size_condition, "<size condition>", "eval")
         self.has_accepted_input = False
+        if program.draws_random_numbers:
+            draw_mask([0], 0.5)  # Loads the kernel before the workers are forked.
         self._bound_values: NDArray[np.float32] | None = None
         self._views: list[Tensor | None] = []
 
