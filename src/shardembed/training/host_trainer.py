@@ -200,6 +200,7 @@ class HostTrainer:
         listing: Listing,
         skipped_samples: SkippedSampleQueue | None = None,
         row_counts: dict[str, int] | None = None,
+        before_step: Callable[[], object] = lambda: None,
     ) -> EvaluationResult:
         """Score the evaluation data. All hosts return the same result.
 
@@ -207,7 +208,6 @@ class HostTrainer:
         """
         engine, host = self._engine, (self._mesh.host_index, self._mesh.host_count)
         assert engine
-        self._waiting_for = "evaluation"
         is_interleaved = self._pool.describe_model().interleaves_predictions
         loader = SampleLoader(
             self._job,
@@ -223,8 +223,13 @@ class HostTrainer:
         )
         with contextlib.closing(loader):
             steps = range(loader.schedule.step_count)
-            self._forwarders.append(SampleForwarder(engine, evaluation.SAMPLE_QUEUE, loader, steps))
+            arguments = engine, evaluation.SAMPLE_QUEUE, loader, steps
+            self._forwarders.append(SampleForwarder(*arguments, before_step=before_step))
             return self._evaluator.compute_metrics(loader)
+
+    def report_evaluation(self) -> None:
+        """Make `get_activity` report that the host has no other work."""
+        self._waiting_for = "evaluation"
 
     def stop_workers(self, timeout_seconds: float) -> None:
         """After the last evaluation, end the moves that were planned for steps that never run."""

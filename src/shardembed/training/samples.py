@@ -2,6 +2,7 @@
 
 import threading
 import time
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -37,7 +38,9 @@ class SampleForwarder:
         loader: SampleLoader,
         steps: range,
         commit_interval_steps: int | None = None,
+        before_step: Callable[[], object] = lambda: None,
     ) -> None:
+        self._before_step = before_step
         self._engine, self._queue_name, self._loader = engine, queue_name, loader
         self._steps, self._commit_interval_steps = steps, commit_interval_steps
         self.read_seconds = 0.0  # The total time spent waiting for this host's own reader.
@@ -48,6 +51,7 @@ class SampleForwarder:
         try:
             for step in self._steps:
                 request = self._engine.take_request(self._queue_name)
+                self._before_step()
                 self._engine.finish_request(request, self._read_step(step, request))
         except AbortedError:
             pass

@@ -5,7 +5,9 @@ import gc
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import Future
 from importlib.metadata import version
+from typing import NamedTuple
 
 import msgspec
 
@@ -49,7 +51,7 @@ from shardembed.config.job import Route
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedSampleQueue
 from shardembed.data.statistics.collector import CountCollector
-from shardembed.errors import InvalidJobError
+from shardembed.errors import InvalidJobError, WorkerError
 from shardembed.exchange.routing import list_routes
 from shardembed.export.baseline_scoring import ScoringShare, ShareResult, run_share
 from shardembed.export.location import check_output_location, raise_unavailable
@@ -57,6 +59,7 @@ from shardembed.export.rows import RowSource
 from shardembed.export.warm_start import WarmStart, read_warm_start_index
 from shardembed.export.writer import translate_write_errors, write_part
 from shardembed.faults import reach_fault_point
+from shardembed.models.evaluation_result import EvaluationResult
 from shardembed.planner.cluster import LinkDescription
 from shardembed.planner.cost.memory import compute_max_heap_bytes
 from shardembed.storage.plan import Plan
@@ -85,6 +88,12 @@ def compute_snapshot_fingerprint(job_fingerprint: str, worker_count: int) -> str
     return hash_value((version("shardembed"), job_fingerprint, worker_count))
 
 
+class ScoredSamples(NamedTuple):
+    result: EvaluationResult
+    skipped: SkippedSampleQueue
+    seconds: float
+
+
 class CommandHandler:
     """`abort_lock` orders the creation of `mesh` and `trainer` against the generation's abort."""
 
@@ -107,6 +116,7 @@ class CommandHandler:
         self._skipped_samples = SkippedSampleQueue(host.job)
         self._input_counts = CountCollector(host.job)
         self._plan: Plan | None = None
+        self.early_evaluation: Future[ScoredSamples] | None = None
         self.prepared = prepared
         self.generation = begin.generation
         self.addresses = begin.addresses
@@ -450,7 +460,34 @@ class CommandHandler:
             if counters := trainer.get_counters():
                 host.recorder.totals.exchange_bytes += counters.sent_bytes
                 host.recorder.totals.message_count += counters.sent_message_count
+        is_due = (
+            progress.step >= self.prepared.step_count and self.prepared.eval_listing.sample_count
+        )
+        if is_due and command.evaluates_early:
+            self.early_evaluation = start_thread("evaluation", self._evaluate_early)
         return TrainResult(progress, self.hooks.commit_count)
+
+    def _evaluate_early(self) -> ScoredSamples:
+        """An error ends the generation only after the commit, unless the rows may be corrupt."""
+        checkpointer = self._host.checkpointer
+        cancellation = checkpointer.cancellation
+
+        def are_links_free() -> bool:  # A stop may be the start of a notice.
+            return not (self.hooks.requires_stop and checkpointer.is_commit_running)
+
+        try:
+            return self._score_samples(None, lambda: cancellation.wait_until(are_links_free))
+        except WorkerError as error:
+            self._on_error(error)
+            raise
+
+    def _score_samples(
+        self, row_counts: dict[str, int] | None, before_step: Callable[[], object] = lambda: None
+    ) -> ScoredSamples:
+        assert self.trainer
+        skipped, start_time = SkippedSampleQueue(self._host.job), time.monotonic()
+        result = self.trainer.evaluate(self.prepared.eval_listing, skipped, row_counts, before_step)
+        return ScoredSamples(result, skipped, time.monotonic() - start_time)
 
     def _evaluate_model(
         self, progress: TrainingProgress, row_counts: dict[str, int] | None = None
@@ -458,15 +495,16 @@ class CommandHandler:
         self.has_unfinished_work = True
         assert self.trainer
         self.trainer.start_engine(progress)
-        skipped, start_time = SkippedSampleQueue(self._host.job), time.monotonic()
-        result = self.trainer.evaluate(self.prepared.eval_listing, skipped, row_counts)
+        self.trainer.report_evaluation()
+        early, self.early_evaluation = self.early_evaluation, None
+        result, skipped, seconds = early.result() if early else self._score_samples(row_counts)
         self._host.recorder.record_evaluation(
             EvaluatedEvent(
                 progress.step,
                 result.sample_count,
                 result.labels,
                 self.host_index,
-                time.monotonic() - start_time,
+                seconds,
             )
         )
         return EvaluationPart(None if self.host_index else result, skipped.take_samples())

@@ -4,6 +4,7 @@ import contextlib
 import queue
 import threading
 from collections.abc import Callable
+from concurrent.futures import wait
 
 import msgspec
 
@@ -194,6 +195,7 @@ class GenerationExecutor:
     def _release_resources(self) -> None:
         handler = self.handler
         handler.engine_starter.join()
+        wait(filter(None, [handler.early_evaluation]))
         with self._lock:  # Wait for an `abort` in another thread.
             trainer, mesh, handler.trainer, handler.mesh = handler.trainer, handler.mesh, None, None
         self._host.checkpointer.fence_generation()

@@ -234,6 +234,8 @@ class Train(Struct, frozen=True, tag=True):
     starts_with_commit: bool
     commit_history: CommitHistory
     runs_steps: bool = True  # False if the generation only commits the restored rows.
+    # Whether the final evaluation begins during the last commit. See journal/job-end.md.
+    evaluates_early: bool = False
 
 
 class CommitPart(Struct, frozen=True):

@@ -444,7 +444,10 @@ class GenerationDriver:
         state = msgspec.structs.replace(self._state, confirmed_manifest=None)
         record = msgspec.msgpack.encode(TrainingRecord(state, placement, cluster_state))
         self._host.training_records.store_record(self.addresses[0], self._get_generation(), record)
-        self._broadcast_command(Train(progress, starts_with_commit, history, runs_steps))
+        # An evaluation that crashes the workers must not prevent the last commit again.
+        evaluates_early = not self.request.is_recovery
+        command = Train(progress, starts_with_commit, history, runs_steps, evaluates_early)
+        self._broadcast_command(command)
 
     def _follow_training(
         self, commits: CommitCoordinator, cluster_state: ClusterState
