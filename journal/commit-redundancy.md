@@ -50,8 +50,18 @@ The binding holds the GIL and copies its input and output, so the size of a call
 | 8 + 3 | 10.4 | 11.4 | 8.8 | 2.3 |
 | 16 + 7 | 5.4 | 6.4 | 1.9 | 1.6 |
 
-Calls have 32 KiB per stripe. Calling the wheel's private ISA-L through `ctypes` would avoid the copies, but depends
+The decoder's calls have 32 KiB per stripe. Calling the wheel's private ISA-L through `ctypes` would avoid the copies, but depends
 on a file name inside the wheel, and was not built.
+
+The encoder runs beside training, where a thread that needs the GIL waited for the whole switch interval. It is now a kernel
+without the GIL, which cuts the stripes and applies Horner's rule to 128 bytes at a time. The library still decodes them.
+On a busy machine, three alternating runs of 2 GB that were not in the cache, with the copy into stripes:
+
+| Stripes | Library, CPU s per GB | Kernel | Median delay of another thread's wake-up, ms |
+|---|---|---|---|
+| 2 + 1 | 0.28 to 0.30 | 0.15 to 0.16 | 0.70 before, 0.08 after |
+| 8 + 3 | 0.26 to 0.27 | 0.22 to 0.26 | 0.70, 0.09 |
+| 16 + 7 | 0.32 to 0.36 | 0.37 to 0.40, which is worse | 1.32, 0.09 |
 
 Stripe units shrank from 1 MiB to 4 KiB. Decoding needs whole rows, so with `k` = 16 a chunk of 2 MiB would read 16 or
 32 MiB. It now reads at most 128 KiB more than its size.
@@ -124,7 +134,8 @@ A piece costs 4 to 9 ms of CPU here, for its thread, calls, buffer and two fsync
 **The target of at most 2% is not shown.** Runs of one revision differ by up to 38%. The 28.0 had 8% of its CPU time
 stolen. The 21.5 has no explanation: it made a second commit, its interface counters gave only 4.3 kB per sample, and with the 19.3
 it took 322 s instead of about 180. The bytes predict no loss on 4 hosts and at most 1.5% on 16. More and longer runs are needed.
-If a loss remains, measure the time for which the encoder holds the GIL first.
+The encoder cannot explain 5% either: the library took 0.3 s of CPU time for a commit of 1.1 GB, which is 0.13% of four cores
+at an interval of 60 s, and 0.5% of that interval if it had stopped the whole host.
 
 ## Reads
 

@@ -1,4 +1,4 @@
-"""The Reed-Solomon code of the parity stripes: ISA-L's Cauchy matrix, through PyECLib.
+"""Decodes the Reed-Solomon code of the parity stripes, ISA-L's Cauchy matrix, with PyECLib.
 
 The code is bytewise, so any range of the stripes is encoded and decoded by itself. The library's
 fragment headers are not stored. See docs/commit-format.md.
@@ -27,17 +27,6 @@ def get_driver(data_stripe_count: int, parity_stripe_count: int) -> ECDriver:
 def build_fragment_headers(driver: ECDriver, slice_bytes: int) -> list[bytes]:
     """A header depends only on the stripe's index and on the size."""
     return [fragment[:-slice_bytes] for fragment in driver.encode(bytes(driver.k * slice_bytes))]
-
-
-def compute_parity(stripes: ByteArray, data_stripe_count: int) -> None:
-    """Fill the rows of `stripes` that follow its `data_stripe_count` data stripes."""
-    driver = get_driver(data_stripe_count, len(stripes) - data_stripe_count)
-    rows = [row.data for row in stripes]
-    for start in range(0, stripes.shape[1], SLICE_BYTES):
-        slices = [row[start : start + SLICE_BYTES] for row in rows]
-        fragments = driver.encode(b"".join(slices[:data_stripe_count]))
-        for index in range(data_stripe_count, len(rows)):
-            slices[index][:] = memoryview(fragments[index])[-len(slices[index]) :]
 
 
 def decode_stripes(

@@ -11,11 +11,8 @@ import numpy as np
 
 from shardembed.checkpoint.files import BLOCK_BYTES, TRAILER, ByteArray
 from shardembed.checkpoint.format.records import StoredFile
-from shardembed.checkpoint.redundancy.erasure_code import (
-    compute_parity,
-    decode_stripes,
-    decode_xor_stripes,
-)
+from shardembed.checkpoint.redundancy.erasure_code import decode_stripes, decode_xor_stripes
+from shardembed.checkpoint.redundancy.stripe_kernels import encode_rows, list_terms
 from shardembed.system.buffers import acquire_buffer
 
 # Larger than a chunk, so that only manifests and indices are read in several calls.
@@ -43,13 +40,15 @@ def encode_block(block: ByteArray, data_stripe_count: int, stripe_count: int) ->
         return [block] * stripe_count
     unit_bytes, stripe_bytes = UNIT_BYTES["cauchy"], -(-len(block) // data_stripe_count)
     stripes = acquire_buffer(stripe_count * stripe_bytes).reshape(stripe_count, stripe_bytes)
-    split = len(block) // (data_stripe_count * unit_bytes) * unit_bytes
-    rows, last_row = np.split(block, [data_stripe_count * split])
-    units = stripes[:data_stripe_count, :split].reshape(data_stripe_count, -1, unit_bytes)
-    units[:] = rows.reshape(-1, data_stripe_count, unit_bytes).swapaxes(0, 1)
-    last_row = np.pad(last_row, (0, -len(last_row) % data_stripe_count))
-    stripes[:data_stripe_count, split:] = last_row.reshape(data_stripe_count, -1)
-    compute_parity(stripes, data_stripe_count)
+    row_count = len(block) // (data_stripe_count * unit_bytes)
+    split, code = (
+        row_count * unit_bytes,
+        (data_stripe_count, list_terms(data_stripe_count, stripe_count)),
+    )
+    encode_rows(block.ctypes.data, row_count, unit_bytes, *code, stripes, 0)
+    if len(last_row := block[data_stripe_count * split :]):
+        last_row = np.pad(last_row, (0, -len(last_row) % data_stripe_count))
+        encode_rows(last_row.ctypes.data, 1, stripe_bytes - split, *code, stripes, split)
     return list(stripes)
 
 
