@@ -37,6 +37,7 @@ from shardembed.exchange.replica_kernels import (
     write_replica_message,
 )
 from shardembed.exchange.replicas import list_all_copies
+from shardembed.exchange.request_lists import NO_LOCAL_GRADIENTS
 from shardembed.exchange.requester import NO_QUERIES, RequestBuilder
 from shardembed.exchange.routing import Routing
 from shardembed.exchange.sums.lists import HEADER_BITS, HEADER_MASK
@@ -178,7 +179,7 @@ class ParserFixture:
 
         def parse_requests(message, scope):
             ranges = self.store_messages(bytes(12), message)
-            owner = build_owner_index(self.receiver, *ranges, np.empty(0, np.int64), scope)
+            owner = build_owner_index(self.receiver, *ranges, NO_LOCAL_GRADIENTS, scope)
             check_row_keys(owner.row_keys, self.receiver.owned_shards["row_count"])
 
         return self.arena.memory[start:stop], parse_requests
@@ -199,7 +200,7 @@ class ParserFixture:
                 messages = np.full((owner.channel_count, 2), (offsets[0], 12))
                 messages[4] = start, stop - start
                 try:
-                    build_owner_index(owner, *messages.T.copy(), np.empty(0, np.int64), scope)
+                    build_owner_index(owner, *messages.T.copy(), NO_LOCAL_GRADIENTS, scope)
                 except PeerError as error:
                     raise AssertionError("the relay sent an invalid message") from error
 

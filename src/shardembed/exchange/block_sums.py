@@ -10,7 +10,6 @@ from shardembed.config.tables import COLUMN_BLOCK_WIDTH
 from shardembed.engine.kernels.messages import NO_MESSAGE
 from shardembed.engine.task import Ranges
 from shardembed.errors import InvalidMessageError
-from shardembed.exchange.requester import get_starts
 from shardembed.exchange.routing import Routing
 from shardembed.system.arena import Scope
 
@@ -22,6 +21,10 @@ class SplitRowBlock:
     hosts: list[int]
     block_counts: list[int]
     local_indices: list[int]  # Of this host's shards.
+
+
+def get_starts(counts: NDArray[np.int64]) -> NDArray[np.int64]:
+    return np.cumsum(counts) - counts
 
 
 class BlockSumLayout:

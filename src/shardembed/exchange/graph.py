@@ -12,7 +12,7 @@ from shardembed.config.tables import BLOCK16_HEADER
 from shardembed.engine.graph import Argument, Dependency, Graph, Messages, Node, TaskKernel
 from shardembed.engine.task import Task, create_record
 from shardembed.errors import InvalidMessageError
-from shardembed.exchange import replica_tasks, row_tasks, vector_tasks
+from shardembed.exchange import replica_tasks, row_tasks, run_sums, vector_tasks
 from shardembed.exchange.owner import check_messages
 from shardembed.exchange.replicas import CopyList
 from shardembed.exchange.request_messages import Incoming, Outgoing
@@ -230,6 +230,24 @@ class ExchangeGraph(Graph):
             batches_frames=True,
         )
         return self.add_node("update_rows", dependencies, action, priority=priority)
+
+    def add_run_sums(
+        self, argument: Argument, round_index: int, priority: int, dependencies: Dependencies
+    ) -> Node:
+        """Add up the gradients of each run of repeated bags in one round."""
+        settings = create_record(
+            self.scope,
+            run_sums.RUN_GROUP,
+            argument=argument,
+            group=round_index,
+            is_packed=self.routing.plan.is_packed and self.routing.host_count > 1,
+            min_bit_count=self.routing.features.row_bit_count or MIN_BIT_COUNT,
+        )
+        build_error = functools.partial(build_message_error, "gradients")
+        action = TaskKernel(
+            run_sums.sum_run_gradients, row_tasks.count_row_tasks, settings, build_error
+        )
+        return self.add_node("sum_run_gradients", dependencies, action, priority=priority)
 
     def add_row_installs(
         self, argument: Argument, priority: int, dependencies: Dependencies

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from shardembed.errors import InvalidJobError, InvalidMessageError
 from shardembed.exchange import owner_kernels
 from shardembed.exchange.early_replies import split_replies
+from shardembed.exchange.request_lists import LocalGradients
 from shardembed.exchange.request_messages import Incoming, Outgoing
 from shardembed.exchange.requester import create_incoming, create_outgoing
 from shardembed.exchange.routing import Routing
@@ -23,7 +24,7 @@ FILTER_BYTES_PER_ROW = 4
 class OwnerIndex:
     replies: Outgoing
     gradients: Incoming
-    # One group per round, one for the dense table, and one for rows that need block sums.
+    # One group per round, and one for rows that need block sums.
     updates: Outgoing
     shard_row_counts: NDArray[np.int64]  # Updated rows per local shard.
     served_row_count: int
@@ -50,14 +51,18 @@ def check_messages(is_invalid: NDArray[np.bool_], contents: str) -> None:
 
 
 def count_served_rows(
-    base: Address, offsets: NDArray[np.int64], lengths: NDArray[np.int64], host_count: int
+    base: Address,
+    offsets: NDArray[np.int64],
+    lengths: NDArray[np.int64],
+    host_count: int,
+    local_count: int = 0,
 ) -> tuple[int, int]:
     """Return the counts of requests and rows in the request message of every channel."""
     invalid_channel, request_count, row_count = owner_kernels.count_requests(base, offsets, lengths)
     check_message(invalid_channel, host_count, "requests")
-    if row_count > owner_kernels.MAX_SERVED_ROW_COUNT:
+    if row_count + local_count > owner_kernels.MAX_SERVED_ROW_COUNT:
         raise InvalidJobError(
-            f"One step reads {row_count} rows on one host, and the limit is "
+            f"One step reads {row_count + local_count} rows on one host, and the limit is "
             f"{owner_kernels.MAX_SERVED_ROW_COUNT}. Add hosts, or lower training.batch_size."
         )
     return request_count, row_count
@@ -67,33 +72,35 @@ def build_owner_index(
     routing: Routing,
     offsets: NDArray[np.int64],
     lengths: NDArray[np.int64],
-    local_gradients: NDArray[np.int64],
+    local: LocalGradients,
     scope: Scope,
 ) -> OwnerIndex:
     """Index the request message of every channel. The result's arrays belong to `scope`."""
     base, shards, round_count = scope.arena.address, routing.owned_shards, routing.round_count
-    request_count, row_count = count_served_rows(base, offsets, lengths, routing.host_count)
-    replies = create_outgoing(scope, round_count * routing.channel_count, request_count, row_count)
-    gradients = create_incoming(scope, (round_count + 1) * routing.channel_count, request_count)
-    updates = create_outgoing(scope, round_count + 2, row_count, row_count)
+    local_count, local_source_count, _ = local.counts.tolist()
+    counts = count_served_rows(base, offsets, lengths, routing.host_count, local_count)
+    request_count, row_count = counts[0], counts[1] + local_count
+    replies = create_outgoing(scope, round_count * routing.channel_count, *counts)
+    gradient_count = local.run_count + request_count
+    gradients = create_incoming(scope, round_count * routing.channel_count, gradient_count)
+    updates = create_outgoing(scope, round_count + 1, row_count, row_count)
     reply_cursors = np.zeros((3, len(replies.group_starts)), np.int64)
     shard_starts = np.zeros(len(shards) + 1, np.int64)
     shard_row_counts = np.zeros(len(shards), np.int64)
-    messages = (base, offsets, routing.is_local_channel, shards)
+    messages = (base, offsets, shards)
     invalid_channel = owner_kernels.validate_requests(
         *messages, round_count, reply_cursors, gradients.group_starts, shard_starts
     )
     check_message(invalid_channel, routing.host_count, "requests")
+    owner_kernels.count_local_entries(local, shard_starts)
     with scope.create_child() as temporary:
         scratch = temporary.create_array(np.int64, int(shard_starts.max()))
         entries = owner_kernels.RowGradients(
             temporary.create_array(np.int64, row_count),
-            temporary.create_array(np.int64, request_count),
+            temporary.create_array(np.int64, local_source_count + request_count),
             shard_starts,
         )
-        owner_kernels.arrange_requests(
-            *messages, local_gradients, reply_cursors, replies, gradients, entries
-        )
+        owner_kernels.arrange_requests(*messages, local, reply_cursors, replies, gradients, entries)
         entry_groups = temporary.create_array(np.uint8, row_count)
         owner_kernels.arrange_updates(
             shards, entries, scratch, entry_groups, updates, shard_row_counts

@@ -44,15 +44,14 @@ def build_relay_index(
     """Index the request message of every host. The result's arrays belong to `scope`."""
     base, host_count, groups = scope.arena.address, len(offsets), routing.groups
     request_count, row_count = count_served_rows(base, offsets, lengths, host_count)
-    reply_group_count = round_count * host_count
-    requester_gradients = create_incoming(scope, reply_group_count + host_count, request_count)
+    group_count = round_count * host_count
+    requester_gradients = create_incoming(scope, group_count, request_count)
     invalid_host = owner_kernels.validate_requests(
         base,
         offsets,
-        np.zeros(host_count, bool),
         groups.descriptors,
         round_count,
-        np.zeros((3, reply_group_count + 1), np.int64),
+        np.zeros((3, group_count + 1), np.int64),
         requester_gradients.group_starts,
         np.zeros(len(groups.descriptors), np.int64),
     )
@@ -68,21 +67,19 @@ def build_relay_index(
             base, offsets, groups, hash_slots, requester_gradients, relayed, request_list
         )
         part_count = int(relayed.replies["part_count"][:reply_count].sum())
-        replies = create_outgoing(scope, reply_group_count, reply_count, part_count)
+        replies = create_outgoing(scope, group_count, reply_count, part_count)
         relay_kernels.arrange_relayed_replies(relayed, reply_count, replies)
 
         shards, (count, _, use_count) = routing.owner_shards, request_list.counts.tolist()
         scratch = temporary.create_array(np.int64, count)
         message_ranges = write_messages(shards, request_list, host_count, scratch, scope)
-        owner_replies = create_incoming(scope, reply_group_count, count)
+        owner_replies = create_incoming(scope, group_count, count)
         parts = (replies.sums.sources, np.array([0]), np.array([part_count]))
         request_messages.arrange_replies(
             shards, request_list, host_count, owner_replies, scratch, *parts
         )
-        gradients = create_outgoing(scope, reply_group_count + host_count, count, use_count)
-        request_messages.arrange_gradients(
-            shards, request_list, host_count, gradients, scratch[:0], scratch
-        )
+        gradients = create_outgoing(scope, group_count, count, use_count)
+        request_messages.arrange_gradients(shards, request_list, host_count, gradients, scratch)
     # Even a single received gradient can be a sum that needs float64.
     widths = gradients.sums.widths[: gradients.group_starts[-1]]
     np.cumsum(2 * widths.astype(np.int64), out=gradients.sums.targets[1 : len(widths) + 1])

@@ -52,7 +52,6 @@ class RelayRouting:
         shards: Sequence[Shard],
         descriptors: NDArray[Any],
         first_channel: int,
-        local_channel: int,
     ) -> None:
         grid, owners = HostGrid(plan.host_count), descriptors["channel"] - first_channel
         # The hosts whose requests this one relays, which are also the relays of its own.
@@ -85,7 +84,6 @@ class RelayRouting:
         member_starts = np.searchsorted(first_shards[served], np.arange(len(shards) + 1))
         self.groups = ShardGroups(groups, member_starts, served, first_rows[served])
 
-        descriptors["channel"][is_on_grid & is_local] = local_channel
         is_relayed = is_on_grid & ~is_local
         descriptors["weights"][is_relayed] = -1
         for name, values in (

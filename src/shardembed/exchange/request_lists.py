@@ -5,10 +5,10 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.system.addresses import ArenaOffset
-
 # Rounds are sent in four bits. This value means that a request has no reply, or no gradient.
 NO_ROUND = 15
+ROUND_BITS = 4
+ENTRY_BITS = 32
 NO_KEY = -1
 
 REQUEST = np.dtype(
@@ -16,8 +16,9 @@ REQUEST = np.dtype(
         ("shard", np.int32),
         ("row_count", np.int32),
         ("use_count", np.int32),
-        ("reply_round", np.int16),
-        ("gradient_round", np.int16),
+        ("reply_round", np.int8),
+        ("gradient_round", np.int8),
+        ("has_run_sum", np.int16),  # Whether the gradient of a use is that of several vectors.
     ]
 )
 
@@ -62,15 +63,21 @@ class Lookups(NamedTuple):
     ids: NDArray[np.int64]
     sample_count: int
     is_training: bool
+    has_runs: NDArray[np.bool_]  # These two are the results of `mark_repeated_bags`.
+    is_repeat: NDArray[np.bool_]
 
 
-class MicroBatchLayout(NamedTuple):
-    """The arrays have one element per micro-batch. Listing requests advances the cursors."""
+class LocalGradients(NamedTuple):
+    """One entry for each use of a row that this host holds and trains."""
 
-    size: int
-    rounds: NDArray[np.int64]
-    workers: NDArray[np.int64]
-    vector_buffer: ArenaOffset  # An arena offset. The gradient of each vector replaces the vector.
-    float_starts: NDArray[np.int64]  # In that buffer, per micro-batch and feature.
-    input_slice_cursors: NDArray[np.int64]
-    source_cursors: NDArray[np.int64]
+    entries: NDArray[np.int64]  # `row << ENTRY_BITS | source_index << ROUND_BITS | round`
+    shards: NDArray[np.int32]  # The local index of each entry's shard.
+    sources: NDArray[np.int64]  # As in a `SumList`.
+    # Of entries, of sources, and of the requests that these rows would need on another host.
+    counts: NDArray[np.int64]
+    run_count: int  # The sums of runs are the first references of the received gradients.
+
+
+NO_LOCAL_GRADIENTS = LocalGradients(
+    np.empty(0, np.int64), np.empty(0, np.int32), np.empty(0, np.int64), np.zeros(3, np.int64), 0
+)

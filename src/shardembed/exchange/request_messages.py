@@ -13,10 +13,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.exchange.request_lists import NO_ROUND, RequestList
-from shardembed.exchange.sums.lists import SumList
+from shardembed.exchange.sums.lists import SumList, view_sum_list
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
-from shardembed.jit.indexing import convert_counts_to_starts
+from shardembed.jit.indexing import convert_counts_to_starts, increment_count
 from shardembed.jit.unsigned_views import view_unsigned
 from shardembed.system.addresses import Address
 
@@ -145,17 +145,15 @@ def arrange_replies(
             reply_indices[index] = cursors[group]
             widths[cursors[group]] = shards[request.shard].column_count
             cursors[group] += 1
-    for micro_batch in range(len(source_starts)):
+    for micro_batch in range(len(source_starts) if request_list.counts[0] else 0):
         for index in range(source_starts[micro_batch], source_stops[micro_batch]):
             if input_slice_sources[index] < 0:
                 input_slice_sources[index] = ~reply_indices[~input_slice_sources[index]]
 
 
 @inline_kernel
-def count_gradient(
-    cursors: NDArray[np.int64], group: int, request: Any, width: int, dense_round: int
-) -> None:
-    is_float64 = (request.use_count > 1) | (request.gradient_round == dense_round)
+def count_gradient(cursors: NDArray[np.int64], group: int, request: Any, width: int) -> None:
+    is_float64 = request.use_count + request.has_run_sum > 1
     count_sum(cursors, group, np.int64(request.use_count), width << is_float64)
 
 
@@ -165,39 +163,26 @@ def arrange_gradients(
     request_list: RequestList,
     channel_count: int,
     gradients: Outgoing,
-    local_gradients: NDArray[np.int64],
     source_cursors: NDArray[np.int64],
 ) -> None:
-    """Fill in `gradients` for remote requests, and `local_gradients` in channel order."""
+    """Fill in `gradients`. `source_cursors` is scratch space with one element per request."""
     requests, _, use_requests, use_gradients, counts = request_list
-    starts, sources, widths, targets = gradients.sums
+    starts, sources, widths, targets = view_sum_list(gradients.sums)
     cursors = np.zeros((3, len(gradients.group_starts)), np.int64)
-    dense_round = len(gradients.group_starts[1:]) // channel_count - 1
-    local_cursors = np.zeros(channel_count, np.int64)
     for index in range(counts[0]):
         request, shard = requests[index], shards[requests[index].shard]
-        if shard.weights >= 0:
-            local_cursors[shard.channel] += 1
-        elif request.gradient_round != NO_ROUND:
+        if request.gradient_round != NO_ROUND:
             group = request.gradient_round * channel_count + shard.channel
-            count_gradient(cursors, group, request, shard.column_count, dense_round)
+            count_gradient(cursors, group, request, shard.column_count)
     start_groups(cursors, gradients)
-    convert_counts_to_starts(local_cursors)
     for index in range(counts[0]):
         request, shard = requests[index], shards[requests[index].shard]
-        if shard.weights >= 0:
-            source_cursors[index] = ~local_cursors[shard.channel]
-            local_cursors[shard.channel] += 1
-        elif request.gradient_round != NO_ROUND:
+        if request.gradient_round != NO_ROUND:
             group = request.gradient_round * channel_count + shard.channel
             position = cursors[0, group]
             starts[position] = source_cursors[index] = cursors[1, group]
             widths[position], targets[position] = shard.column_count, cursors[2, group]
-            count_gradient(cursors, group, request, shard.column_count, dense_round)
+            count_gradient(cursors, group, request, shard.column_count)
+    use_cursors = view_unsigned(source_cursors)
     for use in range(counts[2]):
-        cursor = source_cursors[use_requests[use]]
-        if cursor < 0:
-            local_gradients[~cursor] = use_gradients[use]
-        else:
-            sources[cursor] = use_gradients[use]
-            source_cursors[use_requests[use]] = cursor + 1
+        sources[increment_count(use_cursors, use_requests[use])] = use_gradients[use]

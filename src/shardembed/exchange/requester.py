@@ -7,18 +7,27 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.data.batch import SampleBatch
+from shardembed.data.kernels.repeated_bags import mark_repeated_bags
 from shardembed.exchange import request_messages, requester_kernels
+from shardembed.exchange.input_layout import (
+    ADDENDS,
+    FLOATS,
+    INPUT_SLICES,
+    RUNS,
+    SOURCES,
+    InputLayout,
+    lay_out_inputs,
+)
 from shardembed.exchange.request_lists import (
     REQUEST,
+    LocalGradients,
     Lookups,
-    MicroBatchLayout,
     RequestList,
     RowQueries,
 )
 from shardembed.exchange.request_messages import MESSAGE_HEADER_BYTES, Incoming, Outgoing
 from shardembed.exchange.routing import Routing
 from shardembed.exchange.sums.lists import SumList
-from shardembed.jit.simd import LANE_COUNT
 from shardembed.system.arena import GrowingBuffer, Scope
 
 # The most bytes of a request in a message, apart from its rows: its own run, and its rounds.
@@ -45,7 +54,8 @@ class RequesterIndex:
     message_ranges: NDArray[np.int64]  # Per channel, the arena range of the request message.
     replies: Incoming
     gradients: Outgoing
-    local_gradients: NDArray[np.int64]
+    run_sums: Outgoing  # One group per round.
+    local_gradients: LocalGradients
     request_count: int
 
 
@@ -105,8 +115,18 @@ def write_messages(
     return ranges
 
 
-def get_starts(counts: NDArray[np.int64]) -> NDArray[np.int64]:
-    return np.cumsum(counts) - counts
+def list_micro_batches(layout: InputLayout) -> list[MicroBatchInput]:
+    starts, float_counts = layout.starts.tolist(), layout.float_starts[:, -1].tolist()
+    return [
+        MicroBatchInput(
+            round_index,
+            starts[index][INPUT_SLICES],
+            starts[index + 1][INPUT_SLICES] - 1,
+            starts[index][FLOATS],
+            starts[index][FLOATS] + float_counts[index],
+        )
+        for index, round_index in enumerate(layout.rounds.tolist())
+    ]
 
 
 @dataclass(frozen=True)
@@ -121,97 +141,74 @@ class RequestBuilder:
     ) -> RequesterIndex:
         """Index `batch`. The result's arrays belong to `scope`."""
         routing, shards = self.routing, self.routing.routes.shards
+        channel_count, round_count = routing.channel_count, routing.round_count
         with scope.create_child() as temporary:
-            micro_batches, input_slices, source_ranges, request_list = self._list_requests(
-                batch, is_training, queries, scope, temporary
+            lookups = self._find_runs(batch, is_training, temporary)
+            layout = self._create_layout(batch.sample_count)
+            arrays = (routing.routes, routing.features, lookups)
+            hash_slots = create_hash_slots(temporary, lay_out_inputs(*arrays, layout))
+            totals = layout.starts[-1].tolist()
+            self.vector_buffer.ensure_capacity(4 * totals[FLOATS])
+            round_starts = layout.rounds.searchsorted(np.arange(round_count + 1))
+            input_slices = create_sum_list(scope, totals[INPUT_SLICES], totals[SOURCES])
+            run_sums = create_outgoing(scope, round_count, totals[RUNS], totals[ADDENDS])
+            run_sums.group_starts[:] = layout.starts[round_starts, RUNS]
+            local = LocalGradients(
+                scope.create_array(np.int64, totals[SOURCES]),
+                scope.create_array(np.int32, totals[SOURCES]),
+                scope.create_array(np.int64, totals[INPUT_SLICES]),
+                scope.create_array(np.int64, 3),
+                totals[RUNS],
+            )
+            vacated_count = int(np.count_nonzero(queries.vacated_keys != requester_kernels.NO_KEY))
+            request_list = create_request_list(temporary, totals[SOURCES] + vacated_count)
+            source_stops = requester_kernels.list_embedding_requests(
+                *arrays,
+                queries,
+                layout,
+                hash_slots,
+                input_slices,
+                run_sums.sums,
+                local,
+                request_list,
             )
             request_count, _, use_count = request_list.counts.tolist()
             scratch = temporary.create_array(np.int64, request_count)
-            channel_count, round_count = routing.channel_count, routing.round_count
             message_ranges = write_messages(shards, request_list, channel_count, scratch, scope)
             replies = create_incoming(scope, round_count * channel_count, request_count)
-            request_messages.arrange_replies(
-                shards,
-                request_list,
-                channel_count,
-                replies,
-                scratch,
-                input_slices.sources,
-                *source_ranges,
+            gradients = create_outgoing(
+                scope, round_count * channel_count, request_count, use_count
             )
-            group_count = (round_count + 1) * channel_count
-            gradients = create_outgoing(scope, group_count, request_count, use_count)
-            local_gradients = scope.create_array(np.int64, request_count)
-            request_messages.arrange_gradients(
-                shards, request_list, channel_count, gradients, local_gradients, scratch
-            )
-        rounds = [micro_batch.round_index for micro_batch in micro_batches]
+            lists = (shards, request_list, channel_count)
+            sources = (input_slices.sources, layout.starts[:-1, SOURCES].copy(), source_stops)
+            request_messages.arrange_replies(*lists, replies, scratch, *sources)
+            request_messages.arrange_gradients(*lists, gradients, scratch)
         return RequesterIndex(
-            micro_batches,
-            np.searchsorted(rounds, range(round_count + 1)).tolist(),
+            list_micro_batches(layout),
+            round_starts.tolist(),
             input_slices,
             message_ranges,
             replies,
             gradients,
-            local_gradients,
-            request_count,
+            run_sums,
+            local,
+            request_count + int(local.counts[2]),
         )
 
-    def _list_requests(
-        self,
-        batch: SampleBatch,
-        is_training: bool,
-        queries: RowQueries,
-        scope: Scope,
-        temporary: Scope,
-    ) -> tuple[list[MicroBatchInput], SumList, NDArray[np.int64], RequestList]:
-        routing = self.routing
-        count = -(-batch.sample_count // self.micro_batch_size)
-        float_counts = np.empty((count, len(routing.features.widths)), np.int64)
-        input_slice_counts, source_counts = np.zeros((2, count), np.int64)
-        shape = (batch.sample_count, self.micro_batch_size)
-        largest_lookup_count = requester_kernels.count_input_slices(
-            routing.routes,
-            routing.features,
-            batch.offsets,
-            *shape,
-            float_counts,
-            input_slice_counts,
-            source_counts,
-        )
-        vector_sizes = float_counts.sum(axis=1)
-        aligned_sizes = vector_sizes + -vector_sizes % LANE_COUNT
-        vector_starts = get_starts(aligned_sizes)
-        self.vector_buffer.ensure_capacity(4 * int(aligned_sizes.sum()))
-        input_slice_starts, source_count = (
-            get_starts(input_slice_counts + 1),
-            int(source_counts.sum()),
-        )
-        input_slices = create_sum_list(scope, int(input_slice_counts.sum()) + count, source_count)
-        source_ranges = np.tile(get_starts(source_counts), (2, 1))
-        capacity = source_count
-        capacity += int(np.count_nonzero(queries.vacated_keys != requester_kernels.NO_KEY))
-        request_list = create_request_list(temporary, capacity)
-        rounds = np.arange(count) * routing.round_count // max(count, 1)
-        layout = MicroBatchLayout(
-            size=self.micro_batch_size,
-            rounds=rounds,
-            workers=np.arange(count) % self.worker_count,
+    def _find_runs(self, batch: SampleBatch, is_training: bool, scope: Scope) -> Lookups:
+        bags = (batch.offsets, batch.ids, batch.sample_count)
+        is_repeat = scope.create_array(np.bool_, len(batch.offsets))
+        is_per_id = self.routing.features.is_per_id
+        has_runs = mark_repeated_bags(*bags, self.micro_batch_size, is_per_id, is_repeat)
+        return Lookups(*bags, is_training, has_runs, is_repeat)
+
+    def _create_layout(self, sample_count: int) -> InputLayout:
+        indices = np.arange(-(-sample_count // self.micro_batch_size))
+        return InputLayout(
+            micro_batch_size=self.micro_batch_size,
             vector_buffer=self.vector_buffer.offset,
-            float_starts=np.cumsum(float_counts, axis=1) - float_counts + vector_starts[:, None],
-            input_slice_cursors=input_slice_starts.copy(),
-            source_cursors=source_ranges[1],
+            rounds=indices * self.routing.round_count // max(len(indices), 1),
+            workers=indices % self.worker_count,
+            starts=np.zeros((len(indices) + 1, ADDENDS + 1), np.int64),
+            float_starts=np.zeros((len(indices), len(self.routing.features.widths) + 1), np.int64),
         )
-        requester_kernels.list_embedding_requests(
-            routing.routes,
-            routing.features,
-            Lookups(batch.offsets, batch.ids, batch.sample_count, is_training),
-            queries,
-            layout,
-            create_hash_slots(temporary, largest_lookup_count),
-            input_slices,
-            request_list,
-        )
-        columns = (input_slice_starts, input_slice_starts + input_slice_counts, vector_starts)
-        rows = np.stack([rounds, *columns, vector_starts + vector_sizes], axis=1).tolist()
-        return [MicroBatchInput(*row) for row in rows], input_slices, source_ranges, request_list

@@ -48,8 +48,7 @@ def describe_shard(
 class Routing:
     """A channel is one route to one host. The dense table's replica begins the replica block.
 
-    The channels of the grid lead to relays, which include this host. One more channel, the last,
-    then has the requests for this host's own shards on that route.
+    The channels of the grid lead to relays, which include this host.
     """
 
     def __init__(
@@ -67,8 +66,7 @@ class Routing:
         self.route_names = list_routes(plan)
         self.relocation_route_index = self.route_names.index(plan.relocation_route)
         has_relays = "grid" in self.route_names and plan.host_count > 1
-        self.channel_count = len(self.route_names) * plan.host_count + has_relays
-        self.is_local_channel = np.arange(self.channel_count) % plan.host_count == host_index
+        self.channel_count = len(self.route_names) * plan.host_count
         self.features = build_feature_arrays(job)
         replica_sizes = [
             layout.width * (layout.row_count if table.is_replicated else len(table.hot_rows))
@@ -86,9 +84,7 @@ class Routing:
         self.routes, self.relay = Routes(tables, descriptors, positions), None
         if has_relays:
             first = self.route_names.index("grid") * plan.host_count
-            last = self.channel_count - 1
-            self.relay = RelayRouting(plan, host_index, shards, descriptors, first, last)
-            self.is_local_channel[[first + host_index, last]] = False, True
+            self.relay = RelayRouting(plan, host_index, shards, descriptors, first)
         self.owned_shards = np.array(
             [self._describe_owned_shard(local) for local in self.held_shards], OWNED_SHARD
         )

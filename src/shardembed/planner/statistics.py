@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from shardembed.config.job import Job, TableConfig
 from shardembed.data.batch import SampleBatch, concatenate_batches
+from shardembed.data.kernels.repeated_bags import mark_repeated_bags
 from shardembed.data.listing import Listing
 from shardembed.data.reader import iterate_batches
 from shardembed.data.sampling import read_sample_batches
@@ -44,6 +45,13 @@ class TableStatistics(Struct, frozen=True, array_like=True):
     hot_rows: tuple[int, ...] = ()
     hot_lookup_counts: tuple[int, ...] = ()
     hot_sample_counts: tuple[int, ...] = ()
+    # Of the bags that repeat the previous one and need no request. All other fields omit them.
+    repeated_bag_rate: float = 0.0
+    repeated_lookup_rate: float = 0.0
+
+    @property
+    def input_lookup_rate(self) -> float:
+        return self.lookup_rate + self.repeated_lookup_rate
 
 
 class Statistics(Struct, frozen=True):
@@ -90,12 +98,16 @@ def compute_statistics(
     window_counts = np.ceil(max(sample_count, 1) / 2.0 ** np.arange(level_count))
     lengths = np.diff(batch.offsets).reshape(len(job.features), sample_count)
     is_per_id = np.array([feature.is_per_id for feature in job.features])
+    is_repeat = np.zeros(lengths.shape, np.bool_)
+    bags = (batch.offsets, batch.ids, sample_count, job.training.micro_batch_size)
+    is_repeat &= mark_repeated_bags(*bags, is_per_id, is_repeat.ravel())[:, None]
     table_indices = [feature.table_index for feature in job.features]
     feature_starts = np.searchsorted(table_indices, np.arange(len(job.tables) + 1))
     tables = [
         compute_table_statistics(
             batch.ids[batch.offsets[start * sample_count] : batch.offsets[stop * sample_count]],
             lengths[start:stop],
+            is_repeat[start:stop],
             is_per_id[start:stop],
             window_counts,
             get_forced_hot_row_count(job, table),
@@ -124,7 +136,8 @@ def list_vector_rates(job: Job, statistics: Statistics) -> tuple[float, ...]:
     feature_counts, rates = Counter(kinds), []
     for feature, kind in zip(job.features, kinds, strict=True):
         table = statistics.tables[feature.table_index]
-        rate = table.per_id_lookup_rate if feature.is_per_id else sum(table.bag_rates)
+        bag_rate = sum(table.bag_rates) + table.repeated_bag_rate
+        rate = table.per_id_lookup_rate if feature.is_per_id else bag_rate
         rates.append(min(rate / feature_counts[kind], feature.max_length or math.inf))
     return tuple(rates)
 
@@ -142,12 +155,16 @@ def compute_bit_lengths(values: NDArray[np.integer]) -> NDArray[np.int32]:
 def compute_table_statistics(
     ids: NDArray[np.int64],
     lengths: NDArray[np.int32],
+    is_repeat: NDArray[np.bool_],
     is_per_id: NDArray[np.bool_],
     window_counts: NDArray[np.float64],
     forced_hot_row_count: int | None,
     has_keys: bool = False,
 ) -> TableStatistics:
-    """Summarize one table. `lengths` is [feature count, sample count]."""
+    """Summarize one table. `lengths` and `is_repeat` are [feature count, sample count]."""
+    input_lookup_count = len(ids)
+    if is_repeat.any():
+        ids, lengths = ids[~is_repeat.ravel().repeat(lengths.ravel())], lengths * ~is_repeat
     if has_keys:
         distinct_keys, ids = np.unique(ids, return_inverse=True)
     feature_count, sample_count = lengths.shape
@@ -190,4 +207,6 @@ def compute_table_statistics(
         ),
         hot_lookup_counts=tuple(lookup_counts[hot].tolist()),
         hot_sample_counts=tuple(hot_sample_counts.tolist()),
+        repeated_bag_rate=int(is_repeat.sum()) / divisor,
+        repeated_lookup_rate=(input_lookup_count - len(ids)) / divisor,
     )

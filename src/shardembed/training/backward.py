@@ -73,9 +73,17 @@ class GradientNodes:
         model_rounds, summed = self._add_model(graph, inputs)
         self.model_finished = model_rounds[-1]
         self.rounds: list[Transfer] = []
+        summed_runs: list[Node] = []
         for round_index, finished in enumerate(model_rounds):
-            lists = ("gradients", index.gradients, round_index, priorities.GRADIENTS)
-            self.rounds.append(graph.add_round(*lists, started, [finished], self.rounds))
+            order = priorities.GRADIENTS
+            runs = (index.run_sums, round_index, order.task + round_index)
+            # A request that several rounds use has the sums of all their runs.
+            summed_runs = [graph.add_run_sums(*runs, [started, finished, *summed_runs])]
+            lists = ("gradients", index.gradients, round_index, order)
+            sent, received = graph.add_round(*lists, started, summed_runs, self.rounds)
+            self.rounds.append(
+                Transfer(sent, graph.add_node("gradients_ready", [received, *summed_runs]))
+            )
         self.dense = dense = DenseGradientNodes(
             graph,
             dense_routing,

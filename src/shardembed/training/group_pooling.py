@@ -31,20 +31,23 @@ def select_sums(sums: SumList, start: int, visits: NDArray[Any]) -> SumList:
     """Return the sums of `visits`, with consecutive targets. Vector 0 is sum `start`."""
     starts, sources, widths, _ = sums
     new_starts, new_targets = np.empty(len(visits) + 1, np.int32), np.empty(len(visits), np.int64)
+    first = start + visits[0].vector if len(visits) else start
+    while len(visits) and starts[first] == starts[first + 1]:  # The first may not be a repeat.
+        first -= 1
     new_starts[0] = source_count = 0
     for index in range(len(visits)):
-        source_index = start + visits[index].vector
+        source_index = start + visits[index].vector if index else first
         source_count += starts[source_index + 1] - starts[source_index]
         new_starts[index + 1], new_targets[index] = source_count, index * widths[start]
-    new_sources, run_start = np.empty(source_count, np.int64), 0
+    new_sources, range_start = np.empty(source_count, np.int64), 0
     for index in range(1, len(visits) + 1):
         if index == len(visits) or visits[index].vector != visits[index - 1].vector + 1:
             call_mempcpy(
-                simd.get_address(new_sources) + 8 * new_starts[run_start],
-                simd.get_address(sources) + 8 * starts[start + visits[run_start].vector],
-                8 * (new_starts[index] - new_starts[run_start]),
+                simd.get_address(new_sources) + 8 * new_starts[range_start],
+                simd.get_address(sources) + 8 * starts[first],
+                8 * (new_starts[index] - new_starts[range_start]),
             )
-            run_start = index
+            range_start, first = index, start + visits[min(index, len(visits) - 1)].vector
     return SumList(new_starts, new_sources, widths[start:], new_targets)
 
 

@@ -32,7 +32,7 @@ def count_assembly_steps(routing: Routing) -> int:
 
 
 class IndexNodes:
-    """`indexed` sets all three arguments. `locations` is given if the plan relocates rows.
+    """`indexed` sets all four arguments. `locations` is given if the plan relocates rows.
 
     `assembled` has the samples that the plan gives this host, and `batch` those that it trains on.
     Training gives the `clock_offset` of its dynamic tables.
@@ -52,7 +52,7 @@ class IndexNodes:
         routing = self._routing = graph.routing
         self._builder, self._is_training, self._codec = builder, is_training, SampleCodec(job)
         self.replies, self.gradients = graph.create_argument(), graph.create_argument()
-        self.updates = graph.create_argument()
+        self.run_sums, self.updates = graph.create_argument(), graph.create_argument()
         # Each of these nodes gets one task per micro-batch of its round.
         self.model_nodes: list[tuple[int, Node]] = []
         self.input: Node[StepInput] = graph.add_node("read_samples", action=queue_name)
@@ -136,12 +136,13 @@ class IndexNodes:
 
     def _index_owned_rows(self, task: Task) -> OwnerIndex:
         routing, requester = self._routing, task.get_result(self.requester)
-        offsets, lengths = self.requests.get_requests(task, requester.message_ranges)
+        offsets, lengths = self.requests.get_requests(task)
         owner = build_owner_index(routing, offsets, lengths, requester.local_gradients, task.scope)
         if self.resets:
             owner = owner.add_resets(task.get_result(self.resets.received).row_keys, task.scope)
         set_vector_lists(task, self.replies, owner.replies, requester.replies)
         if self._is_training:
             set_vector_lists(task, self.gradients, requester.gradients, owner.gradients)
+            set_vector_lists(task, self.run_sums, requester.run_sums, owner.gradients)
             set_vector_lists(task, self.updates, owner.updates, owner.gradients)
         return owner

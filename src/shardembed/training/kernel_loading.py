@@ -10,7 +10,7 @@ from shardembed.data.batch import create_empty_batch, slice_batch
 from shardembed.data.sample_loader import HostShare
 from shardembed.data.sample_messages import SampleCodec
 from shardembed.engine.worker import load_engine_kernels
-from shardembed.exchange import replica_tasks, row_tasks, vector_tasks
+from shardembed.exchange import replica_tasks, row_tasks, run_sums, vector_tasks
 from shardembed.exchange.dense import frames
 from shardembed.exchange.dense.norm import sum_owned_squares
 from shardembed.exchange.late_updates import divide_updates, select_split_updates
@@ -46,6 +46,7 @@ TASK_KERNELS = (
     *(vector_tasks.receive_vectors, vector_tasks.count_single_task),
     *(frames.send_dense_sums, frames.count_dense_send_tasks),
     *(row_tasks.update_row_group, row_tasks.install_row_group, row_tasks.count_row_tasks),
+    run_sums.sum_run_gradients,
     *(replica_tasks.publish_replicas, replica_tasks.count_publish_tasks),
     *(replica_tasks.install_replicas, replica_tasks.count_install_tasks),
 )
@@ -101,7 +102,7 @@ def load_index_kernels() -> None:
     divide_updates(select_split_updates(owner), select_split_updates(owner), scope)
     list_all_copies(routing, scope)
     shards = [shard for _, shard in routing.plan.iterate_shards()]
-    relay = RelayRouting(routing.plan, 0, shards, routing.routes.shards[: len(shards)], 0, 2)
+    relay = RelayRouting(routing.plan, 0, shards, routing.routes.shards[: len(shards)], 0)
     build_relay_index(relay, 1, starts[[1, 1]], (stops - starts)[[1, 1]], scope)
 
 

@@ -77,11 +77,9 @@ class RequestNodes:
             start = index * self._routing.host_count
             hop.send_messages(task, message_ranges[start : start + self._routing.host_count])
 
-    def get_requests(self, task: Task, message_ranges: NDArray[np.int64]) -> Ranges:
-        """Return the message of each channel. `message_ranges` has those that this host wrote."""
-        received = [hop.get_messages(task) for hop in self._last_hops]
-        starts, stops = message_ranges[len(received) * self._routing.host_count :].T
-        return Ranges(*np.hstack([*received, (starts, stops - starts)]))
+    def get_requests(self, task: Task) -> Ranges:
+        """Return the message of each channel."""
+        return Ranges(*np.hstack([hop.get_messages(task) for hop in self._last_hops]))
 
     def _index_relayed_requests(self, task: Task) -> RelayIndex:
         routing, messages = self._routing, self._to_relays.get_messages(task)

@@ -159,7 +159,7 @@ class Planning:
             correction = cluster_state.correction
         # This also waits for the sampling, which would disturb the measurements.
         statistics = self._get_statistics(cluster_state)
-        lookup_count = sum(table.lookup_rate for table in statistics.tables)
+        lookup_count = sum(table.input_lookup_rate for table in statistics.tables)
         lookup_count *= prepared.step_count * job.training.batch_size
         is_long = lookup_count >= MIN_MEASURED_LOOKUP_COUNT
         is_sampled = len(members) > MAX_ALL_PAIRS_HOST_COUNT

@@ -13,6 +13,7 @@ from shardembed.exchange.sums.sources import (
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.simd import WIDE_LANE_COUNT
+from shardembed.jit.system_calls import call_mempcpy
 from shardembed.numerics.codec import (
     decode_float32,
     has_block_exponents,
@@ -62,14 +63,19 @@ def write_sums(
     output: int,
     row_bit_count: int,
 ) -> None:
-    """Write the sums in `[start, stop)` as float32 to their targets from the address `output`."""
+    """Write the sums in `[start, stop)` as float32 to their targets from the address `output`.
+
+    A sum without sources, which is never the first, repeats the previous one.
+    """
     starts, _, widths, targets = sums
     sources = open_sources(base, sums, references, stop, row_bit_count)
     for index in range(start, stop):
         first, last = np.int64(starts[index]), np.int64(starts[index + 1])
         target = output + 4 * targets[index]
         next_target = output + 4 * targets[min(index + ROW_PREFETCH_DISTANCE, stop - 1)]
-        if widths[index] == WIDE_LANE_COUNT:
+        if first == last:
+            call_mempcpy(target, output + 4 * targets[index - 1], 4 * np.int64(widths[index]))
+        elif widths[index] == WIDE_LANE_COUNT:
             write_sum(
                 simd.get_wide_lanes(),
                 sources,

@@ -108,7 +108,7 @@ class AccessProfile:
         if not has_compiled_tasks(self.job):
             return 0.0
         network, size = Network(self.job), min(self.job.training.micro_batch_size, self.batch_size)
-        vector_bytes = 4 * float(self.vector_counts @ self.widths) * network.retains_vectors
+        vector_bytes = 4 * float(self.input_vector_counts @ self.widths) * network.retains_vectors
         return vector_bytes + network.count_activation_bytes(size) * self.batch_size / size
 
     @property
@@ -287,8 +287,20 @@ class AccessProfile:
 
     @cached_property
     def vector_counts(self) -> FloatArray:
-        """The vectors that the dense model receives from each table."""
+        """The vectors of each table that are pooled from its rows."""
         return self.bag_counts.sum(axis=1) + self.access_counts[:, LOOKUPS] * self.per_id_fractions
+
+    @cached_property
+    def input_vector_counts(self) -> FloatArray:
+        """The vectors that the dense model receives from each table, with those of repeats."""
+        rates = np.array([table.repeated_bag_rate for table in self.statistics.tables])
+        return self.vector_counts + rates * self.batch_size
+
+    @cached_property
+    def input_lookup_counts(self) -> FloatArray:
+        """The IDs of each table in a batch, with those of repeats."""
+        rates = np.array([table.input_lookup_rate for table in self.statistics.tables])
+        return rates * self.batch_size
 
     @cached_property
     def bag_lengths(self) -> FloatArray:

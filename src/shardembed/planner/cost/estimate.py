@@ -9,7 +9,6 @@ from msgspec import Struct
 from shardembed.planner.cost import keys, memory
 from shardembed.planner.cost.access_profile import (
     COMMIT_INTERVAL_SECONDS,
-    LOOKUPS,
     FloatArray,
 )
 from shardembed.planner.cost.step_time import TimeModel, compute_dense_seconds
@@ -148,7 +147,7 @@ class CostModel(TimeModel):
             return self.sum_by_host(counts * (1 - moving)) + shares * (counts @ moving)
 
         return {
-            "lookup_count": profile.access_counts[:, LOOKUPS].sum() * shares,
+            "lookup_count": profile.input_lookup_counts.sum() * shares,
             "request_count": (request_count + self.sum_by_host(added_requests)) * shares,
             "served_row_count": sum_by_holder(served_rows),
             "updated_row_count": sum_by_holder(loads.updated_row_counts * is_first_column),

@@ -10,7 +10,7 @@ from shardembed.config.tables import KEY_TABLE_NAME, TableLayout, get_relocation
 from shardembed.data.sample_loader import count_decoding_threads
 from shardembed.numerics.expansions import compute_max_term_count
 from shardembed.planner.cluster import HOST_BYTES, WORKER_BYTES, HostDescription
-from shardembed.planner.cost.access_profile import AccessProfile, FloatArray
+from shardembed.planner.cost.access_profile import LOOKUPS, AccessProfile, FloatArray
 from shardembed.planner.cost.keys import compute_key_memory_bytes
 from shardembed.planner.cost.loads import ShardLoads
 from shardembed.redundancy.groups import get_traffic_factor
@@ -50,6 +50,7 @@ VECTOR_BUFFER_FACTOR = 1.9
 # The input and the indices that are prepared ahead, per lookup and per served row of one step.
 REQUESTER_INDEX_BYTES = 200
 OWNER_INDEX_BYTES = 95
+REPEATED_LOOKUP_BYTES = 80  # Only its ID, in each open step and in their messages.
 # Each thread decodes whole batches of a row group. Per lookup of one sample.
 READER_BYTES = 8192 * 30
 MAX_READER_BYTES = 240 * 2**20
@@ -102,7 +103,7 @@ def compute_process_bytes(profile: AccessProfile) -> FloatArray:
         sample_count = min(job.training.micro_batch_size, profile.batch_size)
         worker_bytes += PYTORCH_WORKER_BYTES + ACTIVATION_COPY_COUNT * sample_count * sample_bytes
     thread_counts = np.array([count_decoding_threads(int(n)) for n in profile.worker_counts])
-    lookup_rate = sum(table.lookup_rate for table in profile.statistics.tables)
+    lookup_rate = sum(table.input_lookup_rate for table in profile.statistics.tables)
     has_evaluation = bool(job.data.eval or job.data.eval_fraction)
     return (
         np.array([compute_base_bytes(job, dense_layout, int(n)) for n in profile.worker_counts])
@@ -161,8 +162,10 @@ def compute_requester_buffer_bytes(profile: AccessProfile, loads: ShardLoads) ->
     return LINK_BUFFER_FACTOR * loads.replica_update_bytes.sum() + profile.sample_shares * (
         LINK_BUFFER_FACTOR * link_bytes
         + RELOCATION_BUFFER_FACTOR * 2 * loads.relocated_bytes.sum()
-        + VECTOR_BUFFER_FACTOR * 4 * (profile.vector_counts @ profile.widths)
+        + VECTOR_BUFFER_FACTOR * 4 * (profile.input_vector_counts @ profile.widths)
         + REQUESTER_INDEX_BYTES * loads.lookup_counts.sum()
+        + REPEATED_LOOKUP_BYTES
+        * (profile.input_lookup_counts - profile.access_counts[:, LOOKUPS]).sum()
     )
 
 

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from shardembed.planner.cluster import REFERENCE_WIDTH, ModelConstants
-from shardembed.planner.cost.access_profile import LOOKUPS, AccessProfile, FloatArray
+from shardembed.planner.cost.access_profile import AccessProfile, FloatArray
 from shardembed.planner.cost.keys import compute_key_seconds
 from shardembed.planner.cost.traffic import Phase, TrafficModel, get_message_seconds
 
@@ -92,7 +92,7 @@ def compute_dense_seconds(profile: AccessProfile) -> FloatArray:
     constants, layout = profile.cluster.constants, profile.layouts[-1]
     sample_count = min(profile.job.training.micro_batch_size, profile.batch_size)
     if (seconds := profile.kernel_times.model_seconds) is None:
-        vector_count = np.sum(profile.vector_counts * profile.widths / REFERENCE_WIDTH).item()
+        vector_count = np.sum(profile.input_vector_counts * profile.widths / REFERENCE_WIDTH).item()
         seconds = constants.micro_batch_seconds + sample_count * (
             constants.model_vector_seconds * vector_count / profile.batch_size
             + constants.model_parameter_seconds * layout.row_count * layout.width
@@ -128,7 +128,7 @@ class TimeModel(TrafficModel):
             + constants.dense_update_factor * times.update_seconds
         )
         agent_operations = constants.step_operations + profile.sample_shares * (
-            constants.input_id_operations * profile.access_counts[:, LOOKUPS].sum()
+            constants.input_id_operations * profile.input_lookup_counts.sum()
             + constants.input_bag_operations * len(profile.job.features) * profile.batch_size
         )
         agent_operations += constants.mark_operations * self.sum_by_host(loads.updated_row_counts)

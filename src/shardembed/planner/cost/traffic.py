@@ -11,7 +11,6 @@ from shardembed.config.host_grid import HostGrid
 from shardembed.config.job import Route
 from shardembed.planner.cost import keys, relays
 from shardembed.planner.cost.access_profile import (
-    LOOKUPS,
     AccessProfile,
     BoolArray,
     FloatArray,
@@ -84,7 +83,7 @@ def compute_sample_bytes(profile: AccessProfile) -> float:
     job, tables = profile.job, profile.statistics.tables
     bit_counts = np.ceil(np.log2(profile.row_counts))
     bit_counts[job.dynamic_table_indices] = 64
-    id_bits = profile.access_counts[:, LOOKUPS] @ bit_counts
+    id_bits = profile.input_lookup_counts @ bit_counts
     length_bits = sum(len(tables[feature.table_index].bag_rates) for feature in job.features)
     float_count = len(job.data.dense_features) + len(job.data.label_names)
     return float(id_bits / 8 + profile.batch_size * (length_bits / 8 + 4 * float_count))
