@@ -34,7 +34,7 @@ class InputLayout(NamedTuple):
 
 
 @inline_kernel
-def count_bags(offsets: Any, start: int, stop: int) -> int:
+def count_bags(offsets: Any, start: int, stop: int) -> np.int32:
     """Return the number of non-empty bags in a range."""
     count = np.int32(0)
     for bag in range(start, stop):

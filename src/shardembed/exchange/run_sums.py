@@ -4,8 +4,6 @@ Sum `i` becomes reference `i` of the step's received gradients, so messages and 
 one of those. See journal/repeated-bags.md.
 """
 
-import numpy as np
-
 from shardembed.engine.kernels.heap import allocate_block
 from shardembed.engine.kernels.state import (
     INSTANCE,
@@ -36,7 +34,7 @@ def sum_run_gradients(worker_address: Address) -> int:
     settings = view_record(locate_settings(worker.instance), RUN_GROUP)
     slot = view_record(view_record(worker.instance, INSTANCE).slot, SLOT)
     base, scratch, sums, references, start, stop = select_task_sums(worker)
-    encoding = Encoding(settings.is_packed != 0, settings.min_bit_count, np.int64(0), start >= 0)
+    encoding = Encoding(settings.is_packed != 0, settings.min_bit_count, 0 * start, start >= 0)
     capacity = 2 * (stop - start) + 4 * (sums.targets[stop] - sums.targets[start])
     byte_count = CAPACITY_EXCEEDED
     while byte_count == CAPACITY_EXCEEDED:

@@ -6,7 +6,7 @@ from msgspec import Struct, field
 
 from shardembed.config.job import Route, Scheme
 
-# A round is sent in four bits. One value is for the dense gradients, and one for no round.
+# A round is sent in four bits, of which one value means no round.
 MAX_ROUND_COUNT = 14
 # Per host, so that a command to move a row fits in 32 bits: the rows in its shards of relocated
 # tables, and the spare slots in all its pools.
