@@ -14,13 +14,12 @@ from shardembed.jit.simd import LANE_COUNT
 from shardembed.numerics.codec import (
     FLOAT32_HEADER,
     FLOAT64_HEADER,
-    add_vector,
     allocate_scratch,
     get_magnitude_bits,
     load_floats,
-    load_scratch,
     prefetch_range,
     prefetch_row_values,
+    read_block,
 )
 from shardembed.numerics.row_format import read_row, store_block16
 from shardembed.numerics.rows import mix_bits
@@ -53,7 +52,9 @@ UPDATE_RULE = np.dtype(
         ("table_width", np.int64),
         ("optimizer", np.int64),
         ("buffer_row_start", np.int64),  # Later rows are module buffers, updated by BUFFER_MEAN.
-        ("is_dense", np.int64),
+        ("is_dense", np.int32),
+        # Row-wise Adagrad whose step size needs no weight, on rows of float32.
+        ("has_early_step", np.int32),
         ("adam_step_offset", np.int64),
         ("learning_rate", np.float64),
         ("epsilon", np.float64),
@@ -85,6 +86,7 @@ def build_update_rule(
     is_adamw, weight_decay = optimizer.name == "adamw", optimizer.weight_decay
     if weight_decay is None:
         weight_decay = DEFAULT_ADAMW_WEIGHT_DECAY * is_adamw
+    is_dense, is_rowwise = layout.name == DENSE_TABLE_NAME, optimizer.name == "rowwise_adagrad"
     return build_record(
         UPDATE_RULE,
         weights=weights,
@@ -97,7 +99,8 @@ def build_update_rule(
         table_width=layout.width,
         optimizer=OPTIMIZER_CODES[optimizer.name],
         buffer_row_start=buffer_row_start,
-        is_dense=layout.name == DENSE_TABLE_NAME,
+        is_dense=is_dense,
+        has_early_step=is_rowwise and not (weight_decay or is_dense or layout.is_block16),
         adam_step_offset=adam_step_offset,
         learning_rate=layout.learning_rate,
         epsilon=optimizer.eps,
@@ -143,11 +146,17 @@ def set_step_sizes(rules: NDArray[Any], step: int, rate_factor: float) -> None:
 
 
 @inline_kernel
-def scale_gradient(lanes: simd.Vector, scratch: int, column_count: int, scale: float) -> None:
-    """Replace the float64 sum in `scratch` by the float32 gradient `sum * scale`."""
+def scale_gradient(
+    lanes: simd.Vector, address: Address, header: int, column_count: int, scale: float, target: int
+) -> None:
+    """Write the float32 gradient `sum * scale` of an encoded sum, in whole groups.
+
+    `target` may be the address of a float64 sum.
+    """
     for column in range(0, column_count, simd.count_lanes(lanes)):
-        gradient = simd.convert(load_scratch(lanes, scratch, column) * scale, np.float32)
-        simd.store_groups(scratch + 4 * column, gradient, 4 * LANE_COUNT, np.float32)
+        values = read_block(lanes, address, header, column, column_count) * scale
+        gradient = simd.convert(values, np.float32)
+        simd.store_groups(target + 4 * column, gradient, 4 * LANE_COUNT, np.float32)
 
 
 @inline_kernel
@@ -197,6 +206,61 @@ def prefetch_row(base: Address, rule: Any, row: int, expected_width: int) -> Non
 
 
 @inline_kernel
+def compute_rowwise_step(
+    base: Address, rule: Any, row: int, column_count: int, gradient: int, square_sum: np.float32
+) -> tuple[np.float32, np.float32]:
+    """Return the new moment and the step size of row-wise Adagrad. See `update_row`."""
+    if square_sum < 0:
+        square_sum = sum_row_squares(gradient, column_count)
+    moment = simd.load_scalar(base + rule.state + 4 * row, np.float32)
+    moment += square_sum / np.float32(rule.table_width)
+    return moment, rule.step_size / (np.sqrt(moment) + rule.step_epsilon)
+
+
+@inline_kernel
+def subtract_change(
+    lanes: simd.Vector, address: Address, count: int, change: simd.Vector, quantization_step: float
+) -> simd.Vector:
+    """Update a block of up to `count` weights, and return the bits of their magnitudes."""
+    values = simd.load_block(lanes, address, np.float32, count) - change
+    if quantization_step:
+        reciprocal = np.float32(1) / quantization_step
+        values = simd.round_to_even(values * reciprocal) * quantization_step + 0.0
+    simd.store_prefix(address, values, count)
+    return get_magnitude_bits(values)
+
+
+@inline_kernel
+def is_in_range(rule: Any, largest_weights: simd.Vector, largest_state: np.int32) -> bool:
+    """The arguments are bits of magnitudes."""
+    limit_bits = simd.reinterpret(rule.weight_limit, np.int32)
+    has_valid_weights = simd.reduce_maximum(largest_weights) < limit_bits
+    return has_valid_weights & (largest_state < FLOAT32_INFINITY_BITS)
+
+
+@inline_kernel
+def apply_rowwise_step(
+    lanes: simd.Vector,
+    base: Address,
+    rule: Any,
+    row: int,
+    column_count: int,
+    gradient: int,
+    moment: np.float32,
+    step_size: np.float32,
+) -> bool:
+    """Do as `update_row` with a result of `compute_rowwise_step`, if `rule.has_early_step`."""
+    weights, largest = base + rule.weights + 4 * row * column_count, lanes
+    quantization_step, lane_count = rule.quantization_step, simd.count_lanes(lanes)
+    simd.store(base + rule.state + 4 * row, moment)
+    for column in range(0, column_count, lane_count):
+        change = simd.load_block(lanes, gradient + 4 * column, np.float32, lane_count) * step_size
+        block = (weights + 4 * column, column_count - column, change, quantization_step)
+        largest = simd.maximum(subtract_change(lanes, *block), largest)
+    return is_in_range(rule, largest, simd.reinterpret(abs(moment), np.int32))
+
+
+@inline_kernel
 def update_row(
     lanes: simd.Vector,
     base: Address,
@@ -204,15 +268,13 @@ def update_row(
     row: int,
     column_count: int,
     scratch: int,
-    scale: float,
     square_sum: np.float32,
 ) -> bool:
-    """Apply the gradient `scratch * scale`, and return whether the results are in range.
+    """Apply the result of `scale_gradient` in `scratch`. Return whether the results are in range.
 
     `square_sum` is the sum of squared gradients of the whole row if the shard has only some of its
     columns, and negative otherwise.
     """
-    scale_gradient(lanes, scratch, column_count, scale)
     weights = stored = base + rule.weights + row * rule.weight_bytes
     if rule.is_block16:  # The float32 gradient has left half of the scratch buffer free.
         weights = scratch + 4 * (column_count + LANE_COUNT - 1 & -LANE_COUNT)
@@ -225,13 +287,9 @@ def update_row(
     epsilon, quantization_step = rule.step_epsilon, rule.quantization_step
     largest_state, largest_weight = np.int32(0), lanes
     if optimizer == ROWWISE_ADAGRAD:
-        if square_sum < 0:
-            square_sum = sum_row_squares(scratch, column_count)
-        moment = simd.load_scalar(state, np.float32) + square_sum / np.float32(rule.table_width)
+        moment, step_size = compute_rowwise_step(base, rule, row, column_count, scratch, square_sum)
         simd.store(state, moment)
         largest_state = simd.reinterpret(abs(moment), np.int32)
-        step_size /= np.sqrt(moment) + epsilon
-    reciprocal = np.float32(1) / quantization_step
     lane_count = simd.count_lanes(lanes)
     for column in range(0, column_count, lane_count):
         count = column_count - column
@@ -254,19 +312,13 @@ def update_row(
             simd.store_prefix(address, second, count)
             largest_state = max(largest_state, simd.reduce_maximum(get_magnitude_bits(second)))
             direction /= simd.square_root(second) + epsilon
-        values = load_floats(lanes, weights, column, column_count) - direction * step_size
-        if quantization_step:
-            values = simd.round_to_even(values * reciprocal) * quantization_step + 0.0
-        simd.store_prefix(weights + 4 * column, values, count)
-        largest_weight = simd.maximum(get_magnitude_bits(values), largest_weight)
+        block = (weights + 4 * column, count, direction * step_size, quantization_step)
+        largest_weight = simd.maximum(subtract_change(lanes, *block), largest_weight)
     if rule.is_block16:
         target = stored, rule.weight_header, np.int64(0), column_count
         rounding = quantization_step, np.uint32(rule.rounding_key)
         store_block16(lanes, weights, column_count, *target, *rounding)
-    limit_bits = simd.reinterpret(rule.weight_limit, np.int32)
-    return (simd.reduce_maximum(largest_weight) < limit_bits) & (
-        largest_state < FLOAT32_INFINITY_BITS
-    )
+    return is_in_range(rule, largest_weight, largest_state)
 
 
 def build_range_error(layout: TableLayout, step: int, is_relocated: bool = False) -> NumericError:
@@ -291,15 +343,14 @@ def update_summed_rows(
     scratch_array: NDArray[np.float64],
 ) -> bool:
     rule, scratch = rules[0], simd.get_address(scratch_array)
-    lanes, width, is_in_range = simd.get_narrow_lanes(), rule.column_count, True
+    lanes, width, is_valid = simd.get_narrow_lanes(), rule.column_count, True
     for index in range(len(rows)):
         prefetch_row(0, rule, rows[min(index + ROW_PREFETCH_DISTANCE, len(rows) - 1)], width)
         address = simd.get_address(gradient_sums) + 8 * index * width
-        add_vector(lanes, scratch, address, np.int64(FLOAT64_HEADER), width, np.bool_(True))
-        is_in_range &= update_row(
-            lanes, np.int64(0), rule, rows[index], width, scratch, scale, np.float32(-1)
-        )
-    return is_in_range
+        scale_gradient(lanes, address, np.int64(FLOAT64_HEADER), width, scale, scratch)
+        row = (np.int64(0), rule, rows[index], width)
+        is_valid &= update_row(lanes, *row, scratch, np.float32(-1))
+    return is_valid
 
 
 def apply_row_gradients(

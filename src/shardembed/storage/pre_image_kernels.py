@@ -3,7 +3,8 @@
 An update task adds one block to the log. The block counts a row only after it has been copied, and
 the row is written only after that. All offsets are relative to the arena.
 
-Without the log, a task still keeps the one row that it is writing, so that it can be resumed.
+A task also notes the copy of the row that it is writing, so that it can be resumed. Without the
+log, it keeps that one copy itself.
 """
 
 from typing import Any
@@ -42,14 +43,27 @@ PRE_IMAGE_LOG = define_record(
 )
 # `filled_flags` has one byte per row, or is 0 if the shard is not relocated.
 LOGGED_SHARD = define_record("weights", "weight_width", "state", "state_width", "filled_flags")
-# `keys` has one row key or SKIPPED_KEY per row of the task. `values` has the weights and the state
-# of the other rows, each padded to whole cache lines. A block fills a cache line too.
-BLOCK = define_record("keys", "values", "row_count", *(f"padding_{index}" for index in range(5)))
+# `keys` has one row key or SKIPPED_KEY per row of the task, and `states` one word, for a state of
+# that size. `values` has the weights and the wider states of the rows that are not skipped, each
+# padded to whole cache lines, up to `value_stop`. A block fills a cache line too.
+BLOCK = define_record(
+    "keys", "states", "values", "value_stop", "row_count", *(f"padding_{i}" for i in range(3))
+)
+ENTRY_BYTES = 8 + 4
+# `position` is twice the number of finished rows, plus 1 if the previous value of the row after
+# them is at the other two addresses. The next cache lines have space for that value.
+PROGRESS = define_record("position", "weights", "state")
 
 
 @inline_kernel
 def get_padded_bytes(byte_count: int) -> int:
     return (byte_count + CACHE_LINE_BYTES - 1) & -CACHE_LINE_BYTES
+
+
+@inline_kernel
+def get_state_bytes(state_width: int) -> int:
+    """Return the size of a state in `values`."""
+    return get_padded_bytes(4 * state_width) * (state_width != 1)
 
 
 @inline_kernel
@@ -74,8 +88,9 @@ def open_block(
         return 0
     block = view_element(base + log.blocks, block_index, BLOCK)
     free_offset = locate_field(log, "free_offset")
-    block.keys = add_atomically(free_offset, get_padded_bytes(8 * (stop - start)))
-    if block.keys + 8 * (stop - start) > log.stop_offset:  # A resumed task has a second block.
+    block.keys = add_atomically(free_offset, get_padded_bytes(ENTRY_BYTES * (stop - start)))
+    block.states = block.keys + 8 * (stop - start)
+    if block.states + 4 * (stop - start) > log.stop_offset:  # A resumed task has a second block.
         log.is_enabled = 0
         return 0
     address, byte_count = base + block.keys - 8 * start, 0
@@ -86,8 +101,8 @@ def open_block(
             is_filled = np.int64(simd.load_scalar(flag, np.uint8))
         simd.store(address + 8 * index, keys[index] | is_filled * SKIPPED_KEY)
         weight_bytes = get_padded_bytes(4 * shard.weight_width)
-        byte_count += (1 - is_filled) * (weight_bytes + get_padded_bytes(4 * shard.state_width))
-    block.values = add_atomically(free_offset, byte_count)
+        byte_count += (1 - is_filled) * (weight_bytes + get_state_bytes(shard.state_width))
+    block.values = block.value_stop = add_atomically(free_offset, byte_count)
     if block.values + byte_count > log.stop_offset:
         log.is_enabled = 0
         return 0
@@ -102,27 +117,9 @@ def save_words(target: int, source: int, count: int) -> int:
 
 
 @inline_kernel
-def save_row(
-    base: Address, log_offset: ArenaOffset, block_address: Address, index: int, saved_bytes: int
-) -> int:
-    """Save row `index` of a block after `saved_bytes` of earlier rows. Return their new size."""
-    block = view_record(block_address, BLOCK)
-    key = load_word(base + block.keys + 8 * index)
-    if key == SKIPPED_KEY:
-        return saved_bytes
-    shard, row = get_shard(base, view_record(base + log_offset, PRE_IMAGE_LOG), key), key & ROW_MASK
-    target, width, state_width = base + block.values, shard.weight_width, shard.state_width
-    saved_bytes += save_words(target + saved_bytes, base + shard.weights + 4 * row * width, width)
-    state = base + shard.state + 4 * row * state_width
-    saved_bytes += save_words(target + saved_bytes, state, state_width)
-    store_in_order(locate_field(block, "row_count"), index + 1)
-    return saved_bytes
-
-
-@inline_kernel
 def restore_words(target: int, source: int, count: int) -> int:
     for index in range(0, count, LANE_COUNT):
-        words = simd.load(source + 4 * index, np.uint32)
+        words = load_words(source + 4 * index, count - index)
         simd.store_prefix(target + 4 * index, words, count - index)
     return get_padded_bytes(4 * count)
 
@@ -138,7 +135,9 @@ def restore_block(base: Address, log_offset: ArenaOffset, block_index: int) -> N
             shard, row = get_shard(base, log, key), key & ROW_MASK
             width, state_width = shard.weight_width, shard.state_width
             source += restore_words(base + shard.weights + 4 * row * width, source, width)
-            source += restore_words(base + shard.state + 4 * row * state_width, source, state_width)
+            state = base + block.states + 4 * index if state_width == 1 else source
+            restore_words(base + shard.state + 4 * row * state_width, state, state_width)
+            source += get_state_bytes(state_width)
 
 
 @inline_kernel
@@ -149,33 +148,58 @@ def keep_words(target: int, source: int, count: int) -> int:
 
 
 @inline_kernel
-def begin_row(base: Address, progress: int, index: int, rule: Any, row: int, width: int) -> None:
-    """Record at the address `progress` that the task is writing its row `index`.
+def begin_row(
+    base: Address,
+    progress_address: Address,
+    block_address: Address,
+    index: int,
+    rule: Any,
+    row: int,
+    word_count: int,
+) -> None:
+    """Save the task's row `index`, whose weights have `word_count` words, before it is written.
 
-    The first word is twice the number of finished rows, plus 1 if the next cache lines have the
-    previous value of the row after them. They stay in the core's cache.
+    It is the next row of the block, unless that address is 0.
     """
-    store_in_order(progress, 2 * index)
-    target, state_width = progress + CACHE_LINE_BYTES, rule.state_width
-    width = rule.weight_bytes >> 2 if rule.weight_header else width
-    target += keep_words(target, base + rule.weights + 4 * row * width, width)
-    keep_words(target, base + rule.state + 4 * row * state_width, state_width)
-    store_in_order(progress, 2 * index + 1)
+    progress, block = view_record(progress_address, PROGRESS), view_record(block_address, BLOCK)
+    weights, state_width = base + rule.weights + 4 * row * word_count, rule.state_width
+    state = base + rule.state + 4 * row * state_width
+    store_in_order(progress_address, 2 * index)
+    position = block.row_count if block_address else 0
+    if block_address and load_word(base + block.keys + 8 * position) != SKIPPED_KEY:
+        copy = progress.weights = base + block.value_stop
+        copy += save_words(copy, weights, word_count)
+        if state_width == 1:
+            progress.state = base + block.states + 4 * position
+            simd.store(progress.state, simd.load_scalar(state, np.uint32))
+        else:
+            progress.state = copy
+            copy += save_words(copy, state, state_width)
+        block.value_stop = copy - base
+    else:
+        copy = progress.weights = progress_address + CACHE_LINE_BYTES
+        copy = progress.state = copy + keep_words(copy, weights, word_count)
+        keep_words(copy, state, state_width)
+    if block_address:
+        store_in_order(locate_field(block, "row_count"), position + 1)
+    store_in_order(progress_address, 2 * index + 1)
 
 
 @inline_kernel
 def resume_rows(
-    base: Address, progress: int, keys: NDArray[np.int64], start: int, rules: NDArray[Any]
+    base: Address,
+    progress_address: Address,
+    keys: NDArray[np.int64],
+    start: int,
+    rules: NDArray[Any],
 ) -> int:
     """Undo a row that a killed worker was writing. Return the index of the first one to update."""
-    index, is_writing = divmod(load_word(progress), 2)
+    progress = view_record(progress_address, PROGRESS)
+    index, is_writing = divmod(progress.position, 2)
     if is_writing:
         rule, row = rules[keys[start + index] >> ROW_KEY_BITS], keys[start + index] & ROW_MASK
-        source, width, state_width = (
-            progress + CACHE_LINE_BYTES,
-            rule.weight_bytes >> 2,
-            rule.state_width,
-        )
-        source += restore_words(base + rule.weights + 4 * row * width, source, width)
-        restore_words(base + rule.state + 4 * row * state_width, source, state_width)
+        weights, state_width = base + rule.weights + row * rule.weight_bytes, rule.state_width
+        restore_words(weights, progress.weights, rule.weight_bytes >> 2)
+        restore_words(base + rule.state + 4 * row * state_width, progress.state, state_width)
+        store_in_order(progress_address, 2 * index)
     return start + index

@@ -7,11 +7,17 @@ from numpy.typing import NDArray
 
 from shardembed.faults import reach_fault_point
 from shardembed.jit.compilation import load_kernel
-from shardembed.jit.simd import CACHE_LINE_BYTES
-from shardembed.storage.pre_image_kernels import BLOCK, LOGGED_SHARD, PRE_IMAGE_LOG, restore_block
+from shardembed.jit.simd import CACHE_LINE_BYTES, LANE_COUNT
+from shardembed.storage.pre_image_kernels import (
+    BLOCK,
+    ENTRY_BYTES,
+    LOGGED_SHARD,
+    PRE_IMAGE_LOG,
+    restore_block,
+)
 from shardembed.storage.slots import SlotLayout
 from shardembed.system.addresses import ArenaOffset
-from shardembed.system.arena import Scope, round_up
+from shardembed.system.arena import Scope
 
 NO_STEP = -1
 # A step with more update tasks, of over 1,000 gradients each, cannot be undone.
@@ -45,10 +51,10 @@ class PreImageLog:
         table["state_width"] = [state.shape[1] for _, state in shards]
         for index, start in slots.local_starts.items() if slots else ():
             table["filled_flags"][index] = arena.get_offset(self._filled_flags) + start
-        self._row_bytes = np.array(
-            [8 + sum(round_up(4 * a.shape[1], CACHE_LINE_BYTES) for a in pair) for pair in shards],
-            np.int64,
+        widths = np.array(
+            [table["weight_width"], table["state_width"] * (table["state_width"] > 1)]
         )
+        self._row_bytes = ENTRY_BYTES + CACHE_LINE_BYTES * -(-widths // LANE_COUNT).sum(axis=0)
         row_counts = np.array([len(weights) for weights, _ in shards], np.int64)
         block_capacity = min(int(row_counts.sum()), MAX_BLOCK_COUNT)
         self._blocks = scope.create_zeros(BLOCK, block_capacity)

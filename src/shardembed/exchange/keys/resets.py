@@ -23,7 +23,7 @@ from shardembed.jit.indexing import convert_counts_to_starts, increment_count
 from shardembed.numerics.optimizers import ROW_PREFETCH_DISTANCE, prefetch_row
 from shardembed.numerics.row_format import write_row
 from shardembed.numerics.rows import INITIALIZER_CODES, write_initial_rows
-from shardembed.storage.pre_image_kernels import begin_row, open_block, resume_rows, save_row
+from shardembed.storage.pre_image_kernels import begin_row, open_block, resume_rows
 from shardembed.storage.row_keys import RowKeys
 from shardembed.system.addresses import Address
 from shardembed.system.arena import Scope
@@ -136,16 +136,14 @@ def reset_rows(
     keys, row_ids = resets.row_keys, np.empty(1, np.int64)
     seeded = np.empty(MAX_EMBEDDING_DIM, np.float32)
     resumed = resume_rows(base, progress, keys, start, rules)
-    block, saved_bytes = open_block(base, pre_images, keys, resumed, stop), np.int64(0)
+    block = open_block(base, pre_images, keys, resumed, stop)
     for index in range(resumed, stop):
         next_key = keys[min(index + ROW_PREFETCH_DISTANCE, stop - 1)]
         next_rule = rules[next_key >> ROW_KEY_BITS]
         prefetch_row(base, next_rule, next_key & ROW_MASK, next_rule.column_count)
         rule, row = rules[keys[index] >> ROW_KEY_BITS], keys[index] & ROW_MASK
         width, state_width = np.int64(rule.column_count), np.int64(rule.state_width)
-        if block:
-            saved_bytes = save_row(base, pre_images, block, index - resumed, saved_bytes)
-        begin_row(base, progress, index - start, rule, row, width)
+        begin_row(base, progress, block, index - start, rule, row, rule.weight_bytes >> 2)
         weights = seeded[:width].reshape(1, width)
         seed, row_ids[0] = (
             initializers[resets.freed_rows[index] >> ROW_ID_BITS],
