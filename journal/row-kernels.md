@@ -132,3 +132,36 @@ computed each row's step size some rows before it wrote that row:
 
 About half of that gain comes from omitting the other optimizers. The rest is 2% of a step, and needs a ring of
 scratch buffers, so it was not kept.
+
+## Two stages, second attempt
+
+A profile of `marketplace` on one host put updates first among the local kernels. A prototype for row-wise Adagrad was then taken
+apart, on the lists of real batches of 1,024 samples and a million rows, with pre-images. Times are relative to the kernel of 0.4.1
+with exact sums, as medians of 15 paired rounds on a busy EPYC of family 26:
+
+| Variant | `marketplace`, 17 to 21 us per sample | `long_bags`, 39 to 52 us |
+|---|---|---|
+| Prototype: step size two rows early, no float64 buffer for one gradient, one copy of the row | 0.79 | 0.81 |
+| In one stage | 0.81 | 0.77 |
+| With the second copy, and a cache line of the log for the state | 0.83 | 0.80 |
+| Without the log | 0.71 | 0.66 |
+| With all rows in the cache | 0.66 | 0.61 |
+| Without reading gradients | 0.35 | 0.35 |
+| Without the check of each addition | 0.77 | 0.58 |
+| With rows prefetched 4 instead of 8 rows before their step size | 0.73 | 0.78 |
+| A later series: one stage; two stages | 0.86; 0.76 | 0.80; 0.72 |
+| **The kernel, for all optimizers and widths** | 0.80 to 0.83 | 0.77 |
+
+On `narrow`, whose log has halved, it takes 0.63. Differences of 0.05 are within the noise. Reading the gradients costs more
+than the rows do: the 88 MB of a step come from main memory, at about 30 ns each.
+
+- **A bound instead of the check failed.** A sum is exact if its addends' largest magnitude, their lowest set bit and their count
+  span at most 53 bits. Tracking those took as long as the two subtractions: 0.86 and 0.80, against 0.82 and 0.82.
+- **A reference count cost 0.7.** The first version passed the array of rules to inlined functions, and took 1.52. With its address it
+  took 0.84. We suppose that the locked instruction waits for the non-temporal stores to the log.
+- **A task's arrays have no length.** A loop over all rules read through the whole arena and filled the machine's memory.
+
+## Local rows need no request
+
+A row of the requesting host went through the list of requests, a message to that host, its validation and its parser: eight passes.
+It is now written once to a list of entries, which the owner's index distributes by shard. With relocation, most lookups are local.

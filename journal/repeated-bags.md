@@ -1,0 +1,29 @@
+# Repeated bags
+
+## Problem
+
+In a ranking log the samples of one request share the user's bags. `dedup` already sent each of their rows once, but every
+host still indexed, pooled and updated each lookup, and `pooled` sent each bag's vector and gradient ten times. The `requests`
+workload has that shape: 10 samples per request, and 160 of 240 lookups on the user's side.
+
+## Decision
+
+A *run* is a bag and the equal bags that follow it in one micro-batch. Only its first bag is indexed.
+
+- **Forward.** The input slice of a repeat has no source, and is a copy of the previous one.
+- **Backward.** One task per round adds the gradients of each run with the kernel that encodes messages, so an inexact sum
+  becomes an expansion. The result is a reference among the step's received gradients. Messages copy it, and local
+  updates read it in place. Each gradient is still rounded by itself, so the digest cannot change.
+- **Detection.** Nothing is declared. The first 64 samples of each feature are compared, and the others only if those gain:
+  a run costs about two lookups. Accidental repeats in small tables are therefore mostly ignored.
+- **Planner.** Its statistics omit repeats, except for the input and the dense model. Otherwise it would avoid `pooled` for the
+  user's histories, and the hosts' counters would look like drift.
+
+| Option | Why it lost, on paper |
+|---|---|
+| One request with ten uses | Helps only remote `pooled` bags. A local or deduplicated bag of 40 rows would still add 400 gradients |
+| Add in place, at the end of the micro-batch | The vectors of a run have no room for an expansion, and every kind of model task would need the call |
+| Send local sums to oneself | An extra message per round for all jobs, and no gain for `dedup` |
+| Runs across micro-batches | Saves 12% of the user's lookups that remain at 64 samples, but a repeat would depend on another task |
+| Sequences and weighted bags | Each ID has its own gradient, and their rows are already deduplicated |
+
