@@ -165,7 +165,7 @@ class Arena:
         return words[offsets[:, None] // 8 + np.arange(count)]
 
     def get_offset(self, array: NDArray[Any]) -> ArenaOffset:
-        return self.convert_address(array.__array_interface__["data"][0])
+        return self.convert_address(Address(array.ctypes.data))
 
     def convert_address(self, address: Address) -> ArenaOffset:
         return ArenaOffset(address - self.address)

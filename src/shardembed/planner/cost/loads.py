@@ -150,15 +150,21 @@ def count_single_row_parts(
     return counts, counts * (1 - repeated_fractions * (counts / lookups) ** THINNING_EXPONENT)
 
 
+def count_bag_requests(
+    profile: AccessProfile, tables: IntArray, lookup_shares: FloatArray
+) -> FloatArray:
+    """A pooled bag needs a request unless all of its IDs miss the shard."""
+    miss_probabilities = np.maximum(1 - lookup_shares, 0)[:, None] ** profile.bag_lengths[tables]
+    return (profile.bag_counts[tables] * (1 - miss_probabilities)).sum(1)
+
+
 def compute_shard_loads(profile: AccessProfile, shapes: ShardShapes, is_packed: bool) -> ShardLoads:
     tables, columns = shapes.table_indices, shapes.column_counts
     sharded, replicated = shapes.sharded_counts, shapes.replicated_counts
     is_trained = ~profile.is_frozen[tables]
 
-    # A pooled bag needs a reply unless all of its IDs miss this shard.
     lookup_shares = sharded[:, LOOKUPS] / np.maximum(profile.access_counts[tables, LOOKUPS], 1e-30)
-    miss_probabilities = np.maximum(1 - lookup_shares, 0)[:, None] ** profile.bag_lengths[tables]
-    bag_requests = (profile.bag_counts[tables] * (1 - miss_probabilities)).sum(1) * shapes.is_pooled
+    bag_requests = count_bag_requests(profile, tables, lookup_shares) * shapes.is_pooled
     bag_lookups = sharded[:, LOOKUPS] * (1 - profile.per_id_fractions[tables]) * shapes.is_pooled
     row_lookups = sharded[:, LOOKUPS] - bag_lookups
     row_requests = np.minimum(sharded[:, REQUESTS], row_lookups)
@@ -246,9 +252,10 @@ def compute_shard_loads(profile: AccessProfile, shapes: ShardShapes, is_packed: 
 
     # A host lists its own rows without deduplication, and by bag if it has the whole table.
     is_whole = shapes.row_counts == profile.row_counts[tables]
-    local_requests = np.where(is_whole, profile.vector_counts[tables], sharded[:, LOOKUPS])
-    local_requests = np.where(shapes.is_pooled, reply_count, local_requests)
-    local_requests = np.minimum(local_requests, sharded[:, LOOKUPS]) + replicated[:, LOOKUPS]
+    local_shares = lookups / np.maximum(profile.access_counts[tables, LOOKUPS], 1e-30)
+    local_bags = count_bag_requests(profile, tables, local_shares)
+    local_bags += lookups * profile.per_id_fractions[tables]
+    local_requests = np.where(is_whole | shapes.is_pooled, local_bags, lookups)
     bookkeeping_bytes = BOOKKEEPING_BYTES + DIRECTORY_ENTRY_BYTES * (moving > 0)
     gradient_bytes = gradient_count * gradient + gradient_sum_count * (gradient_sum - gradient)
     fixed_state_width = layout.get_state_width(0)
