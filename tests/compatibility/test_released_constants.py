@@ -88,6 +88,12 @@ def test_resume_refuses_a_changed_constant(harness, name, path):
     assert f"constant {path!r} of the model differs" in command.stderr
 
 
+def test_commit_without_a_recorded_execution_resumes_compiled(harness):
+    options = ("--set=training.epochs=2", "--set=model.execution=compiled")
+    assert harness.start_train(1, *options).get_summary()["stop_reason"] == "completed"
+    assert harness.read_events("training_started")[-1]["step"] > 0
+
+
 def test_resume_ignores_unread_values_and_the_start_time(harness):
     command = resume_after_change(harness, "unread_key", "unread_field")
     assert command.get_summary()["committed_step"] == 2

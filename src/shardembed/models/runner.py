@@ -215,7 +215,11 @@ class DenseRunner:
         Each input has a micro-batch and its vectors, which are replaced by their gradients.
         """
         results: list[MicroBatchResult | None] = [None] * len(inputs)
-        if self.program and not any(find_placeholders(batch).any() for batch, _ in inputs):
+        if self.program and all(
+            len(vectors) <= self.program.max_lockstep_value_count
+            and not find_placeholders(batch).any()
+            for batch, vectors in inputs
+        ):
             results = self._run_program([(*each, each[1]) for each in inputs], step, first_index)
         for index, ((batch, vectors), result) in enumerate(zip(inputs, results, strict=True)):
             arguments = (step, first_index + index, vectors, self.features.gradient_bit_count)

@@ -72,7 +72,7 @@ class ModelNodes:
         requester: RequesterIndex = task.get_result(self._index.requester)
         first, last = requester.round_starts[round_index : round_index + 2]
         program = task.context.runner.program
-        if not (self._merged_function and program and program.prefers_lockstep):
+        if not (self._merged_function and program and program.max_lockstep_value_count):
             self._function(task, first + task.index, *self._pool_vectors(task, first + task.index))
         elif task.index < (task_count := count_merged_groups(last - first, self._worker_count)):
             start = first + (last - first) * task.index // task_count

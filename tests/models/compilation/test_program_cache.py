@@ -1,16 +1,32 @@
 """A program is compiled once, and a damaged or unusable cache changes no bit."""
 
+import os
 import shutil
 import subprocess
 import sys
 
 import pytest
+import torch
 
 from shardembed.config.loader import load_job
 from shardembed.errors import InvalidJobError
 from shardembed.models.compilation import cache
 from shardembed.reference.trainer import run_reference
 from tests.support.compiled_jobs import create_ranker_job
+
+REFERENCE_SOURCE = """
+import pathlib, sys
+from shardembed.config.loader import load_job
+from shardembed.models.compilation import cache
+from shardembed.reference.trainer import run_reference
+cache.get_cache_directory = lambda: pathlib.Path(sys.argv[1])
+print(run_reference(load_job(sys.argv[2], sys.argv[3:]))["model_digest"])
+"""
+
+
+def start_reference(job_path, overrides, cache_directory, **variables):
+    command = [sys.executable, "-c", REFERENCE_SOURCE, cache_directory, job_path, *overrides]
+    return subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env=os.environ | variables)
 
 
 @pytest.fixture(scope="module")
@@ -63,16 +79,25 @@ def test_concurrent_processes_repair_the_cache_once(compiled, cache_directory, t
     compiler = tmp_path / "compiler"
     compiler.write_text(f'#!/bin/sh\necho "$@" >> {tmp_path}/calls\nexec g++ "$@"\n')
     compiler.chmod(0o755)
-    program = f"""
-import os, pathlib
-os.environ["CXX"] = "{compiler}"
-from shardembed.config.loader import load_job
-from shardembed.models.compilation import cache
-from shardembed.reference.trainer import run_reference
-cache.get_cache_directory = lambda: pathlib.Path("{cache_directory}")
-print(run_reference(load_job("{compiled[0]}"))["model_digest"])
-"""
-    command = [sys.executable, "-c", program]
-    processes = [subprocess.Popen(command, stdout=subprocess.PIPE, text=True) for _ in range(3)]
+    processes = [start_reference(compiled[0], [], cache_directory, CXX=compiler) for _ in range(3)]
     assert [each.communicate()[0].strip() for each in processes] == [compiled[1]] * 3
     assert (tmp_path / "calls").read_text().count("-shared") == 1
+
+
+def test_host_without_avx2_is_refused(compiled, cache_directory, monkeypatch):
+    monkeypatch.setattr(torch.backends.cpu, "get_cpu_capability", lambda: "DEFAULT")
+    with pytest.raises(InvalidJobError, match=r'AVX2.*`execution = "traced"`'):
+        run_reference(load_job(compiled[0]))
+
+
+def test_portable_programs_of_two_caches_have_equal_bits(tmp_path):
+    create_ranker_job(tmp_path, "GatedSequentialUnit", None, 17)
+    programs = []
+    for seed in "12":
+        (directory := tmp_path / seed).mkdir()
+        options = ["training.portable_arithmetic=true"]
+        programs.append(
+            start_reference(tmp_path / "job.toml", options, directory, PYTHONHASHSEED=seed)
+        )
+    first, second = (each.communicate()[0] for each in programs)
+    assert first == second != ""

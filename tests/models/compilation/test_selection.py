@@ -4,6 +4,8 @@ import numpy as np
 import pytest
 
 from shardembed.config.loader import load_job
+from shardembed.data.batch import concatenate_batches
+from shardembed.data.invalid_rows import create_placeholder
 from shardembed.errors import InvalidJobError, NumericError
 from shardembed.models.compilation import selection
 from shardembed.models.determinism import create_synthetic_input
@@ -76,3 +78,16 @@ def test_non_finite_logit_ends_the_job(tmp_path, value):
     batch.dense[0, 0] = value
     with pytest.raises(NumericError, match="NaN"):
         trainer.run_step(batch)
+
+
+@pytest.mark.parametrize("name", ["TargetAttention", "BatchNormalization"])
+def test_skipped_rows_change_no_gradient(tmp_path, name):
+    arguments = (None, 20) if name == "TargetAttention" else ("compute_focal_loss",)
+    runner = ReferenceTrainer(job := create_ranker_job(tmp_path, name, *arguments)).runner
+    runner.mixes_samples = name == "BatchNormalization"
+    batch, vectors = create_synthetic_input(runner.spec, MICRO_BATCH_SIZE - 2, 0)
+    expected = runner.train_micro_batch(batch, vectors, 0, 0).vector_gradients.copy()
+    placeholder = create_placeholder(job)._replace(sequence_masks=None)
+    padded = concatenate_batches([placeholder, batch, placeholder])
+    for result in runner.train_micro_batches([(padded, vectors.copy()), (padded, vectors)], 0, 0):
+        np.testing.assert_allclose(result.vector_gradients, expected, atol=1e-6)

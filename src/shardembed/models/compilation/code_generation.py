@@ -6,6 +6,7 @@ imports in every later process.
 
 import ast
 import os
+import sys
 import tempfile
 from typing import Any
 
@@ -117,7 +118,8 @@ def generate_program(runner: DenseRunner, example: SyntheticInput) -> Program:
         rewrite_dropout(module.graph)
         store_broadcast_operands(module.graph)
         module.recompile()
-        findings["prefers_lockstep"] = rewriter.shared_weight_size > 0
+        value_count = 4 * len(example.vectors) if capture.size_count else sys.maxsize
+        findings["max_lockstep_value_count"] = value_count * rewriter.prefers_lockstep
         findings["draws_random_numbers"] = any(
             isinstance(node.target, torch._ops.OpOverload)
             and is_random_call(node.target, node.args, node.kwargs)

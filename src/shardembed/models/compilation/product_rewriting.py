@@ -5,7 +5,7 @@ from typing import Any
 
 import torch
 from torch import Tensor, fx
-from torch.fx.experimental.symbolic_shapes import statically_known_true
+from torch.fx.experimental.symbolic_shapes import optimization_hint, statically_known_true
 
 from shardembed.models.compilation.graph_editing import (
     add_call,
@@ -20,6 +20,7 @@ aten = torch.ops.aten
 MIN_SHARED_WEIGHT_SIZE = 2**16
 # A smaller gradient is cheaper to add as an array than to keep its operands for.
 MIN_PRODUCT_GRADIENT_SIZE = 2**14
+MAX_LOCKSTEP_RESULT_SIZE = 2**23
 VIEW_OPERATORS = (aten.view.default, aten.reshape.default, aten._unsafe_view.default)
 
 
@@ -89,7 +90,13 @@ class ProductRewriter:
     def __init__(self, graph: fx.Graph, weights: list[fx.Node], sample_count: int) -> None:
         self._graph = graph
         self._weights, self._sample_count = set(weights), sample_count
-        self.shared_weight_size = 0  # Counted once per product.
+        self._shared_weight_size = self._result_size = 0  # Summed over the products.
+
+    @property
+    def prefers_lockstep(self) -> bool:
+        """The results of the products stand for the activations, which lockstep keeps longer."""
+        limit = max(4 * self._shared_weight_size, MAX_LOCKSTEP_RESULT_SIZE)
+        return self._shared_weight_size > 0 and self._result_size <= limit
 
     def rewrite_outputs(self, first_index: int) -> list[GradientKind]:
         """Replace each large weight gradient, from output `first_index` on, by its operands."""
@@ -119,7 +126,8 @@ class ProductRewriter:
                 and (bias is None or bias in self._weights)
                 and get_value(right).numel() >= MIN_SHARED_WEIGHT_SIZE
             )
-            self.shared_weight_size += get_value(right).numel() if is_shared else 0
+            self._shared_weight_size += get_value(right).numel() if is_shared else 0
+            self._result_size += optimization_hint(get_value(node).numel(), fallback=0)
             with self._graph.inserting_before(node):
                 if node.target is aten.bmm.default:
                     left, right = self._skip_batch_copies(left, right)

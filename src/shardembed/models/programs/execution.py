@@ -92,7 +92,7 @@ class ProgramRunner:
     ) -> None:
         self._program, self._signature, self._layout = program, program.signature, layout
         self.sample_count, self._precision = sample_count, precision
-        self.prefers_lockstep = program.prefers_lockstep
+        self.max_lockstep_value_count = program.max_lockstep_value_count
         self.uses_bfloat16 = "torch.bfloat16" in program.source
         # The copies have PyTorch's alignment, by which BLAS libraries choose their summation order.
         tensors = {name: x.clone() for name, x in safetensors.torch.load(program.tensors).items()}

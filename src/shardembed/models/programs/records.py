@@ -42,7 +42,9 @@ class Program(Struct, frozen=True):
     library: bytes  # A shared object.
     tensors: bytes  # Safetensors: constant arguments by index, and the source's globals by name.
     draws_random_numbers: bool
-    prefers_lockstep: bool
+    # Micro-batches with at most this many embedding values run in lockstep, which multiplies the
+    # memory of the activations.
+    max_lockstep_value_count: int
 
 
 class CacheEntry(Struct, frozen=True):
