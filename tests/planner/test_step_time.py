@@ -1,9 +1,14 @@
+import itertools
+
 import pytest
 from msgspec.structs import replace
 
+from shardembed.config.job import ModelConfig
+from shardembed.config.tables import build_table_layouts
 from shardembed.data.workloads import SyntheticTable
 from shardembed.planner.cluster import HostDescription, KernelTimes, RowTimes
-from shardembed.planner.exchange_settings import estimate_plan
+from shardembed.planner.cost.access_profile import AccessProfile
+from shardembed.planner.exchange_settings import build_dense_table, estimate_plan
 from tests.support.planning import (
     SMALL_TABLES,
     build_access_profile,
@@ -90,3 +95,17 @@ def test_a_relocated_shard_without_lookups_costs_no_time(used_row_count):
     job = force_settings(job, relocation=True, sharding="row_wise", scheme="dedup", hot_rows=0)
     statistics = draw_statistics((SyntheticTable("tag", used_row_count),))
     assert create_checked_plan(job, statistics, build_cluster(16)).estimate.step_seconds < 0.1
+
+
+def test_rounds_cost_a_large_compiled_model_its_shared_pass_over_the_weights():
+    """Each worker has 4 micro-batches of 16 million weights."""
+    statistics, cluster = draw_statistics(SMALL_TABLES), build_measured_cluster([KernelTimes()] * 4)
+    plan, seconds = create_checked_plan(JOB, statistics, cluster).plan, {}
+    for execution, round_count in itertools.product(["compiled", "traced"], [1, 4]):
+        job = replace(JOB, model=ModelConfig(name="dcn_v2", execution=execution))
+        profile = AccessProfile(job, build_table_layouts(job, 125_000), statistics, cluster)
+        tables = (*plan.embedding_tables, build_dense_table(profile, "host"))
+        estimate = estimate_plan(profile, replace(plan, tables=tables, round_count=round_count))
+        seconds[execution, round_count] = estimate.step_seconds
+    assert seconds["traced", 4] == pytest.approx(seconds["traced", 1], rel=0.01)
+    assert seconds["compiled", 4] > 1.03 * seconds["compiled", 1]

@@ -85,6 +85,8 @@ class ModelConstants(Struct, frozen=True):
     socket_factor: float = 0.929
     dense_sum_factor: float = 12.3  # Per worker and dense row, relative to a read.
     dense_update_factor: float = 0.0646  # Relative to the update of an embedding row.
+    # Per parameter and task of the model. See journal/pytorch-products.md.
+    weight_read_seconds: float = 0.8e-9
     # Indexing, by the requester and by the owner.
     lookup_operations: float = 0.396
     request_operations: float = 2.43

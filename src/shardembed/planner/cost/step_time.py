@@ -22,6 +22,10 @@ PHASE_GROUPS = {
     "parameters": FINAL,
     "block_sums": BLOCK_SUMS,
 }
+# As in `training.merged_groups`.
+MAX_MERGED_COUNT = 4
+# The weight gradients are one of the three products of a layer.
+DEFERRED_MODEL_SHARE = 1 / 3
 
 
 class HostWork(NamedTuple):
@@ -47,6 +51,8 @@ class StepCosts(NamedTuple):
     delay_seconds: float  # Wake-ups, and the short tasks that run on one worker.
     exchange_seconds: float  # Encoding and sockets.
     model_seconds: float
+    # The time for which dense gradients cross the link while deferred ones are computed.
+    overlapped_seconds: float
     update_seconds: float
     dense_update_seconds: float
     background_seconds: float  # Indexing, and the agent if it shares the workers' cores.
@@ -71,6 +77,7 @@ class StepCosts(NamedTuple):
         link_gap = constants.tail_factor * round_share * (update + encode) + overhead
         link_path = replies + gradients + block_sums + final + max(background, link_gap)
         # No row is updated before the last micro-batch of all hosts has finished.
+        final = max(final - self.overlapped_seconds, 0)
         last_round = max(final + round_share * (gradients + update), round_share * encode + update)
         worker_path = (
             block_sums
@@ -169,14 +176,32 @@ class TimeModel(TrafficModel):
             seconds += message_seconds * self.count_messages(phase, round_count)
         return seconds / profile.overhead_speeds
 
+    def compute_model_seconds(self, round_count: int) -> FloatArray:
+        """The micro-batches of a round that run in one task read the weights only once."""
+        profile, seconds = self.profile, self.host_work.model
+        if not (profile.job.model.may_compile or profile.job.model.name == "mlp"):
+            return seconds
+        batch_counts, layout = profile.host_micro_batch_counts, profile.layouts[-1]
+        merged_counts = (batch_counts / (round_count * profile.worker_counts)).clip(
+            1, MAX_MERGED_COUNT
+        )
+        read_seconds = (
+            profile.cluster.constants.weight_read_seconds * layout.row_count * layout.width
+        )
+        saved_seconds = read_seconds * batch_counts / profile.cpu_speeds
+        return seconds - np.minimum(saved_seconds, seconds / 2) * (1 - 1 / merged_counts)
+
     def compute_step_costs(self, round_count: int) -> StepCosts:
         profile, link, work = self.profile, self.profile.cluster.link, self.host_work
         constants = profile.cluster.constants
         byte_counts = np.zeros((BACKGROUND + 1, 2, profile.host_count))
         message_counts, message_seconds, hop_counts = np.zeros((3, BACKGROUND + 1))
+        deferred_seconds = 0.0
         for phase in self.link_phases:
             group = PHASE_GROUPS.get(phase.name, BACKGROUND)
-            byte_counts[group] += self.compute_link_bytes(phase, round_count)
+            byte_counts[group] += (phase_bytes := self.compute_link_bytes(phase, round_count))
+            if phase.name == "dense_gradients" and profile.job.model.may_compile:
+                deferred_seconds = np.max(np.divide(phase_bytes, profile.link_rates))
             message_counts[group] += (count := self.count_messages(phase, round_count))
             message_seconds[group] += count * get_message_seconds(profile, phase.route)
             if phase.name != "late_moves":  # No reply waits for them.
@@ -185,7 +210,8 @@ class TimeModel(TrafficModel):
 
         parallel_counts = np.minimum(profile.worker_counts, profile.core_counts)
         exchange_seconds = work.encode + self.compute_socket_seconds(round_count)
-        step_work = exchange_seconds + work.model + work.update + work.dense_update
+        model_work = self.compute_model_seconds(round_count)
+        step_work = exchange_seconds + model_work + work.update + work.dense_update
         # The agent takes cores from the workers, unless the host has spare ones.
         compute_seconds = np.maximum(
             (step_work + work.indexing) / parallel_counts,
@@ -193,7 +219,7 @@ class TimeModel(TrafficModel):
         )
         # A micro-batch runs on one worker, so the last ones leave other workers idle.
         batch_counts = np.maximum(profile.host_micro_batch_counts, 1)
-        model_seconds = work.model / batch_counts * np.ceil(batch_counts / parallel_counts)
+        model_seconds = model_work / batch_counts * np.ceil(batch_counts / parallel_counts)
         operation_seconds = profile.kernel_times.operation_seconds / profile.overhead_speeds.min()
         return StepCosts(
             constants=constants,
@@ -205,6 +231,7 @@ class TimeModel(TrafficModel):
             delay_seconds=float(constants.step_delay_operations * operation_seconds),
             exchange_seconds=(exchange_seconds / parallel_counts).max(),
             model_seconds=model_seconds.max(),
+            overlapped_seconds=min(deferred_seconds, DEFERRED_MODEL_SHARE * model_seconds.max()),
             update_seconds=(work.update / parallel_counts).max(),
             dense_update_seconds=(work.dense_update / parallel_counts).max(),
             background_seconds=(compute_seconds - step_work / parallel_counts).max(),
