@@ -223,3 +223,11 @@ packing or relocation, at 106 kB per sample, on an idle EPYC of family 25. Micro
 
 We had expected the step to gain what the sockets do. It gains half: that machine is bound by its memory, so workers that
 no longer wait for a socket slow each other. Four jobs of one host each took 364 microseconds on it.
+
+**Receiving past the caches gained nothing.** The kernel copied into a buffer of 128 KiB in the L2 cache, and one pass hashed
+it and wrote the frame with non-temporal stores, which need no read of the target. Sockets took 112 instead of 114
+microseconds unpacked, and 101 instead of 103 packed. The step did not change.
+
+**Packing pays even without a link limit** on that machine, since fewer bytes pass through memory: 522 microseconds at 81 kB,
+against 557 at 106 kB. **Relocation does not:** 570 at 60 kB. It saves 59 in sockets, replies and gradients, and spends 53 on
+moves and 43 on locations.

@@ -135,3 +135,28 @@ restarted the series because of that load, and aborted the `uniform` run that fo
 
 Still untried: updates before the global overflow check, late gradients, and commits that read
 relocated rows where they are. At 1 Gbit/s those rows now cross the link twice before each commit.
+
+## Row updates before the summaries
+
+Workers were idle for 6% to 12% of a step, nearly all between the last micro-batches and the summaries: some workers have
+no micro-batch left, and every host waits for the slowest. The row updates, a quarter of the step, followed that gap. They
+waited for the summaries for three reasons:
+
+| Reason | Now |
+|---|---|
+| No row is written if a gradient is not finite | Pre-images undo the step. Without them, updates still wait. An update that is out of range is reported after the summaries, so the error is that of the reference |
+| No host reads a row any more | Each host that reads a row sends a gradient for it, in that round or a later one |
+| All hosts have marked their rows, and so finished the previous step | A host sends the gradients of its last round but one only after it has marked. That needs no message |
+
+`uniform` on 4 hosts of 8 workers, on an idle EPYC of family 25, in microseconds of a core per sample. Each is one run:
+
+| Updates | Rounds | Step | Idle |
+|---|---|---|---|
+| After the summaries | 4 | 557, 562 | 33, 33 |
+| **Whenever no other task is ready** | 4 | **522**, and 611 while the machine's host took 3% of the cores | 10, 17 |
+| The same | 8 | 546 | 11 |
+| Before the micro-batches, while their gradients are in the cache | 4 | 531 | 30 |
+| The same, and replies only one round before the model needs them | 8 | 523 | 35 |
+
+Urgent updates save up to 9% of the busy time, but leave nothing to fill the gap, and would delay the gradients on a slow
+link. Four jobs of one host gained only 1.5% (386 to 380, with idle time from 34 to 5): memory was their limit.

@@ -9,7 +9,7 @@ from shardembed.errors import NumericError, ReplicaMismatchError
 from shardembed.training.hooks import CommitFlags
 from shardembed.training.host_trainer import HostTrainer
 from tests.support.hosts import ThreadCluster, build_plan, train_reference
-from tests.support.jobs import create_job
+from tests.support.jobs import create_job, draw_samples
 
 HOST_COUNT = 3
 PLAN_OPTIONS = [
@@ -133,6 +133,23 @@ def test_diverging_table_ends_the_job_before_a_snapshot(tmp_path):
                 build_plan(cluster.layouts, 2), lambda *_: CommitFlags(requests_commit=True)
             )
         assert not any(hooks.snapshots for hooks in cluster.hooks)
+
+
+def test_gradient_that_is_not_finite_is_named_although_its_row_is_updated_first(tmp_path):
+    """The gradients of the first round overflow, and the summaries follow the fourth."""
+    options = {"dense_feature_count": 100, "training": {"batch_size": 64, "micro_batch_size": 2}}
+    options["model"] = {"name": "dcn_v2", "cross_layer_count": 2, "cross_rank": 4}
+    job = create_job(tmp_path / "schema", **options)
+    columns = draw_samples(job, 64, np.random.default_rng(0)).to_pydict()
+    columns |= dict.fromkeys(job.data.dense_features, [3e38] + [0.0] * 63)
+    job = create_job(tmp_path, train_data=[columns], **options)
+    with pytest.raises(
+        NumericError, match="NaN or infinity in the gradient of the emb"
+    ) as expected:
+        train_reference(job)
+    with ThreadCluster(job, [2, 2]) as cluster, pytest.raises(NumericError) as error:
+        cluster.train(build_plan(cluster.layouts, 2, round_count=4))
+    assert str(error.value) == str(expected.value)
 
 
 def test_gradient_spike_equals_the_reference(tmp_path):

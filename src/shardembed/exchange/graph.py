@@ -212,10 +212,13 @@ class ExchangeGraph(Graph):
         build_error: Callable[[int, int], Exception],
         priority: int,
         dependencies: Dependencies,
+        failure: NDArray[np.int64] | int = 0,
     ) -> Node:
+        """With a `failure`, only the node of `add_failure_report` raises a task's error."""
         settings = create_record(
             self.scope,
             row_tasks.ROW_GROUP,
+            failure=failure,
             argument=argument,
             group=group,
             rules=rules,
@@ -248,6 +251,18 @@ class ExchangeGraph(Graph):
             run_sums.sum_run_gradients, row_tasks.count_row_tasks, settings, build_error
         )
         return self.add_node("sum_run_gradients", dependencies, action, priority=priority)
+
+    def add_failure_report(
+        self,
+        failure: NDArray[np.int64],
+        build_error: Callable[[int, int], Exception],
+        dependencies: Dependencies,
+    ) -> Node:
+        settings = create_record(self.scope, row_tasks.ROW_GROUP, failure=failure)
+        kernels = (row_tasks.report_failure, row_tasks.count_failures)
+        return self.add_node(
+            "check_updates", dependencies, TaskKernel(*kernels, settings, build_error)
+        )
 
     def add_row_installs(
         self, argument: Argument, priority: int, dependencies: Dependencies

@@ -21,7 +21,8 @@ from shardembed.numerics.optimizers import UPDATE_RULE
 from shardembed.system.addresses import Address
 
 # `rules`, `scales` and `pre_images` are the arena offsets of those arguments of `update_rows`.
-ROW_GROUP = define_record("argument", "group", "rules", "scales", "pre_images")
+# `failure` is 0, or the offset of a word that receives a task's failure, which then ends nothing.
+ROW_GROUP = define_record("argument", "group", "rules", "scales", "pre_images", "failure")
 
 
 @inline_kernel
@@ -72,7 +73,22 @@ def update_row_group(worker_address: Address) -> int:
         settings.pre_images,
         worker.task_progress,
     )
-    return ~failed_shard if failed_shard >= 0 else TASK_FINISHED
+    if failed_shard >= 0 and not settings.failure:
+        return ~failed_shard
+    if failed_shard >= 0:
+        view_array(instance, settings.failure, np.int64)[0] = ~failed_shard
+    return TASK_FINISHED
+
+
+@kernel
+def count_failures(instance: int) -> int:
+    return int(view_array(instance, get_row_group(instance).failure, np.int64)[0] != 0)
+
+
+@kernel
+def report_failure(worker_address: Address) -> int:
+    instance = view_record(worker_address, WORKER).instance
+    return view_array(instance, get_row_group(instance).failure, np.int64)[0]
 
 
 @kernel

@@ -73,6 +73,11 @@ class GradientNodes:
         model_rounds, summed = self._add_model(graph, inputs)
         self.model_finished = model_rounds[-1]
         self.rounds: list[Transfer] = []
+        # Its gradients tell all hosts that the rows are marked, a round before workers become idle.
+        marked_round = max(len(model_rounds) - 2, 0)
+        model_rounds[marked_round] = graph.add_node(
+            "round_marked", [model_rounds[marked_round], state.marked]
+        )
         summed_runs: list[Node] = []
         for round_index, finished in enumerate(model_rounds):
             order = priorities.GRADIENTS
@@ -84,6 +89,7 @@ class GradientNodes:
             self.rounds.append(
                 Transfer(sent, graph.add_node("gradients_ready", [received, *summed_runs]))
             )
+        self.all_marked = graph.add_node("all_marked", self.rounds[marked_round])
         self.dense = dense = DenseGradientNodes(
             graph,
             dense_routing,

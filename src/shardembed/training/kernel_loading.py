@@ -47,6 +47,7 @@ TASK_KERNELS = (
     *(frames.send_dense_sums, frames.count_dense_send_tasks),
     *(row_tasks.update_row_group, row_tasks.install_row_group, row_tasks.count_row_tasks),
     run_sums.sum_run_gradients,
+    *(row_tasks.report_failure, row_tasks.count_failures),
     *(replica_tasks.publish_replicas, replica_tasks.count_publish_tasks),
     *(replica_tasks.install_replicas, replica_tasks.count_install_tasks),
 )

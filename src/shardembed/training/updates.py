@@ -45,10 +45,11 @@ def build_update_rules(
 
 
 class UpdateNodes:
-    """Each row is updated when its last gradient has arrived, but not before `gradients.decided`.
+    """Each row is updated when its last gradient has arrived, since no host then reads it any more.
 
-    That node implies that the gradients are finite, that the rows are marked for the next commit,
-    and that no host reads a row any more.
+    No update precedes `gradients.all_marked`. If the step cannot be undone, none precedes
+    `gradients.decided` either, which implies that all gradients are finite. Otherwise the updates
+    fill the time in which workers wait for the last micro-batches and for other hosts.
     """
 
     def __init__(
@@ -70,7 +71,12 @@ class UpdateNodes:
         self._state = state = UpdateState(
             index.indexed, graph.scope.copy_array(rules), graph.scope.create_zeros(np.float64, 2)
         )
-        writable = graph.add_node("begin_updates", [decided], self._begin_updates)
+        allowed = gradients.all_marked if job.commit.pre_images else decided
+        begun = graph.add_node("begin_updates", [allowed], self._begin_updates)
+        has_buffers = dense_layout.buffer_value_count > 0
+        writable = graph.add_node(
+            "scale_buffers", [begun, decided], self._scale_buffers, task_count=int(has_buffers)
+        )
         dense = gradients.dense
         dense_scales, dense_writable = state.scales, [writable, dense.received]
         if (max_norm := job.training.max_gradient_norm) is not None:
@@ -81,11 +87,14 @@ class UpdateNodes:
 
         rows = (dense.updates, 0, state.rules, dense_scales, self._build_error)
         dense_updated = graph.add_row_updates(*rows, priorities.DENSE_UPDATE, dense_writable)
-        groups = [dense_updated]
-        for group, (_, received) in enumerate(gradients.rounds):
+        groups, failure = [], graph.scope.create_zeros(np.int64, 1)
+        for group, transfer in enumerate(gradients.rounds):
             rows = (index.updates, group, state.rules, state.scales, self._build_error)
             priority = priorities.ROW_UPDATE + group
-            groups.append(graph.add_row_updates(*rows, priority, [writable, received]))
+            groups.append(graph.add_row_updates(*rows, priority, [begun, *transfer], failure))
+        # A gradient that is not finite also puts a row out of range. `decided` names that cause.
+        checked = graph.add_failure_report(failure, self._build_error, [decided, *groups])
+        groups = [checked, dense_updated]
         if index.resets:
             groups.append(index.resets.add_updates(graph, state.rules, writable))
         # All but those that need block sums.
@@ -122,12 +131,16 @@ class UpdateNodes:
         set_copy_list(task, self._replicated_rows, list_copies(self._routing, keys, task.scope))
 
     def _begin_updates(self, task: Task) -> None:
-        step_input, training = task.get_result(self._input), self._training
+        step_input = task.get_result(self._input)
         self._routing.store.pre_images.begin_step(step_input.step)
         optimizers.set_step_sizes(self._state.rules, step_input.step, step_input.rate_factor)
+        self._state.scales[:] = 1 / step_input.sample_count
+
+    def _scale_buffers(self, task: Task) -> None:
+        step_input, training = task.get_result(self._input), self._training
         micro_batch_count = -(-step_input.sample_count // training.micro_batch_size)
         micro_batch_count -= task.get_result(self._decided).empty_micro_batch_count
-        self._state.scales[:] = 1 / step_input.sample_count, 1 / max(micro_batch_count, 1)
+        self._state.scales[1] = 1 / max(micro_batch_count, 1)
 
     def _build_error(self, iteration: int, shard_index: int) -> Exception:
         local = self._routing.held_shards[shard_index]
