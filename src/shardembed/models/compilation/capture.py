@@ -257,6 +257,7 @@ def capture_training(runner: DenseRunner, example: SyntheticInput) -> Capture:
         substitutes, inputs = {}, iter(leaves[len(tensors) + len(samples) :])
         for tensor, leaf in zip(tensors, leaves, strict=False):
             substitutes[id(tensor)] = leaf if isinstance(tensor, nn.Parameter) else leaf.clone()
+            leaf._is_param = isinstance(tensor, nn.Parameter)  # The forward pass may tie it.
             for hook in (tensor._backward_hooks or {}).values():
                 leaf.register_hook(hook)
         traced = tree_map_only(Tensor, lambda _: next(inputs), results)

@@ -41,6 +41,7 @@ from shardembed.models.programs.records import (
 )
 from shardembed.models.runner import DenseRunner
 from shardembed.models.synthetic_lengths import apply_length_pattern
+from shardembed.models.thread_limit import limit_thread_count
 from shardembed.models.user_code import ALLOCATION_ERROR_TEXTS
 from shardembed.models.vectors import PooledVectors, ReusableBuffer
 from shardembed.system.forks import call_in_fork
@@ -132,7 +133,7 @@ def create_entry(runner: DenseRunner, example: SyntheticInput) -> CacheEntry:
     try:  # The import takes seconds, and uses interfaces that another PyTorch release may lack.
         from shardembed.models.compilation.code_generation import generate_program
 
-        with contextlib.redirect_stdout(None):
+        with contextlib.redirect_stdout(None), limit_thread_count():
             return CacheEntry(generate_program(runner, example))
     except UncompilableModelError as error:
         return CacheEntry(None, str(error))
@@ -184,7 +185,8 @@ def check_program(runner: DenseRunner, program: ProgramRunner, example: Syntheti
     for name, values in results.items():
         pair = [x if len(x) else np.float32(0) for x in (values, expected.get(name, values))]
         error = np.linalg.norm(np.where(np.isfinite(pair[1]), pair[0] - pair[1], 0))
-        if not error <= tolerance * (norms[name] + 0.001 * largest):
+        # A gradient that cancels, as of a bias before batch normalization, is rounding noise.
+        if not error <= tolerance * (norms[name] + tolerance / 5 * largest):
             raise UncompilableModelError(f"{name} differs from that of eager execution")
     return hash_results(results)
 
