@@ -102,7 +102,7 @@ class StepGraph:
             index.assembled.add_dependencies(balanced.get_earlier(balancer.lead_step_count))
         self.model_finished.add_dependencies(gradients.model_finished)
         updates = UpdateNodes(
-            graph, job, dense_layout, progress, index, gradients, self.dense_routing.row_keys
+            graph, job, dense_layout, progress, index, gradients, self.dense_routing.part_keys
         )
         self._model_reusable.add_dependencies(
             gradients.dense.sums_sent,

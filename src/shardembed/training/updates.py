@@ -9,8 +9,7 @@ from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
 from shardembed.engine.task import Task
 from shardembed.exchange.block_sums import BlockSumLayout
-from shardembed.exchange.graph import ExchangeGraph, set_copy_list
-from shardembed.exchange.replicas import list_copies
+from shardembed.exchange.graph import ExchangeGraph
 from shardembed.exchange.routing import Routing
 from shardembed.models.layout import DenseLayout
 from shardembed.numerics import optimizers
@@ -19,6 +18,7 @@ from shardembed.training import priorities
 from shardembed.training.backward import GradientNodes
 from shardembed.training.clipping import ClippingNodes
 from shardembed.training.indexing import IndexNodes
+from shardembed.training.publications import PublicationNodes
 from shardembed.training.split_rows import SplitRowNodes
 from shardembed.training.update_state import UpdateState
 
@@ -60,7 +60,7 @@ class UpdateNodes:
         progress: TrainingProgress,
         index: IndexNodes,
         gradients: GradientNodes,
-        dense_keys: RowKeys,
+        dense_keys: list[RowKeys],
     ) -> None:
         routing = self._routing = graph.routing
         self._training, self._first_step, self._input = job.training, progress.step, index.input
@@ -85,8 +85,11 @@ class UpdateNodes:
             )
             dense_scales, dense_writable = clipping.scales, [clipping.clipped]
 
-        rows = (dense.updates, 0, state.rules, dense_scales, self._build_error)
-        dense_updated = graph.add_row_updates(*rows, priorities.DENSE_UPDATE, dense_writable)
+        dense_parts = []
+        for part, keys in enumerate(dense_keys):
+            rows = (dense.updates, part, state.rules, dense_scales, self._build_error)
+            priority = priorities.DENSE_UPDATE + part
+            dense_parts.append((keys, graph.add_row_updates(*rows, priority, dense_writable)))
         groups, failure = [], graph.scope.create_zeros(np.int64, 1)
         for group, transfer in enumerate(gradients.rounds):
             rows = (index.updates, group, state.rules, state.scales, self._build_error)
@@ -94,7 +97,7 @@ class UpdateNodes:
             groups.append(graph.add_row_updates(*rows, priority, [begun, *transfer], failure))
         # A gradient that is not finite also puts a row out of range. `decided` names that cause.
         checked = graph.add_failure_report(failure, self._build_error, [decided, *groups])
-        groups = [checked, dense_updated]
+        groups = [checked, *(node for _, node in dense_parts)]
         if index.resets:
             groups.append(index.resets.add_updates(graph, state.rules, writable))
         # All but those that need block sums.
@@ -111,24 +114,9 @@ class UpdateNodes:
         if split_rows:
             self.gradients_read = split_rows.gradients_read
             self.finished = graph.add_node("updates_finished", [self.updated, split_rows.finished])
-        published = self.updated if routing.has_replicated_embeddings else dense_updated
-        self._replicated_rows = graph.create_argument()
-        self._dense_keys = RowKeys(graph.scope.copy_array(dense_keys))
-        listed = graph.add_node(
-            "list_replicated_rows",
-            [index.indexed],
-            self._list_replicated_rows,
-            priority=priorities.OWNER_INDEX,
-        )
-        self.replicas_installed = graph.add_publication(
-            self._replicated_rows, dense.replica_priorities, [published, listed], decided
-        )
-
-    def _list_replicated_rows(self, task: Task) -> None:
-        keys = self._dense_keys
-        if self._routing.has_replicated_embeddings:
-            keys = RowKeys(np.concatenate([keys, self._state.get_owner_index(task).row_keys]))
-        set_copy_list(task, self._replicated_rows, list_copies(self._routing, keys, task.scope))
+        self.replicas_installed = PublicationNodes(
+            graph, index.indexed, dense_parts, self.updated, decided, dense.replica_priorities
+        ).installed
 
     def _begin_updates(self, task: Task) -> None:
         step_input = task.get_result(self._input)

@@ -14,6 +14,9 @@ from shardembed.exchange.sums.lists import SumList
 from shardembed.storage.row_keys import RowKeys, build_row_keys
 from shardembed.system.arena import Scope
 
+# An owner updates and publishes its rows in parts. Each part costs a message to every host.
+MIN_PART_ROW_COUNT, MAX_PART_COUNT = 2**12, 4
+
 
 class DenseBlock(NamedTuple):
     """The trained rows of one owner."""
@@ -56,6 +59,10 @@ class DenseRouting:
             if block.owner == host_index:
                 self.row_keys = build_row_keys(int(is_dense.argmax()), np.arange(len(block.rows)))
                 self.shard_row_counts[is_dense] = len(block.rows)
+        part_count = min(
+            trained_row_count // (plan.host_count * MIN_PART_ROW_COUNT), MAX_PART_COUNT
+        )
+        self.part_keys = list(map(RowKeys, np.array_split(self.row_keys, max(part_count, 1))))
 
     def reaches_all_peers(self) -> bool:
         """Return whether each host that is one hop away on the control route gets a frame."""
@@ -75,9 +82,10 @@ class DenseRouting:
         return self._build_hop(self.relay.column_hosts, row_counts, word_starts, scope)
 
     def build_owner_hop(self, scope: Scope) -> DenseHop:
-        """The sums are one group of updates."""
+        """The sums have one group of updates per part."""
         sources = self.relay.owner_relays if self.relay else range(self._host_count)
-        return self._build_hop(sources, np.array([len(self.row_keys)]), self.row_keys, scope)
+        row_counts = np.array([len(keys) for keys in self.part_keys])
+        return self._build_hop(sources, row_counts, self.row_keys, scope)
 
     def _build_hop(
         self,
