@@ -1,6 +1,113 @@
-# Speed of models that run in PyTorch
+# Matrix products of PyTorch models
 
 ## Problem
+
+Products are 50% to 85% of a ranker's time. The kernel of release 0.4.1 reached 115 to 140 GFLOP/s, took no
+batches and no dimension below 32, and only the built-in models deferred their weight gradients.
+
+Figures are from one core of a busy AMD EPYC (family 26), in CPU time, with the variants alternating in one process.
+A neighbor on the same physical core lowers all of them by up to a third. In C, the register tile alone reaches
+220 GFLOP/s in float32 and twice that in bfloat16, also with its right operand in the L2 cache. A core reads about
+9 GB/s from memory.
+
+## The kernel
+
+`models/products/` is Numba with tiles in LLVM IR. It reaches 92% of the C loop, so no native module was needed.
+An output is its bias plus chains of 256 fused multiply-adds. Tiles, strides, the row count and AVX2 therefore
+change no bit, which lockstep execution relies on.
+
+`python -m benchmarks.micro.products`, in GFLOP/s. MKL is PyTorch's default. With its Intel code path it is near ours on large layers.
+
+| Rows, inputs, outputs | MKL, forward | Forward | Input gradient | Weight gradient | AVX2, forward | bfloat16, forward |
+|---|---|---|---|---|---|---|
+| 256, 3,456, 512 | 83 | 203 | 203 | 203 | 97 | 330 |
+| 64, 3,456, 512 | 69 | 179 | 183 | 202 | 81 | 255 |
+| 1,728, 128, 384 | 85 | 181 | 181 | 176 | 100 | 369 |
+| 4,096, 256, 80 | 79 | 203 | 206 | 182 | 68 | 280 |
+| 3,200, 32, 32 | 67 | 160 | 170 | 154 | 85 | 164 |
+| 128 heads of 64 tokens by 32 | 44 | 160 | 155 | 158 | 60 | 171 |
+| 256 heads of 27 tokens by 32 | 26 | 92 | 113 | 104 | 40 | 111 |
+
+The columns are from different minutes. The worst run had 122 for the second row.
+
+| Change, by itself | Result |
+|---|---|
+| The tile's loop prefetches the next blocks, at an even rate, from a list of addresses | 140 to 179 and 96 to 183 at 64 rows, 165 to 203 at 256, and 58 to 160 for attention from memory |
+| Prefetching to L1 instead of L2 | 139 to 163 for the input gradient at 64 rows, and 0% to 7% elsewhere |
+| Listing the lines of 16 short rows with one vector store | 10% to 25% on attention with its operands in a cache |
+| Packing the left operand | Lost up to 5%, even at a stride of 4 KiB. It remains for multiples of 8 KiB, without a measurement, and for bfloat16 |
+| Blocks of 144 or 576 rows instead of 288, or tiles of 6 rows for narrow panels | Within 1% on average |
+| Panels of 16 columns for AVX2 | None here (85.6 and 85.8). A CPU with a smaller L1 cache was not available |
+
+**Weights are not packed once per host and step.** Omitting the packing altogether, which bounds that gain, gave 3% to 4%
+at 256 rows and 11% at 64. Shared panels would cost 12 bytes of memory traffic per weight and step. At 9 GB/s that
+is more than packing the weight four times in the cache, and they would take 8 bytes per weight and host.
+
+**Only the bias is fused.** The ReLU passes of the four benchmark models take at most 0.6 us per sample, and SiLU's
+result is stored twice in any case, for the backward pass.
+
+## Exact sums of weight gradients
+
+Each micro-batch's gradient is rounded to float32 and added exactly in float64, so the depth of a product is only 64.
+In C, with all data in the caches:
+
+| After each chain | Depth 64 | 128 | 256 |
+|---|---|---|---|
+| A store | 219 | 220 | 216 |
+| An addition in float64 | 205 | 211 | 213 |
+| The same with its check, in one chain of `or` and `xor` | 145 | 172 | 194 |
+| With four chains of ternary logic, from registers | 184 | 200 | |
+| **The same, after a store to the L1 cache** | **184** | **200** | **208** |
+| Adding twice, rounded up and down | 140 | 153 | 163 |
+| Inside the next tile's loop | 158 | 173 | 213 |
+
+Registers gain nothing, so the ordinary tile writes to the L1 cache. The sums of 12 rows stay there for 8 micro-batches,
+with one check for all. If it fails, the unchanged sums take the general path. With stored operands from memory this
+reaches 160 to 173 GFLOP/s, and 134 in a job on busy cores. Storing the operands takes 45 us per sample of MLPerf's DCN,
+at the speed of memory. Non-temporal stores, longer runs of writes, other block sizes and prefetching the next block's left
+operands each changed that by less than the noise.
+
+## Skipping the padding of sequences
+
+A masked token has a gradient of zero, and DIN's padded tokens have equal inputs. The kernel finds both from the values: a row
+that equals its predecessor is copied, and a term is skipped if one factor's slice is zero and the other is finite. Neither
+changes a bit, so this needs no analysis of the model, and NaN in padding still spreads as in PyTorch.
+
+With 55% padding, the backward products of token layers reach the equivalent of 260 to 330 GFLOP/s, except 160 for the weight gradient of
+80 by 40. The search costs 0% to 1% on wide layers, up to 8% at width 32, and a fifth on heads of width 8. The first version
+gained nothing on input gradients, since a mask leaves zeros of both signs.
+
+| Both passes without deferred gradients, us per sample: median of 14 (range) | Without skipping | With it | Also bfloat16 |
+|---|---|---|---|
+| DCN | 404 (389 to 418) | 402 (378 to 420) | 229 (212 to 243) |
+| Attention | 211 (199 to 235) | 212 (205 to 218) | 158 (148 to 166) |
+| DIN and MMoE | 168 (160 to 196) | 151 (130 to 157) | 121 (105 to 152) |
+| HSTU | 299 (260 to 336) | 285 (227 to 319) | 326 (253 to 428) |
+| HSTU, a quieter minute | | 230 | 221 |
+
+HSTU is bound by memory: its batched products move 9 GB/s, and rounding them is one more pass. Micro-batches of 16 samples
+took its elementwise kernels from 83 to 61 us, and calls took that back. Fusing attention's two products with the operators
+between them is the remaining step, and was not built.
+
+## bfloat16
+
+Operands are rounded while they are packed, and `vdpbf16ps` sums in float32. A CPU without it is refused: an emulation would be
+slower than float32. It is off by default because it changes every gradient, and gains nothing on a model like HSTU.
+[Models](../docs/models.md#bfloat16) has the quality. The launch at first compared the rounded program with the user's code,
+within 20%. That refused a plain `dlrm` and DIN, although both train to the same AUC. It now compares the same program in float32.
+
+## Small models
+
+A DLRM with 26 features of width 16 took 47 us per sample in PyTorch's operators, nearly all of it for their calls, and 17 when
+compiled. Reading all features as one tensor made that 12. `"auto"` counted only arithmetic, so it did not compile this model
+for less than about 2 million samples. Each call now counts as 2^18 operations.
+
+## Products with PyTorch's bits
+
+Evaluation, and training that is not compiled, use the same kernel with MKL's chain length. The sections below are from before
+compiled execution, which replaced their stored operands and merged passes.
+
+### Problem
 
 With the task graph, `dcn_v2` of MLPerf's size (15.4 million parameters) trained at 0.66 times
 TorchRec's rate in one short run, and an attention model at 1.04 times. `mm` and `addmm` were over
@@ -8,7 +115,7 @@ TorchRec's rate in one short run, and an attention model at 1.04 times. `mm` and
 
 All figures are from a shared AMD EPYC (family 26), on which separate runs differ by up to 30%.
 
-## The products
+### The products
 
 PyTorch's MKL reaches 50 to 67 GFLOP/s here, and our register tile 185. Another library would change
 the bits. But MKL's order turned out to be simple: chains of 192 fused multiply-adds, added to the
@@ -29,7 +136,7 @@ replacement; we measured no other.
 The second figures have `glibc.malloc.hugetlb=1`. Over 18 layouts, huge pages raised the kernel's
 median from 116 to 131 GFLOP/s, in one unpaired comparison.
 
-## The gradients
+### The gradients
 
 Each `dcn_v2` micro-batch wrote 62 MB of gradients, read them again, and updated 123 MB of its
 worker's sums: by count, three quarters of its memory traffic. Two changes were measured together:
@@ -49,13 +156,13 @@ worker's sums: by count, three quarters of its memory traffic. Two changes were 
 
 Transposing the operands in NumPy takes 14 us per sample. A kernel would save 10, and was left out.
 
-## What remains
+### What remains
 
 In a step of 550 ms, micro-batches took 265 and weight gradients 100. For the other 185 the cores
 mostly waited for the link, which carried 100 MB of exact dense gradients and parameters per host.
 Sending each owner's range as soon as it is summed could hide about 80 ms of that (a prediction).
 
-## Narrow products
+### Narrow products
 
 Products with a dimension below 48 stayed in MKL, and so did every layer of a sequence model of width 32.
 Lowering the limit alone gained nothing, because a tile has 64 columns. A remainder of at most 32 columns
@@ -73,7 +180,7 @@ on one busy core, with the weight stored as in `nn.Linear`:
 The limit is now 32. Attention calls MKL without the dispatcher, so its products cannot be replaced from
 Python. They are 95 of the attention model's 460 us per sample; `mm` and `addmm` are 250.
 
-## Weight gradients without zeros
+### Weight gradients without zeros
 
 Skipping zero factors suits layers after a ReLU, but the cross layers of `dcn_v2` have none. Six outputs
 with at least 43 nonzero factors of 64 each now share one register tile, which reads the panel once. A
@@ -81,7 +188,7 @@ prototype with its own tile code took the weight gradients from 434 to 370 us pe
 The version that reuses `add_tile_product` has the reference's bits. It takes 340 to 366 us in three
 runs of 2 hosts of 4 workers, without a paired comparison.
 
-## Merged micro-batches of `dcn_v2`
+### Merged micro-batches of `dcn_v2`
 
 A micro-batch of 64 samples streams and packs 62 MB of weights in each pass. The products of all large layers,
 in us per sample, as medians of 15 paired rounds on one core:
@@ -110,7 +217,7 @@ neither is merged.
 The step gains 4%, less than the 9% of CPU time: with one task per worker, idle time rose from 157 to 198 us.
 The digests were equal. As for `mlp`, the planner does not know that more rounds leave less to merge.
 
-## Sequences without padding
+### Sequences without padding
 
 `get_unpadded_sequence` gives a model one row per ID. The row count then changes with every micro-batch, and
 each count is a new layout. The first 512 layouts were compared at once and later ones never, so such a model
@@ -129,7 +236,7 @@ The last column repeats 40 micro-batches. With real lengths, a worker reaches it
 estimate). The transformer gains 13% where we had estimated 30% to 45%, because its attention still needs
 padding. The other model gains 29% to 39%. The losses agree to 1e-7, so a model that adopts this gets another digest.
 
-## The attention model
+### The attention model
 
 A profile found nothing of ours to remove. Scattering the vectors and their gradients takes 6 of about 550 us
 per sample. Every `mm` and `addmm` above the size limit runs in our kernel, and fused attention takes 87 us.

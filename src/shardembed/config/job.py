@@ -152,8 +152,8 @@ class ModelConfig(Section, frozen=True, kw_only=True):
     # each load then needs it. See journal/model-identity.md.
     # "auto" also compiles the training passes of a large job. See journal/compiled-execution.md.
     execution: Literal["auto", "compiled", "traced", "eager"] = "auto"
-    # "bfloat16" rounds the operands of training's matrix products, which then take about 60% of the
-    # time. It is off because it changes the gradients by about 1% and needs AVX512-BF16. Turn it on
+    # "bfloat16" rounds the operands of training's matrix products, so a wide model's passes take
+    # 60% of the time. It is off because it changes every gradient and needs AVX512-BF16. Turn it on
     # if products dominate and an evaluation shows equal quality. See journal/pytorch-products.md.
     precision: Literal["float32", "bfloat16"] = "float32"
     # What may differ in a model without a graph: `$VARIABLE`, a file, or a constant that a refusal
