@@ -16,8 +16,11 @@ The listing stores no mask, since 50 billion rows would need 6 GB. It stores the
 mask's hash in the file's checksum. A reader computes the mask again, unless the listed row count shows that every row is selected.
 
 Both libraries parse filters, with different results for nulls, and deltalake offers no way to evaluate one on a batch.
-They therefore only skip files. `filters.py` selects rows, from sqlglot's syntax tree. deltalake's pruning fails on
-struct fields, so it does not get those terms.
+They therefore only skip files. `filters.py` selects rows, from sqlglot's syntax tree.
+
+At first the libraries got the filter's text. Of 335 random filters, pyiceberg's parser refused 62 (`NOT BETWEEN`, `1e-5`,
+a time with a space, a decimal of another scale), and `x >= 0.7` lost the files of a float32 column. Both now get a
+condition that is derived from the typed tree. It omits floats, whose bounds exclude NaN, and for deltalake struct fields.
 
 pyiceberg reads through the product's storage layer, by a `FileIO`. deltalake has no such hook, and gets the
 endpoint, region and keys that boto3 has resolved. Its errors do not show an outage, so a failure is followed by a
@@ -54,4 +57,5 @@ The same 8 files of `marketplace`, five alternating runs on a busy machine, in m
 ## Wrong guesses
 
 - pyiceberg's `MappedField` has a length, so a mapping without children is false. Every imported column was null.
+- Ordering partition specs by their field names put `time_day` before the older `time_month`.
 - Arrow's schema equality ignores field IDs, so it cannot be the key of a cache of renamings.

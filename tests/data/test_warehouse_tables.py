@@ -1,20 +1,22 @@
 import datetime
+import decimal
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from pyiceberg.manifest import DataFileContent
-from pyiceberg.transforms import DayTransform
+from pyiceberg.transforms import DayTransform, MonthTransform
 
 from shardembed.config.loader import load_job
+from shardembed.config.table_source import TableSource
 from shardembed.data.dense_vectors import load_expanded_job
 from shardembed.data.extents import InputReader, build_extents
 from shardembed.data.listing import list_dataset
 from shardembed.data.overlap import check_held_out
 from shardembed.data.page_decoder import MIN_ROW_COUNT
 from shardembed.data.reader import iterate_batches
-from shardembed.data.warehouse.tables import pin_snapshots, read_table_files
+from shardembed.data.warehouse.tables import pin_snapshots, pin_source, read_table_files
 from shardembed.errors import InvalidInputError, InvalidJobError
 from shardembed.export.lineage.repeated_files import find_repeated_file, identify_files
 from shardembed.reference.trainer import run_reference
@@ -114,6 +116,54 @@ def test_filters_select_the_rows_of_sql(create_writer, load_table_job):
         assert read_row_numbers(job) == list(expected), condition
 
 
+def test_pruning_keeps_each_file_with_a_matching_row(create_writer, load_table_job):
+    columns = {
+        "site": ["a", "o'k", None],
+        "ratio": pa.array([0.7, 0.1, float("nan")], pa.float32()),
+        "price": pa.array(map(decimal.Decimal, ["1.50", "3.00", "4.25"]), pa.decimal128(6, 2)),
+    }
+    rows = pa.table(create_rows(1, 0, 3).to_pydict() | columns)
+    writer = create_writer(["site"], rows=rows)
+    writer.append_rows(rows)
+    for condition, expected in {
+        "ratio >= 0.7": [0],
+        "not ratio < 1e5": [2],
+        "price in (1.5, 3)": [0, 1],
+        "row not between 1 and 1": [0, 2],
+        "time >= '2027-01-01' and time < '2027-01-01 00:00:02'": [0, 1],
+        "site > 'a' or row = 2": [1, 2],
+        "not (site = 'o''k' or site is null)": [0],
+    }.items():
+        job = load_table_job(writer.source | {"filter": condition})
+        assert read_row_numbers(job) == expected, condition
+
+
+def test_filter_skips_the_files_of_other_partitions(create_writer):
+    writer = create_writer()
+    for day in (1, 2, 3):
+        writer.append_rows(create_rows(day, 0))
+    condition = "not (dt in ('2027-01-01', '2027-01-03') or user.age < 0)"
+    assert len(read_table_files(pin_source(TableSource(**writer.source, filter=condition)))) == 1
+
+
+@pytest.mark.parametrize("create_writer", ["iceberg"], indirect=True)
+def test_earlier_partition_spec_comes_first(create_writer, load_table_job):
+    writer = create_writer(())
+    writer.table.update_spec().add_field("time", MonthTransform()).commit()
+    writer.append_rows(create_rows(1, 0))
+    writer.table.update_spec().remove_field("time_month").add_field("time", DayTransform()).commit()
+    writer.append_rows(create_rows(2, 40))
+    assert read_row_numbers(load_table_job(writer.source)) == list(range(80))
+
+
+def test_error_counts_the_rows_that_a_filter_excludes(create_writer, load_table_job):
+    writer = create_writer()
+    writer.append_rows(create_rows(1, 0))
+    job = load_table_job(writer.source | {"filter": "row in (1, 7, 30)"}, sample_weight="score")
+    with pytest.raises(InvalidInputError, match="row 30, column 'score'"):
+        read_row_numbers(job)
+
+
 def test_invalid_filters_name_their_cause(create_writer, load_table_job):
     writer = create_writer()
     writer.append_rows(create_rows(1, 0))
@@ -122,6 +172,8 @@ def test_invalid_filters_name_their_cause(create_writer, load_table_job):
         "dt = 'today'": "'today' is not a value of column 'dt'",
         "row + 1 = 2": r"row \+ 1 is not a column",
         "row = score": "score is not a number",
+        "user.country < 10": "holds strings, which are compared as text: write '10'",
+        "time < '2027-01-02T00:00:00Z'": "write a time without an offset",
         "row = = 1": "not a SQL condition",
         "row > 40": "where row > 40 has no train samples",
     }.items():

@@ -57,19 +57,21 @@ class RawRows(NamedTuple):
     line_numbers: NDArray[np.int64] | None = None
     # Why the only row, a record of a text file, has no values.
     parse_error: str | None = None
+    # The index of each row in its file, if a table's deletes or filter exclude others.
+    stored_indices: NDArray[np.int64] | None = None
 
     def slice_rows(self, start: int, stop: int) -> "RawRows":
         return self._replace(
             batch=self.batch[start:stop],
             first_row=self.first_row + start,
             line_numbers=None if self.line_numbers is None else self.line_numbers[start:stop],
+            stored_indices=None if self.stored_indices is None else self.stored_indices[start:stop],
         )
 
     def describe_error(self, index: int, subject: str, problem: str) -> InvalidInputError:
         line = "" if self.line_numbers is None else f" (line {self.line_numbers[index]})"
-        return InvalidInputError(
-            f"{self.source}, row {self.first_row + index}{line}, {subject}: {problem}."
-        )
+        row = self.first_row + index if self.stored_indices is None else self.stored_indices[index]
+        return InvalidInputError(f"{self.source}, row {row}{line}, {subject}: {problem}.")
 
 
 class SchemaPlan(NamedTuple):

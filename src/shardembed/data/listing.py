@@ -153,7 +153,10 @@ def find_entries(
         for file in find_source_files(job, pattern, on_progress):
             url = locate_file(job, pattern, file.name).url
             if (first_url := first_urls.get(file.real_path)) == url:
-                raise InvalidInputError(f"{url} is listed twice, the second time by {pattern}.")
+                hint = "" if isinstance(pattern, str) else " Join its filters with OR in one entry."
+                raise InvalidInputError(
+                    f"{url} is listed twice, the second time by {pattern}.{hint}"
+                )
             if first_url and file.size:
                 raise InvalidInputError(
                     f"{first_url} is listed twice, the second time as {url} by {pattern}. Remove "

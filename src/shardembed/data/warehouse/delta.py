@@ -3,6 +3,7 @@
 import contextlib
 import functools
 from collections.abc import Iterator
+from decimal import Decimal
 from urllib.parse import unquote
 
 import numpy as np
@@ -11,13 +12,14 @@ from deltalake import DeltaTable
 from deltalake.exceptions import DeltaError
 from msgspec.structs import replace
 from numpy.typing import NDArray
+from sqlglot import exp
 
 from shardembed.config.table_source import TableSource
 from shardembed.data.files import translate_read_errors
 from shardembed.data.filesystem import resolve_filesystem
 from shardembed.data.input_storage import create_directory_reader
 from shardembed.data.patterns import join_url
-from shardembed.data.warehouse.filters import compile_filter, remove_nested_conditions
+from shardembed.data.warehouse.filters import compile_filter, convert_for_pruning
 from shardembed.data.warehouse.snapshot import TableColumn, TableFile, TableSchema, TableSnapshot
 from shardembed.errors import InvalidInputError
 
@@ -117,6 +119,25 @@ def list_set_bits(bitmap: NDArray[np.uint8]) -> NDArray[np.int64]:
     return np.flatnonzero(np.unpackbits(bitmap))
 
 
+def format_literal(value: object) -> str:
+    return str(value) if isinstance(value, int | Decimal) else exp.Literal.string(value).sql()
+
+
+def format_pruning_predicate(schema: TableSchema) -> str | None:
+    def format_predicate(name: str, operator: str, values: list) -> str | None:
+        if name not in schema.arrow_schema.names:  # deltalake fails on struct fields.
+            return None
+        literals = ", ".join(map(format_literal, values))
+        column = exp.to_identifier(name, quoted=True).sql()
+        return f"{column} {operator} ({literals})" if values else f"{column} {operator}"
+
+    if schema.row_filter is None:
+        return None
+    return convert_for_pruning(
+        schema.row_filter.condition, format_predicate, "({1} {0} {2})".format
+    )
+
+
 def list_add_actions(table: DeltaTable, predicate: str | None) -> dict[str, dict]:
     """Return the files that may match `predicate`, by their path relative to the table."""
     urls = table.file_uris(file_pruning_predicate=predicate)
@@ -145,7 +166,7 @@ def load_snapshot(source: TableSource) -> TableSnapshot:
             compile_filter(source.filter, arrow_schema),
         )
         partition_names = table.metadata().partition_columns
-        actions = list_add_actions(table, remove_nested_conditions(source.filter))
+        actions = list_add_actions(table, format_pruning_predicate(schema))
         bitmaps = read_deletion_vectors(
             table, {path for path, action in actions.items() if action.get("deletion_vector")}
         )

@@ -1,10 +1,11 @@
 """The `filter` of a table: a SQL condition that compares columns with literals.
 
-The libraries use it only to skip files. Rows are selected here, so both formats agree on nulls.
+It is parsed and typed only here, so both formats agree on its syntax, literals and nulls. The
+libraries get a condition that is derived from the result, and use it only to skip files.
 """
 
 from collections.abc import Callable, Mapping
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -12,24 +13,66 @@ import sqlglot
 from sqlglot import exp
 
 from shardembed.config.suggestions import suggest_name
+from shardembed.data.columns import is_any_string
 from shardembed.data.nested import append_struct_fields, create_empty_record_batch
 from shardembed.errors import InvalidJobError
 
-COMPARISONS: dict[type, Callable[..., pa.Array]] = {
-    exp.EQ: pc.equal,
-    exp.NEQ: pc.not_equal,
-    exp.LT: pc.less,
-    exp.LTE: pc.less_equal,
-    exp.GT: pc.greater,
-    exp.GTE: pc.greater_equal,
+OPERATORS = {exp.EQ: "=", exp.NEQ: "!=", exp.LT: "<", exp.LTE: "<=", exp.GT: ">", exp.GTE: ">="}
+COMPARISONS = {
+    "=": pc.equal,
+    "!=": pc.not_equal,
+    "<": pc.less,
+    "<=": pc.less_equal,
+    ">": pc.greater,
+    ">=": pc.greater_equal,
 }
-CONNECTIVES: dict[type, Callable[..., pa.Array]] = {exp.And: pc.and_kleene, exp.Or: pc.or_kleene}
+NEGATIONS = {"=": "!=", "<": ">=", "<=": ">", "IN": "NOT IN", "IS NULL": "IS NOT NULL"}
+NEGATIONS |= {negation: operator for operator, negation in NEGATIONS.items()}
 SYNTAX = (
     "compare a column with literals by =, !=, <, <=, >, >=, IN, BETWEEN or IS NULL, and combine "
     "those with AND, OR and NOT"
 )
 
-Condition = Callable[[Mapping[str, pa.Array]], pa.Array]
+T = TypeVar("T")
+
+
+class Predicate(NamedTuple):
+    column_name: str
+    operator: str  # A key of COMPARISONS, "IN" or "IS NULL".
+    values: pa.Array  # The literals, in the column's type.
+    is_negated: bool
+
+    def evaluate_rows(self, columns: Mapping[str, pa.Array]) -> pa.Array:
+        column = columns[self.column_name].cast(self.values.type)
+        if self.operator == "IS NULL":
+            result = column.is_null()
+        elif self.operator == "IN":
+            result = pc.if_else(column.is_valid(), pc.is_in(column, self.values), None)
+        else:
+            result = COMPARISONS[self.operator](column, self.values[0])
+        return pc.invert(result) if self.is_negated else result
+
+    @property
+    def has_ordered_type(self) -> bool:
+        """Whether the bounds of a file cover all its values. Those of floats omit NaN."""
+        tests = (pa.types.is_integer, pa.types.is_decimal, pa.types.is_boolean, pa.types.is_date)
+        data_type = self.values.type
+        if pa.types.is_timestamp(data_type):
+            return bool(data_type.unit == "us")
+        return is_any_string(data_type) or any(test(data_type) for test in tests)
+
+
+class Junction(NamedTuple):
+    operator: str  # "AND" or "OR".
+    left: "Condition"
+    right: "Condition"
+
+    def evaluate_rows(self, columns: Mapping[str, pa.Array]) -> pa.Array:
+        combine = pc.and_kleene if self.operator == "AND" else pc.or_kleene
+        return combine(self.left.evaluate_rows(columns), self.right.evaluate_rows(columns))
+
+
+Condition = Predicate | Junction
 
 
 class RowFilter(NamedTuple):
@@ -38,8 +81,31 @@ class RowFilter(NamedTuple):
 
     def select_rows(self, columns: Mapping[str, pa.Array]) -> pa.Array:
         """As in SQL, a row whose condition is null is not selected."""
-        typed = {name: columns[name].cast(each) for name, each in self.column_types.items()}
-        return self.condition(typed).fill_null(False)
+        return self.condition.evaluate_rows(columns).fill_null(False)
+
+
+def convert_for_pruning(
+    condition: Condition,
+    convert_predicate: Callable[[str, str, list], T | None],
+    join_terms: Callable[[str, T, T], T],
+) -> T | None:
+    """Return a library's condition that holds for all rows that match, or None for all files.
+
+    `convert_predicate` gets the column's name, a key of NEGATIONS and the literals.
+    """
+    if isinstance(condition, Predicate):
+        if not condition.has_ordered_type:
+            return None
+        name, operator, values, is_negated = condition
+        operator = NEGATIONS[operator] if is_negated else operator
+        return convert_predicate(name, operator, values.to_pylist())
+    left = convert_for_pruning(condition.left, convert_predicate, join_terms)
+    right = convert_for_pruning(condition.right, convert_predicate, join_terms)
+    if left is not None and right is not None:
+        return join_terms(condition.operator, left, right)
+    if condition.operator == "OR":
+        return None
+    return right if left is None else left
 
 
 class FilterCompiler:
@@ -47,32 +113,32 @@ class FilterCompiler:
         self._schema = append_struct_fields(create_empty_record_batch(schema)).schema
         self.column_types: dict[str, pa.DataType] = {}
 
-    def compile_condition(self, node: exp.Expr) -> Condition:
+    def compile_condition(self, node: exp.Expr, is_negated: bool = False) -> Condition:
+        """De Morgan's laws, which also hold with nulls, move each NOT to a predicate."""
         node = node.unnest()
-        if connective := CONNECTIVES.get(type(node)):
-            left, right = map(self.compile_condition, (node.this, node.expression))
-            return lambda columns: connective(left(columns), right(columns))
-        if isinstance(node, exp.Not):
-            operand = self.compile_condition(node.this)
-            return lambda columns: pc.invert(operand(columns))
-        if isinstance(node, exp.Is) and isinstance(node.expression, exp.Null):
-            name = self._add_column(node.this)
-            test = pc.is_valid if node.args.get("negate") else pc.is_null
-            return lambda columns: test(columns[name])
-        if isinstance(node, exp.Between):
-            low, high = (node.this >= node.args["low"]), (node.this <= node.args["high"])
-            return self.compile_condition(exp.And(this=low, expression=high))
-        if isinstance(node, exp.In) and node.expressions:
-            name = self._add_column(node.this)
-            values = pa.array([self._convert_literal(each, name) for each in node.expressions])
-            return lambda columns: pc.if_else(
-                columns[name].is_valid(), pc.is_in(columns[name], values), None
+        if isinstance(node, exp.And | exp.Or):
+            return Junction(
+                "AND" if isinstance(node, exp.And) != is_negated else "OR",
+                self.compile_condition(node.this, is_negated),
+                self.compile_condition(node.expression, is_negated),
             )
-        if comparison := COMPARISONS.get(type(node)):
-            name = self._add_column(node.this)
-            value = self._convert_literal(node.expression, name)
-            return lambda columns: comparison(columns[name], value)
-        raise ValueError(f"{node.sql()} is not supported: {SYNTAX}")
+        if isinstance(node, exp.Not):
+            return self.compile_condition(node.this, not is_negated)
+        if isinstance(node, exp.Between) and not node.args.get("symmetric"):
+            low, high = (node.this >= node.args["low"]), (node.this <= node.args["high"])
+            return self.compile_condition(exp.And(this=low, expression=high), is_negated)
+        if isinstance(node, exp.Is) and isinstance(node.expression, exp.Null):
+            operator, literals = "IS NULL", []
+            is_negated ^= bool(node.args.get("negate"))
+        elif isinstance(node, exp.In) and node.expressions:
+            operator, literals = "IN", node.expressions
+        elif type(node) in OPERATORS:
+            operator, literals = OPERATORS[type(node)], [node.expression]
+        else:
+            raise ValueError(f"{node.sql()} is not supported: {SYNTAX}")
+        name = self._add_column(node.this)
+        values = [self._convert_literal(each, name) for each in literals]
+        return Predicate(name, operator, pa.array(values, self.column_types[name]), is_negated)
 
     def _add_column(self, node: exp.Expr) -> str:
         if not isinstance(node, exp.Column):
@@ -89,11 +155,19 @@ class FilterCompiler:
                 f"{node.sql()} is not a number, a boolean or a string in single quotes"
             )
         data_type = self.column_types[name]
+        if is_any_string(data_type) and not node.is_string:  # SQL engines compare numbers.
+            raise ValueError(
+                f"column {name!r} holds strings, which are compared as text: write '{node.sql()}'"
+            )
         try:
             return pa.scalar(node.name if node.is_string else node.sql()).cast(data_type)
         except pa.ArrowException as error:
+            reason = str(error)
+            if pa.types.is_timestamp(data_type):
+                offset, suffix = ("with", "Z") if data_type.tz else ("without", "")
+                reason = f"write a time {offset} an offset, as in '2027-01-08T00:00:00{suffix}'"
             raise ValueError(
-                f"{node.sql()} is not a value of column {name!r}, of type {data_type}: {error}"
+                f"{node.sql()} is not a value of column {name!r}, of type {data_type}: {reason}"
             ) from None
 
 
@@ -102,16 +176,6 @@ def parse_filter(text: str) -> exp.Expr:
         return sqlglot.parse_one(text, into=exp.Condition)
     except sqlglot.errors.SqlglotError:
         raise ValueError(f"it is not a SQL condition: {SYNTAX}") from None
-
-
-def remove_nested_conditions(text: str | None) -> str | None:
-    """Return a condition without struct fields that holds for all rows that match `text`."""
-    if text is None:
-        return None
-    node = parse_filter(text).unnest()
-    terms = node.flatten() if isinstance(node, exp.And) else [node]
-    kept = [term for term in terms if not any(each.table for each in term.find_all(exp.Column))]
-    return " AND ".join(f"({term.sql()})" for term in kept) or None
 
 
 def compile_filter(text: str | None, schema: pa.Schema) -> RowFilter | None:

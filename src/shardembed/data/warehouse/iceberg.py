@@ -3,7 +3,7 @@
 import contextlib
 import errno
 import functools
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from typing import Any
 
 import numpy as np
@@ -12,12 +12,14 @@ import pyarrow.parquet as pq
 import requests
 from msgspec.structs import replace
 from numpy.typing import NDArray
-from pyiceberg import exceptions
+from pyiceberg import exceptions, expressions
 from pyiceberg.catalog import load_catalog
-from pyiceberg.expressions import AlwaysTrue
+from pyiceberg.expressions import BooleanExpression
+from pyiceberg.expressions.visitors import residual_evaluator_of
 from pyiceberg.io import PY_IO_IMPL
 from pyiceberg.io.pyarrow import schema_to_pyarrow
 from pyiceberg.manifest import DataFile, FileFormat, ManifestEntry
+from pyiceberg.partitioning import UNPARTITIONED_PARTITION_SPEC
 from pyiceberg.schema import Schema
 from pyiceberg.table import FileScanTask, ManifestGroupPlanner, StaticTable
 from pyiceberg.table.deletion_vector import deletion_vectors_from_puffin_file
@@ -29,7 +31,7 @@ from pyiceberg.types import ListType, NestedField, StructType
 
 from shardembed.config.table_source import TableSource
 from shardembed.data.files import InputUnavailableError
-from shardembed.data.warehouse.filters import compile_filter
+from shardembed.data.warehouse.filters import RowFilter, compile_filter, convert_for_pruning
 from shardembed.data.warehouse.iceberg_storage import StorageFileIO, convert_location
 from shardembed.data.warehouse.snapshot import TableColumn, TableFile, TableSchema, TableSnapshot
 from shardembed.errors import InvalidInputError, ShardembedError
@@ -43,6 +45,29 @@ CATALOG_OUTAGE_ERRORS = (
     ConnectionError,
     TimeoutError,
 )
+EXPRESSION_TYPES: dict[str, Callable[..., BooleanExpression]] = {
+    "=": expressions.EqualTo,
+    "!=": expressions.NotEqualTo,
+    "<": expressions.LessThan,
+    "<=": expressions.LessThanOrEqual,
+    ">": expressions.GreaterThan,
+    ">=": expressions.GreaterThanOrEqual,
+    "IN": expressions.In,
+    "NOT IN": expressions.NotIn,
+    "IS NULL": expressions.IsNull,
+    "IS NOT NULL": expressions.NotNull,
+    "AND": expressions.And,
+    "OR": expressions.Or,
+}
+
+
+class FilePlanner(ManifestGroupPlanner):
+    def _build_residual_evaluator(self, spec_id: int) -> Callable[[DataFile], Any]:
+        """No residual is used, and pyiceberg's raises TypeError for `<` on a null partition."""
+        schema = self.table_metadata.schema()
+        return lambda _: residual_evaluator_of(
+            UNPARTITIONED_PARTITION_SPEC, self.row_filter, True, schema
+        )
 
 
 @contextlib.contextmanager
@@ -137,7 +162,19 @@ def describe_file(
         constants,
         sequence_number,
         read_deleted if task.delete_files else None,
+        data_file.spec_id,
     )
+
+
+def convert_filter(row_filter: RowFilter | None) -> BooleanExpression:
+    def convert_predicate(name: str, operator: str, values: list) -> BooleanExpression:
+        return EXPRESSION_TYPES[operator](name, *([values] if operator.endswith("IN") else values))
+
+    def join_terms(operator: str, *terms: BooleanExpression) -> BooleanExpression:
+        return EXPRESSION_TYPES[operator](*terms)
+
+    result = row_filter and convert_for_pruning(row_filter.condition, convert_predicate, join_terms)
+    return expressions.AlwaysTrue() if result is None else result
 
 
 def load_snapshot(source: TableSource) -> TableSnapshot:
@@ -167,7 +204,7 @@ def load_snapshot(source: TableSource) -> TableSnapshot:
             return True
 
         storage = StorageFileIO()
-        planner = ManifestGroupPlanner(metadata, storage, source.filter or AlwaysTrue())
+        planner = FilePlanner(metadata, storage, convert_filter(schema.row_filter))
         files = [
             describe_file(task, metadata, schema, sequence_numbers[task.file.file_path])
             for task in planner.plan_files(snapshot.manifests(storage), record_entry)

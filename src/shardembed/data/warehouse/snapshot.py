@@ -40,6 +40,7 @@ class TableFile(NamedTuple):
     commit_order: int
     # Returns the indices of the deleted rows. None for a file without row-level deletes.
     read_deleted_rows: Callable[[], NDArray[np.int64]] | None = None
+    spec_id: int = 0  # Of its Iceberg partition spec. A later spec has a higher one.
 
 
 class TableSnapshot(NamedTuple):

@@ -127,9 +127,9 @@ class TableParquetSource(ParquetSource):
             return
         first, last = self._find_stored_row(start), self._find_stored_row(stop - 1)
         for batch, url, row, *_ in super().read_rows(leaves, first, last + 1, uses_threads):
-            batch = batch.filter(pa.array(self.selected_rows[row : row + batch.num_rows]))
-            if batch.num_rows:
-                yield RawRows(batch, url, start)
+            is_selected = self.selected_rows[row : row + batch.num_rows]
+            if (batch := batch.filter(pa.array(is_selected))).num_rows:
+                yield RawRows(batch, url, start, stored_indices=row + np.flatnonzero(is_selected))
                 start += batch.num_rows
 
     def _find_stored_row(self, index: int) -> int:

@@ -61,12 +61,12 @@ def pin_snapshots(job: Job, pins: SnapshotPins | None = None) -> Job:
 
 
 def get_file_order(file: "TableFile") -> tuple:
-    """Null partitions come last. Names and types separate the partitions of different specs."""
+    """Null partitions come last. The values of different partition specs are not comparable."""
     values = [
-        (name, value is None, type(value).__name__, 0 if value is None or value != value else value)
-        for name, value in file.partition.items()
+        (value is None, 0 if value is None or value != value else value)
+        for value in file.partition.values()
     ]
-    return values, file.commit_order, get_sort_key(file.url)
+    return file.spec_id, values, file.commit_order, get_sort_key(file.url)
 
 
 @functools.lru_cache(CACHED_SNAPSHOT_COUNT)
