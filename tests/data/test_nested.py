@@ -131,3 +131,20 @@ def test_fields_of_a_list_of_structs_are_parallel_sequences(tmp_path):
         assert batch.ids.tolist() == [1, 2, 5, 6]
         assert np.diff(batch.sequence_masks[0]).tolist() == [3, 0, 0, 1] * 2
         assert batch.sequence_masks[1].tolist() == [1, 0, 0, 1, 1, 0, 1, 0]
+
+
+@pytest.mark.parametrize("history", [None, [], [None, None]])
+@pytest.mark.parametrize("convert", [dict, pa.table])
+def test_request_without_any_struct_has_null_fields(history, convert):
+    for name, request in {
+        "history.item": {"history": [history]},
+        "user.history.item": {"user": [{"history": history}]},
+    }.items():
+        (batch,) = RequestDecoder(create_job(feature_name=name)).decode_request(convert(request))
+        assert list_bags(batch) == [[]]
+
+
+def test_list_of_ids_has_no_fields():
+    decoder = RequestDecoder(create_job(feature_name="history.item"))
+    with pytest.raises(InvalidInputError, match=r"no column 'history\.item'"):
+        list(decoder.decode_request({"history": [[], [3]]}))

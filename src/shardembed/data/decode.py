@@ -102,11 +102,9 @@ def append_nested_columns(job: Job, names: Sequence[str], rows: RawRows) -> RawR
         return rows
     rows = rows._replace(batch=nested.append_struct_fields(rows.batch))
     arrays, array_names = rows.batch.columns, rows.batch.schema.names
-    # Arrow infers the null type for a struct that is None in every row of a request.
-    nulls = tuple(f"{field.name}." for field in rows.batch.schema if pa.types.is_null(field.type))
-    null_names = [name for name in names if name.startswith(nulls) and name not in array_names]
-    arrays += [pa.nulls(rows.batch.num_rows)] * len(null_names)
-    array_names += null_names
+    null_fields = nested.find_null_fields(names, rows.batch)
+    arrays += null_fields.values()
+    array_names += null_fields
     vectors = nested.find_vector_elements(job.data.dense_features, set(array_names))
     check_columns(list(vectors), array_names, rows.source)
     for name, indices in vectors.items():

@@ -108,6 +108,25 @@ def append_struct_fields(batch: pa.RecordBatch) -> pa.RecordBatch:
     return pa.record_batch([*batch.columns, *fields.values()], [*names, *fields])
 
 
+def find_null_fields(names: Iterable[str], batch: pa.RecordBatch) -> dict[str, pa.Array]:
+    """Return those of `names` that are fields of a column with only nulls or empty lists.
+
+    The type of such a column of a request is inferred, and so has no fields.
+    """
+    available, fields = set(batch.schema.names), {}
+    for name in names:
+        parents = [each for each in list_prefixes(name.split(".")) if each in available]
+        if parents and parents[-1] != name:
+            values = batch.column(batch.schema.names.index(parents[-1]))
+            elements = values.flatten() if columns.is_any_list(values.type) else values
+            is_untyped = len(values) and not pa.types.is_struct(elements.type)
+            if pa.types.is_null(elements.type) or (
+                is_untyped and elements.null_count == len(elements)
+            ):
+                fields[name] = values
+    return fields
+
+
 def convert_vectors(values: pa.Array, width: int, separator: str | None) -> NDArray[np.float64]:
     """Return lists of `width` numbers as [width, len(values)]. A null or empty list gives NaN."""
     if columns.is_any_string(values.type):

@@ -17,7 +17,14 @@ from shardembed.data.columns import is_any_string
 from shardembed.data.nested import append_struct_fields, create_empty_record_batch
 from shardembed.errors import InvalidJobError
 
-OPERATORS = {exp.EQ: "=", exp.NEQ: "!=", exp.LT: "<", exp.LTE: "<=", exp.GT: ">", exp.GTE: ">="}
+OPERATORS: dict[type, str] = {
+    exp.EQ: "=",
+    exp.NEQ: "!=",
+    exp.LT: "<",
+    exp.LTE: "<=",
+    exp.GT: ">",
+    exp.GTE: ">=",
+}
 COMPARISONS = {
     "=": pc.equal,
     "!=": pc.not_equal,
