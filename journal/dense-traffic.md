@@ -40,17 +40,50 @@ taken 0.75 ns. The bytes are the same. Nanoseconds of one busy core per value, o
 | Encoding | 1.94; 1.70; 1.68 | 1.01; 0.82; 1.21 |
 | Decoding and install | 2.50; 2.04; 1.77 | 0.88; 0.98; 1.04 |
 
-RESULTS
+**An owner updates and publishes its rows in up to four parts,** so the first parameters leave after a quarter of
+the update, and only the last part's install follows the last frame. Each part is a message to every host, so an
+owner of fewer than a million parameters has one.
+
+## Results
+
+A scale model of 4 hosts of 4 workers at 5 Gbit/s: one worker per host at 1.25 Gbit/s, so that products and links
+are both four times as slow. The model is `dcn` of the benchmarks, compiled, with a batch of 4,096. Median steps of
+9 in ms, in three alternating runs on a busy EPYC (family 26), all with one digest and 104.6 kB per sample:
+
+| | Runs |
+|---|---|
+| All gradients in the shared sums, sent after the last micro-batch | 2,293; 1,857; 1,767 |
+| Deferred, and sent range by range | 1,284; 1,242; 1,254 |
+| And updated in four parts | 1,230; 1,590; 1,195 |
+
+The second row includes the cheaper accumulation of [deferred products](pytorch-products.md). Its trace shows the overlap
+by itself: the last gradient arrives 41 ms after the last product, where the bytes alone take 370. In the slow run of
+the third row, one host's micro-batches took 846 ms instead of 510. The parts gain about 4%, which is within the noise.
+
+| A step of 1,207 ms in the second row | From | To |
+|---|---|---|
+| Micro-batches | 0 | 504 |
+| Weight gradients, beside their frames | 506 | 834 |
+| The last frames, the update and the publication | 834 | 902 |
+| Parameters on the link | 902 | 1,189 |
+| Their install, and the next replies | 1,189 | 1,207 |
+
+**The cores still wait for about a quarter of a step at this link rate,** for the parameters.
+
+The requests of the dense rows had hidden an error of the cost model, since its test allows a share of each counter's
+mean. With relocation it omitted the requests for vacated slots, 5% of all, and counted moved rows at their owners.
+Both were corrected, and the test's limits stayed.
 
 ## Not built
 
 | Option | Why |
 |---|---|
-| An update and a publication per layer | No dense update may precede the last product of all hosts, and from then on the links are busy anyway. By calculation it hides only the last install, 4 ms of 300 |
-| A forward pass that waits for each layer's parameters | It could hide the 57 ms of parameters at 5 Gbit/s, and nothing without a link limit. Owners would need interleaved rows, since the first layers now all cross one host's link, and a worker would have to install frames inside its micro-batch |
+| Updating a part as soon as its gradients have arrived | No dense update precedes the check for finite gradients. At 5 Gbit/s the links are busy until then anyway |
+| A forward pass that waits for each layer's parameters | **The next gain:** up to the 57 ms of parameters in a step of 300 at 5 Gbit/s, and nothing without a link limit. Owners would need interleaved rows, since the first layers now all cross one host's link, and a worker would have to install frames inside its micro-batch |
 | Sending during the backward pass | The same consecutive rows: each owner's link needs 95 ms, and the first owner's would begin last |
 | Sending the operands instead of the gradient | 4.1 million values for a layer of 1.8 million, at 1,024 samples per host |
 | Dense sums of 16 bits on a shared quantization step | [It gave wrong results](arithmetic.md#what-failed-shared-quantization-steps) at 44 bits |
+| High bits of packed sums in 32-bit lanes | 67 instead of 82 ns to encode a row, or 0.2% of a step |
 | A kernel of its own for dense updates | The general one takes 4.2 ns per value from 4 hosts, which is 13 GB/s of one core's memory traffic |
 
 Finer encodings of the exact sums save at most a tenth. Bits per value with headers, counted on DLRM-DCNv2's gradients

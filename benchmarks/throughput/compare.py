@@ -66,6 +66,8 @@ def choose_baseline_options(case: Case, conditions: Conditions) -> list[str]:
     """Return the TorchRec configurations that can be the fastest under `conditions`."""
     model = load_job(conditions.job_path, conditions.overrides).model
     model_options = [""] if model.resolved_name == "deepfm" else ["", "--compile"]
+    if model.precision == "bfloat16":
+        model_options = ["--autocast", "--autocast --compile"]
     combinations = itertools.product(choose_sharding_options(case, conditions), model_options)
     return [" ".join(filter(None, options)) for options in combinations]
 
