@@ -53,12 +53,9 @@ def test_expansions_beyond_the_memory_end_the_job_resumably(harness, tmp_path):
     harness.write_job(train_data=[columns], **options)
     action = f"limit_heap_{MAX_HEAP_BYTES}"
     harness.faults.add_rule("limit", "cluster.command", action, is_repeated=True)
-    warm_up = ("--set", "training.max_steps=1", "--state-dir", tmp_path / "warm_up", "--hosts", 2)
-    # The wait timeout would include the compilation of kernels.
-    harness.start_command(
-        "train", harness.job_path, *warm_up, "--workers-per-host", 1
-    ).get_summary()
-    command = harness.start_train(2, "--wait-timeout", 5)
+    # Only after the third fault, so that the timeout includes no start of a process.
+    harness.faults.add_rule("timeout", "cluster.pause", "shorten_wait_timeout", skip_count=2)
+    command = harness.start_train(2)
     command.wait_for_exit(RESUMABLE_EXIT_STATUS)
     assert "terms of exact sums" in command.stderr.splitlines()[-1]
     assert harness.read_events("step_committed")[-1]["step"] == 6

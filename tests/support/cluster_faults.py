@@ -163,6 +163,10 @@ def run_action(action, released_path, context):
         from shardembed.cluster.agent import command_handler
 
         command_handler.compute_max_heap_bytes = lambda *_: int(action.removeprefix("limit_heap_"))
+    elif action == "shorten_wait_timeout":
+        from shardembed.cluster.common.settings import Timeouts
+
+        Timeouts.wait_seconds = property(lambda _: 5.0)
     elif action == "await_restarts":
         from shardembed.cluster.coordinator.rules import returning
 
