@@ -184,10 +184,10 @@ class ModelConfig(Section, frozen=True, kw_only=True):
     @property
     def may_compile(self) -> bool:
         """Whether `execution` lets a program replace PyTorch's training passes."""
-        return self.execution in ("auto", "compiled") and not self.is_compiled
+        return self.execution in ("auto", "compiled") and not self.has_own_kernels
 
     @property
-    def is_compiled(self) -> bool:
+    def has_own_kernels(self) -> bool:
         """Whether the model runs in kernels on the CPU, and not in PyTorch."""
         return self.factory is None and self.name in (None, "deepfm", "mlp")
 

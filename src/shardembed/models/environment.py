@@ -41,7 +41,7 @@ def get_worker_environment(job: Job) -> dict[str, str]:
     variables = SINGLE_THREAD_VARIABLES | ALLOCATOR_VARIABLES | DEVICE_VARIABLES
     if job.model.factory or job.model.loss:  # Its code may iterate over a set of strings.
         variables["PYTHONHASHSEED"] = "0"
-    if not job.model.is_compiled:  # A later setting of the user overrides ours.
+    if not job.model.has_own_kernels:  # A later setting of the user overrides ours.
         variables["GLIBC_TUNABLES"] = f"{HUGE_PAGE_TUNABLE}:{os.environ.get('GLIBC_TUNABLES', '')}"
     return variables | get_arithmetic_environment(job)
 

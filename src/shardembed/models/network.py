@@ -38,7 +38,7 @@ def has_compiled_tasks(job: Job) -> bool:
         and job.training.batch_size > MAX_SMALL_BATCH_SIZE
     ):
         return False
-    return job.model.is_compiled and job.model.loss is None
+    return job.model.has_own_kernels and job.model.loss is None
 
 
 def iterate_panels(widths: list[int], first_block: int) -> Iterator[tuple[int, int, int, int]]:

@@ -78,7 +78,7 @@ class DenseRunner:
             self.module = build_module(job, self.spec) if module is None else module
             if loss := job.model.loss:
                 self.loss_function = import_function("model.loss", loss, job.base_directory)
-        self._compiled = CompiledModel(job) if job.model.is_compiled else None
+        self._compiled = CompiledModel(job) if job.model.has_own_kernels else None
         self.program: ProgramRunner | None = None  # Set by `select_execution`.
         # Those of `export.gate_metrics`, once an evaluation has imported them.
         self.metric_functions: list[LossFunction] | None = None

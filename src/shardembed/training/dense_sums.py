@@ -84,7 +84,7 @@ def add_shared_gradient(
 def load_shared_sum_kernels(job: Job) -> None:
     batch, sums = MicroBatch(0, 0, 0, 0, 0), Accumulator(0, 0, 0, 0, 0)
     load_kernel(add_shared_values, np.empty(0, np.float32), sums, 0, NO_LOCKS)
-    if job.model.is_compiled:
+    if job.model.has_own_kernels:
         load_kernel(add_shared_product, batch, 0, sums, 0, NO_LOCKS)
     else:
         load_product_kernels(job.model.precision)

@@ -100,7 +100,7 @@ class AccessProfile:
 
     @property
     def has_compiled_model(self) -> bool:
-        return self.job.model.is_compiled
+        return self.job.model.has_own_kernels
 
     @cached_property
     def activation_bytes(self) -> float:
