@@ -93,3 +93,14 @@ only queries and orders do. Predictions for 4 billion rows at 5 Gbit/s, not meas
 |---|---|---|
 | 64 | 135; 244 | 102; 193 |
 | 256 | 156; 313 | 125; 313 |
+
+## The manager's CPU time
+
+`plan_step` took 85 ns per query, on one core of a busy EPYC of family 26, for 4 hosts and 16 million rows with skewed
+queries. The variants ran alternately and gave equal orders.
+
+| Change | ns per query |
+|---|---|
+| `decide_moves` lists the moved rows first, prefetches their entries, and has no division per row | 19.6 to 12.1 |
+| Entries are prefetched 64 queries ahead instead of 16 | 32.4 to 27.9, in two kernels |
+| `write_orders` without branches | 25.0 to 24.9. Not kept |

@@ -26,7 +26,7 @@ from shardembed.system.addresses import Address
 # A row that the previous step does not use moves during that step. Others move late: after it.
 SEND_EARLY, SEND_LATE, RECEIVE_EARLY, RECEIVE_LATE, ACCESS, READ = range(6)
 KIND_BITS = 3
-ENTRY_PREFETCH_DISTANCE = 16
+ENTRY_PREFETCH_DISTANCE = 64
 USE_INDEX_MASK = 2**32 - 1
 
 # Columns of LocationArrays.entries. A use index is the running number of the row's latest use.
@@ -162,11 +162,21 @@ def choose_targets(
 
 
 @inline_kernel
-def advance_cursor(group_starts: NDArray[np.int64], cursors: NDArray[np.int64], group: int) -> int:
-    """Return the index in `free_slots` of a group's cursor, and increment that cursor."""
-    cursors[group] += 1
-    capacity = np.uint64(group_starts[group + 1] - group_starts[group])
-    return int(group_starts[group] + np.int64(np.uint64(cursors[group] - 1) % capacity))
+def locate_cursors(group_starts: NDArray[np.int64], counts: NDArray[np.int64]) -> NDArray[np.int64]:
+    """Return the index in `free_slots` of each group's cursor, which has passed `counts` slots."""
+    indices = np.empty_like(counts)
+    for group in range(len(counts)):
+        capacity = max(group_starts[group + 1] - group_starts[group], 1)
+        indices[group] = group_starts[group] + counts[group] % capacity
+    return indices
+
+
+@inline_kernel
+def advance_cursor(group_starts: NDArray[np.int64], indices: NDArray[np.int64], group: int) -> int:
+    """Return a group's element of `indices`, and advance it in the group's ring buffer."""
+    index = indices[group]
+    indices[group] = index + 1 if index + 1 < group_starts[group + 1] else group_starts[group]
+    return index
 
 
 @kernel
@@ -179,24 +189,36 @@ def decide_moves(
     """
     class_count, group_starts, entries, free_slots, free_cursors, _ = arrays
     taken_counts, reusable_counts, added_counts = free_cursors[0], free_cursors[1], free_cursors[-1]
-    count = 0
-    for row in used_rows:
-        group = row["old_group"] + (row["target"] - row["source"]) * class_count
-        if taken_counts[group] == reusable_counts[group]:
-            row["target"] = row["source"]
-        elif row["target"] != row["source"]:
-            location = free_slots[advance_cursor(group_starts, taken_counts, group)]
-            row["new_location"] = entries[row["entry"], LOCATION] = location
-            moves[0, count], moves[1, count] = row["entry"], location
-            count += 1
+    moved_rows, count = moves[0], 0
+    for index in range(len(used_rows)):  # Whether a row moves is unpredictable.
+        moved_rows[count] = index
+        count += used_rows[index]["target"] != used_rows[index]["source"]
+    taken, added = (
+        locate_cursors(group_starts, taken_counts),
+        locate_cursors(group_starts, added_counts),
+    )
+    limits = reusable_counts.copy()
     for age in range(1, len(free_cursors) - 1):
         for group in range(len(taken_counts)):
             free_cursors[age, group] = free_cursors[age + 1, group]
-    for row in used_rows:
-        if row["target"] != row["source"]:
-            index = advance_cursor(group_starts, added_counts, np.int64(row["old_group"]))
-            free_slots[index] = row["old_location"]
-    return count
+    move_count = 0
+    for index in range(count):
+        ahead = used_rows[moved_rows[min(index + ENTRY_PREFETCH_DISTANCE, count - 1)]]
+        simd.prefetch(simd.get_address(entries) + 8 * ahead["entry"])
+        row = used_rows[moved_rows[index]]
+        old_group = np.int64(row["old_group"])
+        group = old_group + (row["target"] - row["source"]) * class_count
+        if taken_counts[group] == limits[group]:
+            row["target"] = row["source"]
+            continue
+        taken_counts[group] += 1
+        added_counts[old_group] += 1
+        location = free_slots[advance_cursor(group_starts, taken, group)]
+        free_slots[advance_cursor(group_starts, added, old_group)] = row["old_location"]
+        row["new_location"] = entries[row["entry"], LOCATION] = location
+        moves[0, move_count], moves[1, move_count] = row["entry"], location
+        move_count += 1
+    return move_count
 
 
 @inline_kernel
