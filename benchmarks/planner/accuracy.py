@@ -7,9 +7,10 @@ Usage: python -m benchmarks.planner.accuracy DIRECTORY OPTIONS
     --report-only      predict again from the stored plans
 
 DIRECTORY holds the generated workloads and one record per case. The suite `choices` needs 8 cores,
-and the others need 16:
+`full_hosts` needs 32, and the others need 16:
 
     fit        the cases to which fit_cost_model.py fits the model's constants
+    full_hosts further such cases, whose workers fill the machine
     accuracy   other models, clusters and plans
     choices    the standard workloads, each with the automatic plan and with forced alternatives
     balance    16 hosts under skew
@@ -57,6 +58,18 @@ def list_fit_cases() -> list[Case]:
         Case("marketplace", "5gbit", host_count=2, worker_count=6, batch_size=16384),
         Case("multihot", "2gbit", host_count=16, worker_count=1, batch_size=8192),
         Case("low_skew", "5gbit", model_name="mlp"),
+    ]
+
+
+def list_full_host_cases() -> list[Case]:
+    full = Case("uniform", "none", worker_count=8, row_count=8_000_000, batch_size=8192)
+    return [
+        *force_plans(full, "", "packing=false", "relocation=true", "round_count=1"),
+        *force_plans(full._replace(workload="marketplace"), "", "round_count=8"),
+        full._replace(workload="marketplace", bandwidth="10gbit"),
+        full._replace(workload="multihot"),
+        full._replace(host_count=2, worker_count=16),
+        full._replace(host_count=8, worker_count=4),
     ]
 
 
@@ -120,6 +133,7 @@ def list_gain_cases() -> list[Case]:
 
 SUITES = {
     "fit": list_fit_cases,
+    "full_hosts": list_full_host_cases,
     "accuracy": list_accuracy_cases,
     "choices": list_choice_cases,
     "balance": list_balance_cases,

@@ -23,7 +23,7 @@ FITTED_SUFFIXES = ("_factor", "_operations", "_exponent")
 # Patterns for the names of the spans in each part of a step. The other spans count as indexing.
 PART_PATTERNS = {
     "model": f"{MODEL_SPAN}|sum_dense_gradients",
-    "encode": "(send|receive)_(replies|gradients|moves)|install_rows",
+    "encode": "(send|receive)_(replies|gradients|moves)|install_rows|sum_run_gradients",
     "update": "update|block_s",
     "dense_update": "dense|replicas",
     "sockets": "sockets",

@@ -54,6 +54,7 @@ class StepCosts(NamedTuple):
     # The time for which dense gradients cross the link while deferred ones are computed.
     overlapped_seconds: float
     update_seconds: float
+    has_early_updates: bool  # Whether rows may be updated before the summaries of their step.
     dense_update_seconds: float
     background_seconds: float  # Indexing, and the agent if it shares the workers' cores.
     compute_seconds: float  # All CPU time.
@@ -76,9 +77,12 @@ class StepCosts(NamedTuple):
         # The rows of the last round are updated between its gradients and the next replies.
         link_gap = constants.tail_factor * round_share * (update + encode) + overhead
         link_path = replies + gradients + block_sums + final + max(background, link_gap)
-        # No row is updated before the last micro-batch of all hosts has finished.
+        # The other updates fill idle time, or wait for the last micro-batch of all hosts.
+        late_update = round_share * update if self.has_early_updates else update
         final = max(final - self.overlapped_seconds, 0)
-        last_round = max(final + round_share * (gradients + update), round_share * encode + update)
+        last_round = max(
+            final + round_share * (gradients + update), round_share * encode + late_update
+        )
         worker_path = (
             block_sums
             + max(round_share * replies, encode)
@@ -233,6 +237,7 @@ class TimeModel(TrafficModel):
             model_seconds=model_seconds.max(),
             overlapped_seconds=min(deferred_seconds, DEFERRED_MODEL_SHARE * model_seconds.max()),
             update_seconds=(work.update / parallel_counts).max(),
+            has_early_updates=bool(profile.job.commit.pre_images),
             dense_update_seconds=(work.dense_update / parallel_counts).max(),
             background_seconds=(compute_seconds - step_work / parallel_counts).max(),
             compute_seconds=float(compute_seconds.max()),
