@@ -16,7 +16,7 @@ A neighbor on the same physical core lowers all of them by up to a third. In C, 
 An output is its bias plus chains of 256 fused multiply-adds. Tiles, strides, the row count and AVX2 therefore
 change no bit, which lockstep execution relies on.
 
-`python -m benchmarks.micro.products`, in GFLOP/s. MKL is PyTorch's default. With its Intel code path it is near ours on large layers.
+`python -m benchmarks.micro.products`, in GFLOP/s. MKL is PyTorch's default. Its Intel code path reaches 182 on a large product.
 
 | Rows, inputs, outputs | MKL, forward | Forward | Input gradient | Weight gradient | AVX2, forward | bfloat16, forward |
 |---|---|---|---|---|---|---|
@@ -99,8 +99,8 @@ within 20%. That refused a plain `dlrm` and DIN, although both train to the same
 ## Small models
 
 A DLRM with 26 features of width 16 took 47 us per sample in PyTorch's operators, nearly all of it for their calls, and 17 when
-compiled. Reading all features as one tensor made that 12. `"auto"` counted only arithmetic, so it did not compile this model
-for less than about 2 million samples. Each call now counts as 2^18 operations.
+compiled. Reading all features as one tensor made that 12. `"auto"` counted only arithmetic, so it left a job
+of 330,000 samples uncompiled at 0.35 times the rate of plain PyTorch. Each call now counts as 2^18 operations.
 
 ## Products with PyTorch's bits
 
