@@ -43,6 +43,8 @@ The columns are from different minutes. The worst run had 122 for the second row
 at 256 rows and 11% at 64. Shared panels would cost 12 bytes of memory traffic per weight and step. At 9 GB/s that
 is more than packing the weight four times in the cache, and they would take 8 bytes per weight and host.
 
+`mlp` and `deepfm` keep their own loops, which skip empty bags and the zeros of ReLU. They share only the transposition.
+
 **Only the bias is fused.** The ReLU passes of the four benchmark models take at most 0.6 us per sample, and SiLU's
 result is stored twice in any case, for the backward pass.
 
@@ -66,6 +68,9 @@ with one check for all. If it fails, the unchanged sums take the general path. W
 reaches 160 to 173 GFLOP/s, and 134 in a job on busy cores. Storing the operands takes 45 us per sample of MLPerf's DCN,
 at the speed of memory. Non-temporal stores, longer runs of writes, other block sizes and prefetching the next block's left
 operands each changed that by less than the noise.
+
+In a job of 2 hosts of 2 workers with 512 samples per host, `dcn_v2` takes 356 us of CPU time per sample in the other products,
+216 in these, 38 to store their operands, 19 to clear the sums and 13 to concatenate the rows of lockstep.
 
 ## Skipping the padding of sequences
 
@@ -101,6 +106,12 @@ within 20%. That refused a plain `dlrm` and DIN, although both train to the same
 A DLRM with 26 features of width 16 took 47 us per sample in PyTorch's operators, nearly all of it for their calls, and 17 when
 compiled. Reading all features as one tensor made that 12. `"auto"` counted only arithmetic, so it left a job
 of 330,000 samples uncompiled at 0.35 times the rate of plain PyTorch. Each call now counts as 2^18 operations.
+
+`benchmarks.micro.small_dlrm` trains it on one busy core. In four alternating runs, samples/s at the median step:
+
+| shardembed | 55,890 | 50,445 | 51,000 | 54,202 |
+|---|---|---|---|---|
+| Plain PyTorch | 36,611 | 25,115 | 34,511 | 40,833 |
 
 ## Products with PyTorch's bits
 
