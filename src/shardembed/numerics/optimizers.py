@@ -53,7 +53,7 @@ UPDATE_RULE = np.dtype(
         ("optimizer", np.int64),
         ("buffer_row_start", np.int64),  # Later rows are module buffers, updated by BUFFER_MEAN.
         ("is_dense", np.int32),
-        # Row-wise Adagrad whose step size needs no weight, on rows of float32.
+        # Row-wise Adagrad whose step size needs no weight.
         ("has_early_step", np.int32),
         ("adam_step_offset", np.int64),
         ("learning_rate", np.float64),
@@ -100,7 +100,7 @@ def build_update_rule(
         optimizer=OPTIMIZER_CODES[optimizer.name],
         buffer_row_start=buffer_row_start,
         is_dense=is_dense,
-        has_early_step=is_rowwise and not (weight_decay or is_dense or layout.is_block16),
+        has_early_step=is_rowwise and not (weight_decay or is_dense),
         adam_step_offset=adam_step_offset,
         learning_rate=layout.learning_rate,
         epsilon=optimizer.eps,
@@ -239,6 +239,31 @@ def is_in_range(rule: Any, largest_weights: simd.Vector, largest_state: np.int32
 
 
 @inline_kernel
+def open_weights(
+    lanes: simd.Vector, base: Address, rule: Any, row: int, column_count: int, gradient: int
+) -> int:
+    """Return the address of a row's float32 weights. Block16 ones are decoded after `gradient`."""
+    stored = base + rule.weights + row * rule.weight_bytes
+    if not rule.is_block16:
+        return stored
+    weights = gradient + 4 * (column_count + LANE_COUNT - 1 & -LANE_COUNT)
+    read_row(lanes, stored, rule.weight_header, weights, column_count)
+    return weights
+
+
+@inline_kernel
+def close_weights(
+    lanes: simd.Vector, base: Address, rule: Any, row: int, column_count: int, weights: int
+) -> None:
+    """Round and store the result of `open_weights`, unless that is the row itself."""
+    if rule.is_block16:
+        stored = base + rule.weights + row * rule.weight_bytes
+        target = stored, rule.weight_header, np.int64(0), column_count
+        rounding = rule.quantization_step, np.uint32(rule.rounding_key)
+        store_block16(lanes, weights, column_count, *target, *rounding)
+
+
+@inline_kernel
 def apply_rowwise_step(
     lanes: simd.Vector,
     base: Address,
@@ -250,13 +275,14 @@ def apply_rowwise_step(
     step_size: np.float32,
 ) -> bool:
     """Do as `update_row` with a result of `compute_rowwise_step`, if `rule.has_early_step`."""
-    weights, largest = base + rule.weights + 4 * row * column_count, lanes
+    weights, largest = open_weights(lanes, base, rule, row, column_count, gradient), lanes
     quantization_step, lane_count = rule.quantization_step, simd.count_lanes(lanes)
     simd.store(base + rule.state + 4 * row, moment)
     for column in range(0, column_count, lane_count):
         change = simd.load_block(lanes, gradient + 4 * column, np.float32, lane_count) * step_size
         block = (weights + 4 * column, column_count - column, change, quantization_step)
         largest = simd.maximum(subtract_change(lanes, *block), largest)
+    close_weights(lanes, base, rule, row, column_count, weights)
     return is_in_range(rule, largest, simd.reinterpret(abs(moment), np.int32))
 
 
@@ -275,10 +301,7 @@ def update_row(
     `square_sum` is the sum of squared gradients of the whole row if the shard has only some of its
     columns, and negative otherwise.
     """
-    weights = stored = base + rule.weights + row * rule.weight_bytes
-    if rule.is_block16:  # The float32 gradient has left half of the scratch buffer free.
-        weights = scratch + 4 * (column_count + LANE_COUNT - 1 & -LANE_COUNT)
-        read_row(lanes, stored, rule.weight_header, weights, column_count)
+    weights = open_weights(lanes, base, rule, row, column_count, scratch)
     state = base + rule.state + 4 * row * rule.state_width
     optimizer = BUFFER_MEAN if row >= rule.buffer_row_start else rule.optimizer
     if rule.step_decay and optimizer != BUFFER_MEAN:
@@ -314,10 +337,7 @@ def update_row(
             direction /= simd.square_root(second) + epsilon
         block = (weights + 4 * column, count, direction * step_size, quantization_step)
         largest_weight = simd.maximum(subtract_change(lanes, *block), largest_weight)
-    if rule.is_block16:
-        target = stored, rule.weight_header, np.int64(0), column_count
-        rounding = quantization_step, np.uint32(rule.rounding_key)
-        store_block16(lanes, weights, column_count, *target, *rounding)
+    close_weights(lanes, base, rule, row, column_count, weights)
     return is_in_range(rule, largest_weight, largest_state)
 
 

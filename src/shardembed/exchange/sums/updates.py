@@ -83,7 +83,7 @@ def prepare_row(
     base, rule, slot = sources.base, get_rule(rules, key), view_record(slot_address, SLOT)
     gradient = slot_address + CACHE_LINE_BYTES
     next_rule, next_row = get_rule(rules, next_key), next_key & ROW_MASK
-    if next_rule.has_early_step:  # Its state was prefetched with the page walk.
+    if next_rule.has_early_step and not next_rule.weight_header:  # The page walk had its state.
         prefetch_row_values(
             base + next_rule.weights + next_row * next_rule.weight_bytes, width, width
         )
@@ -108,11 +108,13 @@ def write_row(
     slot_address: Address,
 ) -> bool:
     slot, gradient = view_record(slot_address, SLOT), slot_address + CACHE_LINE_BYTES
-    if rule.has_early_step:
+    if rule.weight_header:
+        begin_row(base, progress, block, index, rule, row, rule.weight_bytes >> 2)
+    else:  # A constant width unrolls the copy.
         begin_row(base, progress, block, index, rule, row, width)
+    if rule.has_early_step:
         step = (gradient, slot.moment, slot.step_size)
         return apply_rowwise_step(lanes, base, rule, row, width, *step)
-    begin_row(base, progress, block, index, rule, row, rule.weight_bytes >> 2)
     return update_row(lanes, base, rule, row, width, gradient, slot.square_sum)
 
 
