@@ -143,6 +143,7 @@ def record_cluster(state: ReplicationState, cluster: ClusterObserved) -> None:
         state.repaired_addresses = ()
     if cluster.hosts == previous.hosts:
         return
+    state.abandonment_count = 0
     for address, host in cluster.hosts_by_address.items():
         if (record := state.records.get(address)) and record.agent_id != host.agent_id:
             state.records[address] = HostRecord(host.agent_id)
@@ -171,7 +172,7 @@ def reset_findings(state: ReplicationState, failure_count: int = 0) -> None:
 
 def enter_scope(state: ReplicationState, *scope: object) -> None:
     if scope != state.scope:
-        state.scope, state.abandonment_count = scope, 0
+        state.scope = scope
         state.manifests = {h: reply for h, reply in state.manifests.items() if h == state.head}
         reset_findings(state)
 

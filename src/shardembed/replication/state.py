@@ -132,7 +132,8 @@ class ReplicationState:
     published_head: CommitHead | None = None
     scope: tuple[object, ...] = ()  # Inventories, errors and checksums expire when it changes.
     failure_count: int = 0
-    abandonment_count: int = 0  # In this scope. Concurrent requests count once.
+    # Since the hosts last changed. Concurrent requests count once.
+    abandonment_count: int = 0
     abandonment_time: float = -math.inf
     retry_time: float = math.inf
     decommission_time: float = 0.0  # Of the start of the running attempt, or else of its end.

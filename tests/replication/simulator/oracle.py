@@ -98,7 +98,7 @@ class Oracle:
     def record_stored_head(self, head):
         if not self.continues_report(head):
             raise Violation("order", f"stored step {head.step} does not continue the reported one")
-        self.stored_head, self.has_loss = head, True
+        self.stored_head, self.unreported_head, self.has_loss = head, None, True
 
     def check_selection(self, head, known_heads, member_count):
         """A generation restores `head`. `known_heads` are those of etcd and the connected disks."""
@@ -149,6 +149,11 @@ class Oracle:
         if is_protected and not self.is_readable(head, remaining, -math.inf):
             raise Violation("publication", f"step {head.step} needs the leaving hosts")
 
+    def _select_restored_head(self, head, disks):
+        """A restore from `disks` prefers a head that the store has lost to the stored one."""
+        is_known = any(self.unreported_head in disk.heads.values() for disk in disks)
+        return self.unreported_head if is_known and head == self.stored_head else head
+
     def check_release(self, disks):
         """Recent losses, and corruption that may follow the checksums, cannot be known yet."""
         if any(disk in self.other_run_files for disk in disks):
@@ -156,8 +161,7 @@ class Oracle:
         min_time = self._loop.now - DETECTION_SECONDS
         present = [d for d in self.disks if d.loss_time > min_time and not d.is_released]
         remaining = [disk for disk in present if disk not in disks]
-        if any(self.unreported_head in disk.heads.values() for disk in remaining):
-            self.stored_head = self.unreported_head
+        self.stored_head = self._select_restored_head(self.stored_head, remaining)
         if self.is_restorable(present) and not self.is_restorable(
             remaining, self.first_signal_time
         ):
@@ -168,7 +172,7 @@ class Oracle:
         """The notice of `disks` may end now. `heads` are those that etcd has, or will apply."""
         existing, seconds = self.list_existing_disks(), REACTION_SECONDS
         remaining = [disk for disk in existing if disk not in disks]
-        for head in heads:
+        for head in (self._select_restored_head(each, remaining) for each in heads):
             seconds += 2 * sum(f.byte_count for f in self.commits[head].files) / bytes_per_second
             is_due = usable_seconds > seconds and self.is_readable(head, existing)
             if is_due and not self.is_readable(head, remaining, -math.inf):

@@ -11,6 +11,8 @@ def revoke_hosts(*hosts):
 
 
 SCHEDULES = {
+    "generation ends between the attempts": generate_schedule(4336706),
+    "etcd loses a head that the hosts protect": generate_schedule(4046756),
     "recovered receiver": Schedule(
         26545,
         6,
