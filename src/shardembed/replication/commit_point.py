@@ -75,7 +75,10 @@ def protect_commits(state: ReplicationState, now: float) -> bool:
         goal = Goal("readable", state.head)
         result = advance_goal(state, goal, now)
     state.is_restorable = bool(result)
-    has_attempts = state.failure_count < MAX_FAILURE_COUNT
+    has_attempts = state.failure_count < MAX_FAILURE_COUNT or any(
+        each.running and each.running.goal == goal and each.running.request.copies
+        for each in state.records.values()
+    )
     state.is_commit_suspended = result is None and has_receiver and has_attempts
     if result and pending_head:
         goal = Goal("readable", pending_head)

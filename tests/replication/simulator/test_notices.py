@@ -11,6 +11,7 @@ def revoke_hosts(*hosts):
 
 
 SCHEDULES = {
+    "slow sender replies only to the fourth attempt": generate_schedule(4465376),
     "generation ends between the attempts": generate_schedule(4336706),
     "etcd loses a head that the hosts protect": generate_schedule(4046756),
     "recovered receiver": Schedule(
