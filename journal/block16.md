@@ -33,3 +33,38 @@ The format is the one that [`exchange_bits = 16`](exchange-bits.md) sends, so th
 | Moves | A new kind of vector, or the row's words as floats | The words. Packing is lossless except for -0.0, which no word is: an integer is never -32768, and an exponent never 0 |
 
 The step counts from the start of a job, so two nights with a warm start round otherwise than one job on both inputs.
+
+## Measurements
+
+An EPYC of family 26 that other jobs kept busy. `marketplace` with 4 million rows and a batch of 1,024, on 4 hosts of 1 worker at
+1 Gbit/s, so bound by the links; 300 steps with a commit every 120. Two runs of float32 alternated with three of block16, and
+each format's runs had one digest.
+
+| | float32 | block16 |
+|---|---|---|
+| Bytes per row of width 128, with row-wise Adagrad and bookkeeping | 540 | 288, which is 47% less |
+| Median step, ms | 128, 131 | 100, 102, 103 |
+| Committed samples/s | 6,026, 5,835 | 7,865, 7,829, 7,543 |
+| Exchange, kB per sample; the planner's prediction | 60.4; 62.8 | 47.0; 49.5 |
+| Commits, kB per sample | 15.1 | 9.6 |
+
+One core, 3 million rows, skewed IDs, medians of 11 alternating rounds in ns per row. Rounds differ by up to 45%.
+
+| | float32 | block16 |
+|---|---|---|
+| Pooling | 39, 38, 35 | 34, 35, 30 |
+| An update with its pre-image, through the general kernel | 107 | 128 |
+| The same with the early step size of row-wise Adagrad | 89, 85 | 107, 104 |
+
+**An update is 20% slower, where the target was 15%.** The early step size did not change that ratio, so the cost is the
+decoding and rounding, through a scratch buffer. Keeping the row in registers was not tried.
+
+The reference on `demo` with 2 million samples and width 64, in units of 0.00001 of AUC:
+
+| Settings | Seeds | float32: mean, standard deviation | Change with block16: mean, standard deviation |
+|---|---|---|---|
+| Defaults | 11 | 0.82078, 6 | -4, 8 |
+| `lr = 0.001`, `initializer_scale = 0.1` | 3 | 0.79352, 56 | +2, 13 |
+
+**Wrong guess:** the first seven seeds were all lower, which looked like a bias. Three of the next four were higher, and
+changing `initializer_scale` by 0.003% moves float32 by up to 7.

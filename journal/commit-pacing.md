@@ -62,6 +62,20 @@ A first run changed the mode with each commit, at an interval of 48 steps. The l
 within that. Training then waited for the commit, and the commit for a gap in a step, for 41 s. Any such
 gate must open while training waits.
 
+## The 99th percentile
+
+The target is 1.3 times the median step. `marketplace` with 4 million rows, on 4 hosts of 1 worker at 1 Gbit/s, on a busy
+machine. The median step between commits took 128 to 131 ms, and its own 99th percentile was 1.30 to 1.37 times that.
+
+| Mode | Steps during a commit, over 128 ms | 99th percentile over the run's median | Cost, s | Until confirmed, s |
+|---|---|---|---|---|
+| Full speed, two runs | 1.7 to 2.2. The sweep shares the only core, and made one step take 2 to 11 times as long | 2.1, 2.5 | 3.2 to 3.5 | 6.2 to 7.2 |
+| Stripes at 24 MB/s, and a third of a core for the sweep; one run | 0.9 to 1.9, on average 1.3 | 1.5 | About 4 | 17.8 |
+
+The limit is the link: a commit's connections get half of it, so a step that the link bounds takes twice as long. No step waited
+for the snapshot buffer or for its lock. Pacing moves the cost to more steps, adds 11 s to the mean replay of a fault, and still
+missed the target, so **the target is missed and commits are still not paced**.
+
 ## Fewer bytes
 
 A commit that training waits for runs at the speed of the link, so only fewer bytes would shorten it.
