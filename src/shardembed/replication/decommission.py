@@ -102,6 +102,14 @@ def find_head_error(state: ReplicationState) -> str | None:
     return None
 
 
+def find_unlisted_host(state: ReplicationState) -> str | None:
+    inventories = list_inventories(state)
+    for address, host in state.cluster.hosts_by_address.items():
+        if host.is_leaving and not host.is_disk_expendable and address not in inventories:
+            return f"the leaving host at {address} does not list its files"
+    return None
+
+
 def refuse_other_runs(state: ReplicationState) -> bool:
     """Refuse disks as a generation would, since none may follow. Return whether there is one."""
     inventories, head = list_inventories(state), state.head
@@ -138,6 +146,8 @@ def advance_decommission(state: ReplicationState, fence: GenerationFenced, now: 
         if not result and goal.head == state.head:
             error_message = describe_errors(state, goal)
             break
+    if is_fenced and fence.stored_head is None:  # No agent has compared its disk with a stored run.
+        error_message = error_message or find_unlisted_host(state)
     if (error_message := error_message or find_head_error(state)) is None:
         finish_decommission(state, now, fence.error_message)
         return True

@@ -24,6 +24,11 @@ def test_schedules_violate_no_promise(first_seed):
     assert recovered_count > 0.9 * BATCH_SIZE
 
 
+@pytest.mark.parametrize("seed", [550188, 514018, 4159061, 4712926])
+def test_schedules_that_once_failed_violate_no_promise(seed):
+    assert run_schedule(generate_schedule(seed)).error_message is None
+
+
 @pytest.mark.parametrize("name", BUGS)
 def test_reintroduced_bug_is_found_and_minimized(name):
     bug = BUGS[name]
