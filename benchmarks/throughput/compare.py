@@ -158,7 +158,7 @@ def measure_case(
 ) -> None:
     for run_index in range(arguments.repeats):
         for name, run_system in list_systems(arguments, case, conditions).items():
-            if result.is_slow_baseline(name) and not arguments.baseline:
+            if result.is_slow_baseline(name, arguments.baseline_margin):
                 continue
             try:
                 measurements = run_system()
@@ -231,6 +231,7 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--checkout", type=Path, help="another source tree of shardembed")
     add_option("--torchrec-python", help="a Python with torchrec_baseline/requirements.txt")
     add_option("--baseline", action="append", help="options of one TorchRec configuration")
+    add_option("--baseline-margin", type=float, default=0.15, help="slower ones are not repeated")
     add_option("--peer-launcher", help="a program that runs another baseline on the same hosts")
     add_option("--reference-digest", help="the known digest of this job and step count")
     add_option("--no-reference", action="store_true", help="do not run `shardembed reference`")

@@ -11,7 +11,6 @@ from benchmarks.throughput.cases import CASE_GROUPS, GROUP_TARGETS, Targets
 from benchmarks.throughput.training_runs import Measurements
 
 PRODUCT_NAME, CHECKOUT_NAME = "shardembed", "checkout"
-SLOW_BASELINE_RATIO = 0.85
 SUMMARY_HEADER = (
     "case|k samples/s ours (range),checkout,TorchRec|x TorchRec/target|x checkout/target"
     "|idle %|link %|p99/p50|GiB ours,TorchRec|launch s|digest"
@@ -35,12 +34,12 @@ class CaseResult:
         names = self.runs.keys() - {PRODUCT_NAME, CHECKOUT_NAME}
         return max(names, key=self.get_median, default="")
 
-    def is_slow_baseline(self, system: str) -> bool:
-        """Whether further runs of this TorchRec configuration could not make it the fastest."""
+    def is_slow_baseline(self, system: str, margin: float) -> bool:
+        """Whether all runs of this TorchRec configuration are `margin` below the fastest one."""
         if system in (PRODUCT_NAME, CHECKOUT_NAME) or system not in self.runs:
             return False
         best_rate = max(run["samples_per_second"] for run in self.runs[system])
-        return best_rate < SLOW_BASELINE_RATIO * self.get_median(self.find_best_baseline())
+        return best_rate < (1 - margin) * self.get_median(self.find_best_baseline())
 
     def compute_ratios(self) -> list[float | None]:
         """Return the ratios of the medians, in the order of `Targets`."""

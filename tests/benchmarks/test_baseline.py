@@ -93,7 +93,7 @@ def test_summary_compares_medians_with_the_fastest_baseline_and_reports_a_wrong_
     result.reference_digest, runs["checkout"][0]["model_digest"] = "a", "b"
     assert format_case("x", result).endswith("|=reference")
     runs["torchrec --compile"] = [{"samples_per_second": 9e3}]
-    assert [system for system in runs if result.is_slow_baseline(system)] == ["torchrec --compile"]
+    assert [name for name in runs if result.is_slow_baseline(name, 0.15)] == ["torchrec --compile"]
 
 
 def test_directory_of_the_rendezvous_is_absolute_with_a_relative_work_directory(
