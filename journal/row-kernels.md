@@ -155,8 +155,10 @@ with exact sums, as medians of 15 paired rounds on a busy EPYC of family 26:
 On `narrow`, whose log has halved, it takes 0.63. Differences of 0.05 are within the noise. Reading the gradients costs more
 than the rows do: the 88 MB of a step come from main memory, at about 30 ns each.
 
-- **A bound instead of the check failed.** A sum is exact if its addends' largest magnitude, their lowest set bit and their count
-  span at most 53 bits. Tracking those took as long as the two subtractions: 0.86 and 0.80, against 0.82 and 0.82.
+- **A bound instead of the check gains only on packed gradients.** A sum is exact if its addends' largest magnitude, their lowest set
+  bit and their count span at most 53 bits. For float32 addends, tracking those took as long as the two subtractions: 0.86 and 0.80,
+  against 0.82 and 0.82. A packed header has both exponents. With three quarters of the gradients packed, as on 4 hosts, the prototype took
+  39.7 instead of 43.6 us on `long_bags`. Rows of 128 values try the bound first, and are added again with checks if it fails.
 - **A reference count cost 0.7.** The first version passed the array of rules to inlined functions, and took 1.52. With its address it
   took 0.84. We suppose that the locked instruction waits for the non-temporal stores to the log.
 - **A task's arrays have no length.** A loop over all rules read through the whole arena and filled the machine's memory.
@@ -165,3 +167,23 @@ than the rows do: the 88 MB of a step come from main memory, at about 30 ns each
 
 A row of the requesting host went through the list of requests, a message to that host, its validation and its parser: eight passes.
 It is now written once to a list of entries, which the owner's index distributes by shard. With relocation, most lookups are local.
+
+## The limit: main memory
+
+`marketplace` as 4 jobs of one host of 8 workers, which fill an EPYC of family 25, with 2 million rows each. Core microseconds per sample at the
+median of 150 steps, in alternating runs: 356, 332 and 445 with 0.4.1, and 321, 336 and 308 with the changes of the last two sections. The hypervisor
+withheld the most time from the run of 445. So the gain is 7 to 10%, and the target of a quarter is missed.
+
+The micro-batch takes 160 of those microseconds, and 32 on a core of family 26 whose neighbors leave it the memory. By count a sample moves about
+610 kB through main memory, which is 60 GB/s for the machine:
+
+| Pass | kB per sample |
+|---|---|
+| Pooling reads the rows | 100 |
+| The vectors are written, read by the backward pass, and written back as gradients | 3 times 86 |
+| The updates read the gradients | 86 |
+| They read, write and save 110 rows | 165 |
+
+Two passes over the vectors would go, which is 28%, if `deepfm` ran 8 or 16 samples at a time in a buffer that stays in the cache. That was not
+built. Each call of the layers packs all weights again, an estimated 5 to 8 us per sample at 16, and a thread's share of the L3 cache may be too small
+for 16. Decoding the rows again instead of storing them [lost before](dense_model_speed.md), on a machine that was not saturated.

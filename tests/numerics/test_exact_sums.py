@@ -142,6 +142,20 @@ def test_row_sums_equal_fsum():
             assert actual.tobytes() == np.array(expected).tobytes(), seed
 
 
+@pytest.mark.parametrize("count", [1, 2, 3, 64, 65])
+def test_wide_sums_at_the_limit_of_float64_equal_fsum(count):
+    rng, width = np.random.default_rng(count), simd.WIDE_LANE_COUNT
+    for span in range(42, 58):
+        for smallest in (1, 3, 2**22 + 1):
+            # Adding the smallest addend twice makes a first rounding error visible.
+            values = [smallest, *[(2**23 - 1) * 2.0 ** (span - 23)] * count, smallest, smallest]
+            addends = np.float32(values)[:, None].repeat(width, axis=1)
+            for _ in range(4):
+                keys = np.zeros(len(addends), np.int64)
+                actual = reduce_randomly(rng, keys, get_references(addends), width)
+                assert actual[0].tobytes() == compute_expected_sums(addends).tobytes(), span
+
+
 def sum_on_hosts(rng, addends, host_count, scope):
     row_count, references = -(-addends.shape[1] // DENSE_ROW_WIDTH), []
     hosts = rng.integers(host_count, size=len(addends))

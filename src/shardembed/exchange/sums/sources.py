@@ -5,15 +5,19 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.config.tables import BLOCK16_HEADER
+from shardembed.config.tables import BLOCK16_HEADER, FLOAT64_PRECISION
 from shardembed.exchange.sums.lists import HEADER_BITS, HEADER_MASK, SumList
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.simd import LANE_COUNT
 from shardembed.numerics.codec import (
+    BIT_COUNT_MASK,
+    EXPONENT_BIAS,
     EXPONENT_SHIFT,
+    FLOAT32_HEADER,
     FLOAT64_HEADER,
     is_expansion,
+    load_floats,
     load_scratch,
     prefetch_range,
     read_block,
@@ -24,6 +28,7 @@ from shardembed.numerics.expansions import (
     is_exact_sum,
     round_expansion,
 )
+from shardembed.numerics.optimizers import FLOAT32_INFINITY_BITS
 from shardembed.numerics.row_rounding import load_rounded
 from shardembed.system.addresses import Address
 
@@ -88,6 +93,45 @@ def read_addend(
 
 
 @inline_kernel
+def add_bounded_sources(
+    lanes: simd.Vector, sources: Sources, start: int, stop: int, scratch: int
+) -> bool:
+    """Add gradients as wide as `lanes` in registers. Return whether their bits prove it exact.
+
+    All addends are multiples of `2**bottom` below `2**top`. A packed header has both exponents.
+    """
+    width, total = simd.count_lanes(lanes), simd.convert(lanes, np.float64)
+    top, bottom, sign_bits = -1024, 1024, simd.broadcast(-(2**31), np.int32)
+    # Of the float32 addends: the largest magnitude, and 2**31 less the smallest lowest set bit.
+    group_lanes = largest = finest = simd.get_narrow_lanes()
+    for index in range(start, stop):
+        address, header = read_source(sources, index, width)
+        if header == FLOAT32_HEADER:
+            for column in range(0, width, LANE_COUNT):
+                magnitudes = simd.absolute(load_floats(group_lanes, address, column, width))
+                bits = simd.reinterpret(magnitudes, np.int32)
+                # For a power of two, this can be as little as half of that bit.
+                lowest_bits = magnitudes - simd.reinterpret(bits & (bits - 1), np.float32)
+                inverted = sign_bits - simd.reinterpret(lowest_bits, np.int32)
+                largest, finest = simd.maximum(largest, bits), simd.maximum(finest, inverted)
+        elif header >> EXPONENT_SHIFT and not is_expansion(header):
+            exponent = (header >> EXPONENT_SHIFT) - EXPONENT_BIAS
+            top, bottom = max(top, exponent + (header & BIT_COUNT_MASK)), min(bottom, exponent)
+        else:
+            return False
+        total += read_block(lanes, address, header, np.int64(0), width)
+    simd.store(scratch, total)
+    largest_bits = simd.reduce_maximum(largest)
+    if largest_bits:
+        biased_exponent = 2**31 - simd.reduce_maximum(finest) >> 23
+        top = max(top, (largest_bits >> 23) - 126)
+        bottom = min(bottom, biased_exponent - 127 if biased_exponent else -149)
+    spare_bits = min(FLOAT64_PRECISION - (top - bottom), 31)
+    is_finite = largest_bits < FLOAT32_INFINITY_BITS
+    return is_finite and spare_bits >= 0 and stop - start <= 1 << spare_bits
+
+
+@inline_kernel
 def add_sources(
     lanes: simd.Vector,
     sources: Sources,
@@ -101,6 +145,9 @@ def add_sources(
 
     Only gradients are checked: the quantization of weights makes their sums exact.
     """
+    is_wide = is_gradient and width == simd.count_lanes(lanes) > LANE_COUNT
+    if is_wide and add_bounded_sources(lanes, sources, start, stop, scratch):
+        return True
     total = simd.convert(lanes, np.float64)
     is_in_registers = width <= (LANE_COUNT if is_gradient else simd.count_lanes(lanes))
     for index in range(start, stop):
