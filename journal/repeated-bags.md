@@ -27,3 +27,13 @@ A *run* is a bag and the equal bags that follow it in one micro-batch. Only its 
 | Runs across micro-batches | Saves 12% of the user's lookups that remain at 64 samples, but a repeat would depend on another task |
 | Sequences and weighted bags | Each ID has its own gradient, and their rows are already deduplicated |
 
+## Result
+
+`requests` with a million rows on 2 hosts of 2 workers, batch 2,048, on four cores of a busy EPYC of family 26. CPU microseconds per sample of all
+processes during the steps, in alternating runs: 64.4, 71.0 and 56.4 with 0.4.1, and 48.2, 51.3 and 48.0 now. That is 1.34 times, with the
+[faster updates](row-kernels.md#two-stages-second-attempt), and the target was 1.5. The wall times of that machine showed nothing: 24.6 to 30.3
+thousand samples per second before, and 26.5 to 35.1 after. The exchange fell from 11.5 to 9.9 kB per sample.
+
+We had expected more from two thirds of the lookups. But a repeated row was already in the cache, and `dedup` already sent it once.
+What remains is the candidates' rows, of which none repeats, and the dense model, whose group sums mix both sides.
+

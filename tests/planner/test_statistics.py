@@ -70,12 +70,13 @@ def test_features_of_one_table_are_counted_together(tmp_path):
 
 def test_repeats_within_a_session_lower_the_distinct_rows(tmp_path):
     table = ITEM_TABLE | {"num_embeddings": 1000}
-    _, statistics = collect_from_columns(tmp_path, table, {"item": np.arange(512) // 8})
+    columns, training = {"item": np.arange(512) // 8}, {"micro_batch_size": 1}  # No repeated bags.
+    _, statistics = collect_from_columns(tmp_path, table, columns, training=training)
     assert statistics.tables[0].distinct_row_counts[:5] == (1, 1, 1, 1, 2)
 
 
 def test_start_step_samples_only_the_following_steps(tmp_path):
-    columns = {"item": [[1]] * 64 + [[2, 3, 4]] * 64}
+    columns = {"item": [[1], [0]] * 32 + [[2, 3, 4], [5, 6, 7]] * 32}
     job, statistics = collect_from_columns(tmp_path, ITEM_TABLE, columns)
     assert statistics.tables[0].lookup_rate == 2
     recent = collect_statistics(job, list_dataset(job, "train"), start_step=2)
