@@ -9,8 +9,6 @@ import struct
 import subprocess
 from pathlib import Path
 
-from shardembed.system.durability import fsync_directory
-
 DISK_BYTES = 2**28
 # Only fsync commits the ext4 journal within this time.
 MOUNT_OPTIONS = "loop,commit=600"
@@ -45,6 +43,7 @@ class LoopDisk:
         self._mount_path = directory / "disk"
         self._mount_path.mkdir()
         self.state_directory = self._mount_path / "state"
+        self._is_filled = False
         self.replace()
 
     @property
@@ -72,6 +71,9 @@ class LoopDisk:
             os.close(descriptor)
         self.unmount()
         self._mount()
+        # An fsync in `delete_filler` would also make the agent's pending changes durable.
+        if not self._is_filled:
+            (self._mount_path / FILLER_NAME).unlink(missing_ok=True)
 
     def save_backup(self):
         self.unmount()
@@ -85,6 +87,7 @@ class LoopDisk:
 
     def fill(self):
         """Take all free blocks. Files that the agent deletes free some until the next call."""
+        self._is_filled = True
         with (self._mount_path / FILLER_NAME).open("ab") as file, contextlib.suppress(OSError):
             os.posix_fallocate(file.fileno(), 0, DISK_BYTES)
 
@@ -99,7 +102,7 @@ class LoopDisk:
 
     def delete_filler(self):
         (self._mount_path / FILLER_NAME).unlink()
-        fsync_directory(self._mount_path)  # Otherwise a power loss fills the disk again.
+        self._is_filled = False
 
     def corrupt_files(self, rng, pattern="commits/*"):
         """Flip a bit in, truncate or delete each matching file, with a probability of 3 in 4."""
