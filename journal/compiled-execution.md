@@ -27,3 +27,58 @@ a full disk) is an error, since tracing would give that host other bits. Invalid
 only if an empty file compiles.
 
 A commit of 0.4.1 resumes in either mode. Its later steps have other rounding than that release's in any case.
+
+## Measurements
+
+One core, the dense model alone, 4 micro-batches of 64 samples, with each gradient added to the exact sums (a cluster
+defers the large products instead). Thread CPU time, medians of 5 alternating rounds. "Traced" already has the fast product
+kernel. The first four are the benchmark's models, and the others were written to find gaps.
+
+| Model | Traced | Compiled | In lockstep | Compilation, s |
+|---|---|---|---|---|
+| DCN | 798 (767 to 809) | 717 (704 to 732) | 673 (664 to 683) | 10 |
+| Attention | 358 (339 to 369) | 236 (233 to 237) | 228 (212 to 231) | 12 |
+| DIN and MMoE | 239 (230 to 254) | 167 (164 to 175) | 156 (153 to 161) | 10 |
+| HSTU | 446 (390 to 456) | 232 (209 to 256) | Not used | 11 |
+| HSTU with 8 samples per shared request | 149 (149 to 163) | 81 (80 to 85) | 75 (70 to 78) | 18 |
+| `dlrm` | 189 (183 to 200) | 139 (135 to 140) | 126 (123 to 128) | 8 |
+| Transformer with dropout | 1,742 (1,463 to 1,808) | 608 (563 to 641) | Not used | 16 |
+| 6 experts on 100 features, read by name | 349 (340 to 355) | 186 (181 to 203) | 166 (166 to 174) | 26 |
+| xDeepFM | 372 (359 to 391) | 223 (208 to 225) | 215 (197 to 219) | 11 |
+| FiBiNet | 217 (206 to 230) | 136 (133 to 139) | 124 (118 to 135) | 11 |
+| Token mixer | 266 (259 to 286) | 123 (118 to 151) | 121 (119 to 130) | 14 |
+
+In an earlier run, a GRU of 64 steps went from 317 to 153, and an LSTM only from 175 to 162, after a minute of compilation.
+Lockstep gains 2% to 11% here, less than expected: one core has all the memory bandwidth. A warm launch spends 1.2 CPU seconds
+on DCN's program, for its key and its comparison with the code.
+
+Each later change by itself, in single runs:
+
+| Change | Where | Before | After |
+|---|---|---|---|
+| Inline `exp` instead of a call of SLEEF | HSTU's largest SiLU kernel | 10.0 | 7.0 |
+| Store a computed operand that is broadcast, and load masks as vectors (measured together) | HSTU's kernels | 98 | 69 |
+| A vectorized Mersenne Twister with PyTorch's masks | The transformer's dropout | 746 | 65 |
+| One input for all features that are read by name, copied by one kernel | Inputs and their gradients for 100 features | 26 | 9 |
+| `conv1d` as a product | Passes of a convolutional sequence model; of xDeepFM | 103; 224 | 50; 165 to 195 |
+
+What limits it now: products take 60% to 90% of the passes. Python takes about a fifth of a DIN worker's time, because each call
+follows a kernel that has emptied the caches.
+
+## Shared requests
+
+`get_requests()` leaves the choice of the user-side features to the model. The alternative, finding the subgraph that reads
+only a sequence and running it once for equal IDs, needs no column and no edit. It was not built: it cannot tell which pooled and
+dense features are the user's, and dropout in that subgraph would change the result.
+
+A micro-batch of one request is split in two, since a symbolic size must be at least 2.
+
+## What failed
+
+- The first guess was that PyTorch's dropout costs 2 to 5 ns per element. It took 9 ns, over half of a transformer's time.
+- The comparison with the code refused `torch.autocast`: the gradient of a bias before batch normalization is only noise. Its
+  tolerance now includes a share of the largest gradient.
+- Inductor traces the graph again with other strides, so a captured `view` failed. Views that nothing writes through are reshapes.
+- The decomposed GRU draws its dropout in another order than PyTorch's, and is refused by the comparison.
+- A length that the code reads from the mask is a size without a hint, on which Inductor's slices fail.
+- A product of micro-batches in lockstep gives each a slice, whose alignment a BLAS call could see. Such a slice is copied.

@@ -22,7 +22,7 @@ from shardembed.models.programs.dropout import draw_mask
 from shardembed.models.programs.inputs import ProgramInputs
 from shardembed.models.programs.records import INTEGER_METHODS, Program
 from shardembed.models.user_code import ALLOCATION_ERROR_TEXTS
-from shardembed.models.vectors import PooledVectors
+from shardembed.models.vectors import ALIGNMENT_BYTES, PooledVectors
 
 NO_VALUES = np.empty(0, np.float32)
 SCALAR_TYPES = {"int64_t": ctypes.c_int64, "float": ctypes.c_float, "double": ctypes.c_double}
@@ -53,6 +53,8 @@ class Pass:
     def run_segment(self, product: Tensor | None) -> None:
         """Set `operands` or `outputs`, or neither if the program rejects the input."""
         self.operands = None
+        if product is not None and product.data_ptr() % ALIGNMENT_BYTES:
+            product = product.clone()  # A later BLAS call would have other bits than alone.
         if self._random_state is not None:
             torch.set_rng_state(self._random_state)
         try:
@@ -181,7 +183,9 @@ class ProgramRunner:
         if not eval(self._size_condition, self._globals, {"L": names}):
             return None
         arrays = (batch.dense, batch.labels, batch.sample_weights)
-        samples = [torch.from_numpy(np.array(each, order="C")) for each in arrays]
+        samples = [
+            torch.from_numpy(np.array(each, order="C")).clone() for each in arrays
+        ]  # Aligned.
         arguments = [*sizes, *dense_tensors, *samples, *tensors, *self._constants]
         random_state = torch.get_rng_state() if self._program.draws_random_numbers else None
         return Pass(inputs, self._globals["run_program"](arguments), random_state)
