@@ -80,5 +80,6 @@ A micro-batch of one request is split in two, since a symbolic size must be at l
   tolerance now includes a share of the largest gradient.
 - Inductor traces the graph again with other strides, so a captured `view` failed. Views that nothing writes through are reshapes.
 - The decomposed GRU draws its dropout in another order than PyTorch's, and is refused by the comparison.
-- A length that the code reads from the mask is a size without a hint, on which Inductor's slices fail.
+- A length that the code reads from the mask is a size without a hint, on which Inductor's slices failed. The capture now
+  asserts that it is from 2 to the dimension's size. A trimmed DIN went from 144 (traced) to 80.
 - A product of micro-batches in lockstep gives each a slice, whose alignment a BLAS call could see. Such a slice is copied.

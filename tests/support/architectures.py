@@ -117,6 +117,17 @@ class TargetAttention(PlainRanker):
         return (scores.masked_fill(~mask[..., None], -1e4).softmax(1).mT @ history)[:, 0]
 
 
+class TrimmedAttention(TargetAttention):
+    def __init__(self, spec):
+        super().__init__(spec)
+        self.positions = nn.Parameter(torch.randn(20, WIDTH))
+
+    def encode_history(self, history, mask, item):
+        length = mask.sum(1).max().clamp(min=1)
+        history = history[:, :length] + self.positions[: length.item()]
+        return super().encode_history(history, mask[:, :length], item)
+
+
 class CausalTransformer(PlainRanker):
     def __init__(self, spec):
         super().__init__(spec)

@@ -91,3 +91,11 @@ def test_skipped_rows_change_no_gradient(tmp_path, name):
     padded = concatenate_batches([placeholder, batch, placeholder])
     for result in runner.train_micro_batches([(padded, vectors.copy()), (padded, vectors)], 0, 0):
         np.testing.assert_allclose(result.vector_gradients, expected, atol=1e-6)
+
+
+def test_length_outside_the_assumed_range_runs_the_code(tmp_path):
+    runner = ReferenceTrainer(create_ranker_job(tmp_path, "TrimmedAttention", None, 20)).runner
+    inputs = selection.draw_synthetic_input(runner.spec, np.ones((3, MICRO_BATCH_SIZE), int), 0, 1)
+    gradients = runner.train_micro_batch(*inputs, 0, 0).vector_gradients.copy()
+    runner.program = None
+    assert np.array_equal(gradients, runner.train_micro_batch(*inputs, 0, 0).vector_gradients)

@@ -23,6 +23,7 @@ CASES = [
     ("GradientHooks", "compute_huber_loss", 4),
     ("TargetAttention", None, 20),
     ("TargetAttention", None, None),
+    ("TrimmedAttention", None, 20),
     ("CausalTransformer", None, 6),
     ("GatedSequentialUnit", None, 17),
     ("GatedRecurrence", None, 4),

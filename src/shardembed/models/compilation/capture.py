@@ -9,7 +9,7 @@ from torch import Tensor, fx, nn
 from torch._dynamo.source import LocalSource
 from torch._subclasses import FakeTensorMode
 from torch.fx.experimental.proxy_tensor import make_fx
-from torch.fx.experimental.symbolic_shapes import DimDynamic, ShapeEnv
+from torch.fx.experimental.symbolic_shapes import DimDynamic, ShapeEnv, free_unbacked_symbols
 from torch.nn import functional
 from torch.nn.attention import SDPBackend, sdpa_kernel
 from torch.overrides import TorchFunctionMode
@@ -130,11 +130,29 @@ class CaptureMode(TorchFunctionMode):
             and (result := convolve_as_product(*args)) is not None
         ):
             return result
+        if function is Tensor.__getitem__:
+            args = (args[0], self._bound_slices(*args))
         if function is not Tensor.__bool__:
             return function(*args, **{key: self._substitute(x) for key, x in kwargs.items()})
         outcome = next(self._outcomes)
         self.has_same_branches = self.has_same_branches & (args[0].bool().all() == outcome)
         return outcome
+
+    def _bound_slices(self, tensor: Tensor, key: Any) -> Any:
+        """Assume that a computed stop, as in `[:, :lengths.max()]`, is from 2 to the size.
+
+        The program rejects a micro-batch with another one.
+        """
+        slices = list(key) if isinstance(key, tuple) else [key]
+        if not all(isinstance(each, slice) for each in slices):
+            return key
+        for dimension, each in enumerate(slices):
+            stop = each.stop.item() if isinstance(each.stop, Tensor) else each.stop
+            if isinstance(stop, torch.SymInt) and free_unbacked_symbols(stop):
+                torch._check(stop >= 2)
+                torch._check(stop <= tensor.shape[dimension])
+                slices[dimension] = slice(each.start, stop, each.step)
+        return tuple(slices)
 
     def _substitute(self, value: Any) -> Any:
         if type(value) in (list, tuple):
