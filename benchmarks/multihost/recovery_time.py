@@ -60,11 +60,13 @@ def wait_for_event(testbed, name, after):
     return testbed.wait_until(lambda: testbed.record.list_events(name, after), name)[0]
 
 
-def start_training(testbed):
+def start_training(testbed, has_commit=True):
     """Return the seconds from the launch of the agents to the end of the first step."""
     testbed.get_etcd_leader()
     launch_time = time.time()
     testbed.start_agents(testbed.hosts)
+    if has_commit:  # Each run has a new etcd.
+        testbed.resume_from_latest_commit(len(testbed.hosts))
     return round(wait_for_event(testbed, "first_step_finished", 0)["time"] - launch_time, 2)
 
 
@@ -79,7 +81,7 @@ def link_state(source_directory, target_directory):
 
 
 def create_commit(testbed, training_seconds, saved_directory):
-    launch_seconds = start_training(testbed)
+    launch_seconds = start_training(testbed, has_commit=False)
     testbed.sleep(training_seconds)
     for host in testbed.hosts:
         host.may_exit = True

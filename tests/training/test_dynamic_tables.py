@@ -2,6 +2,7 @@
 
 import functools
 import gc
+import random
 
 import numpy as np
 import pytest
@@ -18,6 +19,16 @@ from tests.training import test_task_order, test_undo
 from tests.training.test_random_plans import OPTIMIZERS, draw_table
 from tests.training.test_undo import trigger_directory  # noqa: F401
 
+# The last two follow the resets of a step, which must then be undone.
+KILLED_TASKS = (
+    "query_keys",
+    "resolve_keys",
+    "send_ways",
+    "reset_rows",
+    "receive_resets",
+    "update_rows",
+    "publish_replicas",
+)
 DYNAMIC_TABLES = [
     {"name": "user", "num_embeddings": 257, "embedding_dim": 64, "dynamic": True, "ttl_steps": 4},
     {
@@ -155,6 +166,18 @@ def test_delayed_tasks_equal_the_reference(tmp_path, monkeypatch, seed, worker_c
     test_task_order.test_delayed_tasks_equal_the_reference(*arguments)
 
 
+@pytest.mark.parametrize("is_relocating", [False, True])
 @pytest.mark.usefixtures("dynamic_tables")
-def test_crash_in_each_task_is_undone(tmp_path, monkeypatch, trigger_directory):  # noqa: F811
-    test_undo.test_crash_in_each_task_is_undone(tmp_path, monkeypatch, trigger_directory, 0, True)
+def test_crash_in_a_key_task_is_undone(tmp_path, trigger_directory, is_relocating):  # noqa: F811
+    job, rng = test_undo.create_job_with_inexact_additions(tmp_path, 0), np.random.default_rng(0)
+    job = replace(job, commit=replace(job.commit, pre_images=True))
+    expected_digests, expected_evaluations = test_task_order.compute_reference(job)
+    with hosts.ThreadCluster(job, worker_counts=[2, 2, 1]) as cluster:
+        plan = test_undo.draw_plan(rng, cluster.layouts, is_relocating)
+        run = test_undo.CrashingRun(cluster, plan, trigger_directory, random.Random(0))
+        for name in KILLED_TASKS:
+            assert run.progress.step < test_task_order.STEP_COUNT
+            digest = run.undo_steps(run.run_generation(lambda _, name=name: name))
+            assert digest == expected_digests[run.progress.step], plan
+        assert cluster.get_snapshot_digests().items() <= expected_digests.items(), plan
+        assert run.evaluations and run.evaluations.items() <= expected_evaluations.items(), plan
