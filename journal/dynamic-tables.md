@@ -39,6 +39,24 @@ on each of 4 hosts, which a step reads about once: 10 ns per key from memory. A 
 The first version looked bound by memory, but Numba counted references to each array of a tuple atomically, several times per written word.
 The manager's three changes were measured only together.
 
+The target was a job that is at most 8% slower. On an idle machine whose memory takes about 20 ns per cache line under load, the three
+pairs of runs on 4 hosts lost 5.9%, 9.4% and 3.3%, and their medians 8.7%. On 16 hosts the pairs gave -3.7%, 10.4% and 5.0%, and the
+medians 6.3%. So the target is within the noise on 4 hosts, and not shown to be met. With the last commit, the medians lost 8.0% and 7.7%.
+
+| Core microseconds per sample, of about 520 | 4 hosts | 16 hosts |
+|---|---|---|
+| Managers. 64% and 67% of the steps are in the first epoch | 14.9 | 8.8 |
+| Queries, and replacing keys | 6.6 | 7.9 |
+| The other four Python tasks | 2.6 | 1.3 and two below 0.5 |
+| Sockets, for 3.5 and 3.9 kB more | 2.7 | 4.9 |
+
+A manager touches about 2.5 lines per key there, so most of its time is memory. Not tried: timestamps apart from the keys, with which an
+eviction reads 8 lines instead of 24 but a hit one more; deduplicated keys in the sample messages, which would save 0.6 kB; and leaving
+a freed row of a relocated table where it is, instead of moving it to its manager for the reset.
+
+After a worker's crash, the next step took 4.0, 5.7 and 4.9 s with static tables and 8.5, 5.0 and 3.2 s with dynamic ones, on busy cores.
+After a host's death, the busiest survivor received 349 to 381 and 384 to 402 MB.
+
 ## Quality
 
 Hashing costs 0.004 to 0.009 of AUC at 0.5 to 1 live IDs per row, and more with each week of churn, because a new ID inherits a
