@@ -34,6 +34,8 @@ processes during the steps, in alternating runs: 64.4, 71.0 and 56.4 with 0.4.1,
 [faster updates](row-kernels.md#two-stages-second-attempt), and the target was 1.5. The wall times of that machine showed nothing: 24.6 to 30.3
 thousand samples per second before, and 26.5 to 35.1 after. The exchange fell from 11.5 to 9.9 kB per sample.
 
+Where nothing repeats, the search takes 0.36 us per `marketplace` sample in a batch of 256 and 0.15 in one of 1,024, which is under 0.5% of a step.
+
 We had expected more from two thirds of the lookups. But a repeated row was already in the cache, and `dedup` already sent it once.
 What remains is the candidates' rows, of which none repeats, and the dense model, whose group sums mix both sides.
 

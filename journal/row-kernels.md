@@ -158,7 +158,10 @@ than the rows do: the 88 MB of a step come from main memory, at about 30 ns each
 - **A bound instead of the check gains only on packed gradients.** A sum is exact if its addends' largest magnitude, their lowest set
   bit and their count span at most 53 bits. For float32 addends, tracking those took as long as the two subtractions: 0.86 and 0.80,
   against 0.82 and 0.82. A packed header has both exponents. With three quarters of the gradients packed, as on 4 hosts, the prototype took
-  39.7 instead of 43.6 us on `long_bags`. Rows of 128 values try the bound first, and are added again with checks if it fails.
+  39.7 instead of 43.6 us on `long_bags`. Updates of 128 values therefore try the bound first.
+- **A failed bound at first cost two more passes.** In a real job of `long_bags` the hot rows' gradients soon span more than 53 bits, and expansions took
+  6.3 us per sample. The bound also tells when two terms suffice, which one unchecked pass in registers computes. With both, and packed gradients,
+  the kernel takes 0.81 of its time without the bound if their scales span 6 bits (35.2 to 27.8 us), and 0.69 if they span 40 (81 to 57 us).
 - **A reference count cost 0.7.** The first version passed the array of rules to inlined functions, and took 1.52. With its address it
   took 0.84. We suppose that the locked instruction waits for the non-temporal stores to the log.
 - **A task's arrays have no length.** A loop over all rules read through the whole arena and filled the machine's memory.

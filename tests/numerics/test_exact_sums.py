@@ -143,9 +143,9 @@ def test_row_sums_equal_fsum():
 
 
 @pytest.mark.parametrize("count", [1, 2, 3, 64, 65])
-def test_wide_sums_at_the_limit_of_float64_equal_fsum(count):
+def test_wide_sums_at_the_limits_of_one_and_two_terms_equal_fsum(count):
     rng, width = np.random.default_rng(count), simd.WIDE_LANE_COUNT
-    for span in range(42, 58):
+    for span in [*range(42, 58), *range(88, 110)]:
         for smallest in (1, 3, 2**22 + 1):
             # Adding the smallest addend twice makes a first rounding error visible.
             values = [smallest, *[(2**23 - 1) * 2.0 ** (span - 23)] * count, smallest, smallest]

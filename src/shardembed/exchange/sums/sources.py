@@ -9,13 +9,14 @@ from shardembed.config.tables import BLOCK16_HEADER, FLOAT64_PRECISION
 from shardembed.exchange.sums.lists import HEADER_BITS, HEADER_MASK, SumList
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
-from shardembed.jit.simd import LANE_COUNT
+from shardembed.jit.simd import LANE_COUNT, WIDE_LANE_COUNT
 from shardembed.numerics.codec import (
     BIT_COUNT_MASK,
     EXPONENT_BIAS,
     EXPONENT_SHIFT,
     FLOAT32_HEADER,
     FLOAT64_HEADER,
+    get_power_of_two,
     is_expansion,
     load_floats,
     load_scratch,
@@ -25,6 +26,7 @@ from shardembed.numerics.codec import (
 from shardembed.numerics.expansions import (
     add_to_expansion,
     allocate_terms,
+    compute_two_sum,
     is_exact_sum,
     round_expansion,
 )
@@ -36,6 +38,8 @@ from shardembed.system.addresses import Address
 # only if they start together, so this many rows get their first prefetch in one short loop.
 PAGE_WALK_COUNT = 32
 SOURCE_PREFETCH_DISTANCE = 12
+
+get_half_lanes = simd.define_lanes(WIDE_LANE_COUNT // 2)  # Two terms of them fit in the registers.
 
 
 class Sources(NamedTuple):
@@ -95,10 +99,11 @@ def read_addend(
 @inline_kernel
 def add_bounded_sources(
     lanes: simd.Vector, sources: Sources, start: int, stop: int, scratch: int
-) -> bool:
-    """Add gradients as wide as `lanes` in registers. Return whether their bits prove it exact.
+) -> float:
+    """Add gradients as wide as `lanes` without checks. Return how many such addends sum exactly.
 
     All addends are multiples of `2**bottom` below `2**top`. A packed header has both exponents.
+    The result is 0 if they are unknown.
     """
     width, total = simd.count_lanes(lanes), simd.convert(lanes, np.float64)
     top, bottom, sign_bits = -1024, 1024, simd.broadcast(-(2**31), np.int32)
@@ -118,7 +123,7 @@ def add_bounded_sources(
             exponent = (header >> EXPONENT_SHIFT) - EXPONENT_BIAS
             top, bottom = max(top, exponent + (header & BIT_COUNT_MASK)), min(bottom, exponent)
         else:
-            return False
+            return 0.0
         total += read_block(lanes, address, header, np.int64(0), width)
     simd.store(scratch, total)
     largest_bits = simd.reduce_maximum(largest)
@@ -126,9 +131,22 @@ def add_bounded_sources(
         biased_exponent = 2**31 - simd.reduce_maximum(finest) >> 23
         top = max(top, (largest_bits >> 23) - 126)
         bottom = min(bottom, biased_exponent - 127 if biased_exponent else -149)
-    spare_bits = min(FLOAT64_PRECISION - (top - bottom), 31)
-    is_finite = largest_bits < FLOAT32_INFINITY_BITS
-    return is_finite and spare_bits >= 0 and stop - start <= 1 << spare_bits
+    spare_bits = max(min(FLOAT64_PRECISION - (top - bottom), 64), -64)
+    return get_power_of_two(spare_bits) * (largest_bits < FLOAT32_INFINITY_BITS)
+
+
+@kernel
+def round_two_terms(sources: Sources, start: int, stop: int, scratch: int) -> None:
+    """Round the sum of wide gradients whose rounding errors are known to have an exact sum."""
+    lanes, width = get_half_lanes(), WIDE_LANE_COUNT
+    for column in range(0, width, simd.count_lanes(lanes)):
+        total = errors = simd.convert(lanes, np.float64)
+        for index in range(start, stop):
+            prefetch_range(get_source(sources, min(index + 4, stop - 1))[0], 4 * width)
+            address, header = get_source(sources, index)
+            total, error = compute_two_sum(total, read_block(lanes, address, header, column, width))
+            errors += error
+        simd.store(scratch + 8 * column, total + errors)
 
 
 @inline_kernel
@@ -145,9 +163,6 @@ def add_sources(
 
     Only gradients are checked: the quantization of weights makes their sums exact.
     """
-    is_wide = is_gradient and width == simd.count_lanes(lanes) > LANE_COUNT
-    if is_wide and add_bounded_sources(lanes, sources, start, stop, scratch):
-        return True
     total = simd.convert(lanes, np.float64)
     is_in_registers = width <= (LANE_COUNT if is_gradient else simd.count_lanes(lanes))
     for index in range(start, stop):
@@ -204,5 +219,15 @@ def finish_gradient_sum(
     lanes: simd.Vector, sources: Sources, start: int, stop: int, width: int, scratch: int
 ) -> None:
     """Write the exact sum of all gradients of a row, rounded once to float64, to `scratch`."""
+    # Sums from other hosts come last, and only they can be float64.
+    is_wide = width == simd.count_lanes(lanes) == WIDE_LANE_COUNT
+    if is_wide and get_source(sources, stop - 1)[1] != FLOAT64_HEADER:
+        count, max_count = stop - start, add_bounded_sources(lanes, sources, start, stop, scratch)
+        if count <= max_count:
+            return
+        # Each error is at most 2**-53 of `count` addends.
+        if count * count <= max_count * 2.0**FLOAT64_PRECISION:
+            round_two_terms(sources, start, stop, scratch)
+            return
     if not add_sources(lanes, sources, start, stop, width, scratch, np.bool_(True)):
         round_inexact_sum(sources, start, stop, int(np.int64(width)), scratch)
