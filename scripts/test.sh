@@ -11,7 +11,7 @@ KIBIBYTES_PER_WORKER=$((3 * 1024 * 1024))
 
 export PATH="$PATH:/usr/sbin:/sbin"
 install_package "[dev]"
-install_debian_packages etcd=etcd-server etcdctl=etcd-client tc=iproute2 nft=nftables
+install_debian_packages etcd=etcd-server etcdctl=etcd-client tc=iproute2 nft=nftables g++=g++
 install_seaweedfs
 
 # Otherwise every process of every parallel test would compile the same kernels.
