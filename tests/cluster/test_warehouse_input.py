@@ -47,6 +47,22 @@ def test_resume_with_only_the_commit_url_keeps_the_snapshot(harness, writer, tmp
     assert pq.read_metadata(output_path).num_rows == writer.read_rows("label = 1").num_rows
 
 
+@pytest.mark.parametrize("writer", ["iceberg"], indirect=True)
+def test_gated_night_can_be_repeated_after_a_table_change(harness, writer):
+    harness.start_train(1, "--set", "training.max_steps=0").wait_for_exit()
+    shutil.rmtree(harness.state_directory)
+    settings = [
+        f"warm_start.path={harness.output_directory}",
+        f"data.eval={format_toml_value(writer.source)}",
+        "export.max_log_loss_increase=10",
+    ]
+    options = [part for each in settings for part in ("--set", each)]
+    summary = harness.start_train(1, *options).get_summary()
+    assert summary["warm_start_metrics"]
+    change_table(writer)
+    assert harness.start_train(2, *options).get_summary()["model_digest"] == summary["model_digest"]
+
+
 def test_agents_that_start_at_different_times_agree(harness, writer, etcd):
     first_agent = harness.start_agent("a", etcd, 2, *writer.options)
     harness.wait_for_event("input_listed", host="a")

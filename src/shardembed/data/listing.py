@@ -121,7 +121,8 @@ def restore_names(listing: Listing, stored_job: Job) -> Listing:
     patterns = dict(enumerate(get_patterns(stored_job, listing.source_key)))
     files = []
     for file in listing.files:
-        pattern = str(patterns.get(file.pattern_index, "/*"))
+        if not isinstance(pattern := patterns.get(file.pattern_index), str):
+            pattern = "/*"  # The names in a table have no such prefix.
         root = split_pattern(pattern, stored_job.base_directory)[1]
         _, separator, rest = file.name.partition("/")
         name = file.name if WILDCARD_PATTERN.search(root) else root + separator + rest
