@@ -272,3 +272,19 @@ CPU time per host and step, out of 55:
 The balancer now returns early when no micro-batch moves: 8 instead of 32 microseconds in a warm loop. Its
 effect on a step was not measured. Both releases chose 3 or 4 rounds, with or without packing. These are
 ties: packed runs took 31.5 to 38.2 ms, and the others 33.4 to 36.2.
+
+## After the updates moved before the summaries
+
+Only the last round's updates are now on the chain. The constants were **not** fitted again, and the suite `full_hosts` has not
+been run. Twelve single runs on 4 cores of a busy EPYC of family 26, with 2 million rows and batch 1,024, had these errors:
+
+| Limit | Runs | Error of the step time |
+|---|---|---|
+| The link | 3 | +1% to +4% |
+| The cores, 2 hosts of 2 workers | 4 | +2% to +13% |
+| The same with forced relocation | 1 | -24% |
+| The cores, 4 hosts of 1 worker | 1 | -39%, while other work took 40% of its cores |
+| One host | 3 | -16% to +35% |
+
+One host gains nothing measurable from more rounds (81 to 92 microseconds per sample with one, and 75 to 89 with four), and the
+planner keeps one.

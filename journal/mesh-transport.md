@@ -231,3 +231,15 @@ microseconds unpacked, and 101 instead of 103 packed. The step did not change.
 **Packing pays even without a link limit** on that machine, since fewer bytes pass through memory: 522 microseconds at 81 kB,
 against 557 at 106 kB. **Relocation does not:** 570 at 60 kB. It saves 59 in sockets, replies and gradients, and spends 53 on
 moves and 43 on locations.
+
+On 4 cores of a busy EPYC of family 26, release 0.4.1's exchange and this one ran alternately, with equal digests. The new tree
+also has [earlier updates](step-pipeline.md#row-updates-before-the-summaries) and faster indexing. `uniform`, unpacked, at 67 kB,
+in microseconds per sample:
+
+| | 1 host of 4 workers | 2 hosts of 2 | Of which sockets | Exchange per kB, from the medians |
+|---|---|---|---|---|
+| Before | 91, 88, 77 | 169, 189, 176 | 38, 45, 42 | 1.3 |
+| After | 92, 81, 90 | 136, 146, 140 | 25, 28, 23 | 0.74 |
+
+Sockets are then at 0.37 per kB, against the roofline's 0.28. On the full machine of family 25 the exchange fell from 2.9 to
+1.7 per kB. At 1 Gbit/s the further connections changed nothing: 315 and 311 ms, against 311 and 311.

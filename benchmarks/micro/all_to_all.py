@@ -73,7 +73,8 @@ class Host:
         self, generation: str, route: str, graph: Graph, pool: ForkedPool
     ) -> Iterator[Engine]:
         tuning = MeshTuning(**json.loads(self.arguments.tuning))
-        mesh = Mesh(self.server, generation, self.index, self.addresses, {route}, tuning)
+        settings = ({route}, tuning, pool.worker_count)
+        mesh = Mesh(self.server, generation, self.index, self.addresses, *settings)
         with contextlib.closing(mesh):
             mesh.connect(TIMEOUT_SECONDS)
             scope = Scope(self.arena)
@@ -94,9 +95,9 @@ class Host:
 
 
 def connect_peers(host: Host, generation: str) -> dict[int, socket.socket]:
-    connector = Connector(host.server, generation, host.index, host.addresses, host.peers)
+    connector = Connector(host.server, generation, host.index, host.addresses, host.peers, 1)
     with contextlib.closing(connector):
-        sockets = connector.connect(TIMEOUT_SECONDS)
+        sockets = {peer: each for peer, (each,) in connector.connect(TIMEOUT_SECONDS).items()}
     for connection in sockets.values():
         connection.setblocking(False)
     return sockets
