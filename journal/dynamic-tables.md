@@ -37,7 +37,9 @@ on each of 4 hosts, which a step reads about once: 10 ns per key from memory. A 
 | A direct-mapped cache, which repeats 0.6% of the keys | 1.6 to 2.5 | | |
 
 The first version looked bound by memory, but Numba counted references to each array of a tuple atomically, several times per written word.
-The manager's three changes were measured only together.
+The manager's three changes were measured only together. Prefetching the entries of the next 32 keys while checking the current ones, instead
+of block by block, then took all hits from 4.0, 4.2 and 4.4 to 2.7, 3.2 and 3.4, and the first epoch from 5.0, 5.9 and 6.9 to 4.4, 5.3
+and 6.7. One table of 34 million rows gained nothing beyond the noise. The jobs below ran before that change.
 
 The target was a job that is at most 8% slower. On an idle machine whose memory takes about 20 ns per cache line under load, the three
 pairs of runs on 4 hosts lost 5.9%, 9.4% and 3.3%, and their medians 8.7%. On 16 hosts the pairs gave -3.7%, 10.4% and 5.0%, and the

@@ -36,7 +36,7 @@ ADMISSIONS, DEFERRALS, REJECTIONS, EVICTIONS, EXPIRATIONS, EVICTED_AGES = range(
 TIMESTAMP_OFFSET = 8  # In bytes, in an entry.
 NO_WAY, NO_ROW = 255, -1
 HASH_INCREMENT = np.uint64(0x9E3779B97F4A7C15)
-# The tags of the next block load while the entries of this one do.
+# A key's tags load this many keys before its entries, and those as many before they are read.
 BLOCK_KEY_COUNT = 32
 SCRATCH_WORD_COUNT = 2 * BLOCK_KEY_COUNT + 1
 WAY_PADDING = 64
@@ -147,33 +147,47 @@ def find_first_way(low_mask: int, high_mask: int) -> int:
 
 
 @inline_kernel
-def list_candidates(lookups: Lookups, start: int, stop: int, candidates: int) -> None:
-    """Write the first two ways with each key's tag, and whether it has more, and prefetch them.
+def list_candidates(lookups: Lookups, index: int) -> None:
+    """Store and prefetch the first two ways with the tag of key `index`, and whether it has more.
 
-    The loops over a block have no branch and no store whose address depends on a bucket.
+    No branch and no store's address depends on a bucket, so many loads overlap.
     """
-    for index in range(start, stop):
-        ahead = load_word(lookups.buckets + 8 * min(index + BLOCK_KEY_COUNT, lookups.key_count - 1))
-        simd.prefetch(ahead)
-        simd.prefetch(ahead + 64)
-        bucket, tag = (
-            load_word(lookups.buckets + 8 * index),
-            compute_tag(load_word(lookups.keys + 8 * index)),
-        )
-        low, high = match_bytes(bucket, tag), match_bytes(bucket + 64, tag)
-        first = find_first_way(low, high)
-        low, high = low & low - 1, high & high - (low == 0)
-        second = select_value(low | high != 0, find_first_way(low, high), first)
-        has_more = (low & low - 1) | (high & high - (low == 0)) != 0
-        simd.prefetch(locate_entry(bucket, first))
-        simd.prefetch(locate_entry(bucket, first) + TIMESTAMP_OFFSET)
-        simd.prefetch(locate_entry(bucket, second))
-        simd.store(candidates + 8 * (index - start), first | second << 8 | has_more << 16)
+    last = lookups.key_count - 1
+    ahead = load_word(lookups.buckets + 8 * min(index + BLOCK_KEY_COUNT, last))
+    simd.prefetch(ahead)
+    simd.prefetch(ahead + 64)
+    bucket, tag = (
+        load_word(lookups.buckets + 8 * index),
+        compute_tag(load_word(lookups.keys + 8 * index)),
+    )
+    low, high = match_bytes(bucket, tag), match_bytes(bucket + 64, tag)
+    first = find_first_way(low, high)
+    low, high = low & low - 1, high & high - (low == 0)
+    second = select_value(low | high != 0, find_first_way(low, high), first)
+    has_more = (low & low - 1) | (high & high - (low == 0)) != 0
+    simd.prefetch(locate_entry(bucket, first))
+    simd.prefetch(locate_entry(bucket, first) + TIMESTAMP_OFFSET)
+    simd.prefetch(locate_entry(bucket, second))
+    simd.store(
+        lookups.scratch + 8 * (index & BLOCK_KEY_COUNT - 1), first | second << 8 | has_more << 16
+    )
 
 
 @inline_kernel
-def check_candidates(lookups: Lookups, index: int, candidates: int) -> tuple[int, bool]:
-    """Write the way or NO_WAY of key `index`. Return some way of its bucket, and if it is that."""
+def begin_lookups(lookups: Lookups) -> None:
+    for index in range(min(BLOCK_KEY_COUNT, lookups.key_count)):
+        list_candidates(lookups, index)
+
+
+@inline_kernel
+def check_candidates(lookups: Lookups, index: int) -> tuple[int, bool]:
+    """Write the way or NO_WAY of key `index`. Return some way of its bucket, and if it is that.
+
+    Call it for each key in order, after `begin_lookups`.
+    """
+    candidates = load_word(lookups.scratch + 8 * (index & BLOCK_KEY_COUNT - 1))
+    if index + BLOCK_KEY_COUNT < lookups.key_count:
+        list_candidates(lookups, index + BLOCK_KEY_COUNT)
     bucket, key = load_word(lookups.buckets + 8 * index), load_word(lookups.keys + 8 * index)
     first, second = candidates & 0xFF, candidates >> 8 & 0xFF
     way = select_value(load_word(locate_entry(bucket, first)) == key, first, second)
@@ -186,11 +200,9 @@ def check_candidates(lookups: Lookups, index: int, candidates: int) -> tuple[int
 
 @kernel
 def find_ways(lookups: Lookups) -> None:
-    for start in range(0, lookups.key_count, BLOCK_KEY_COUNT):
-        stop = min(start + BLOCK_KEY_COUNT, lookups.key_count)
-        list_candidates(lookups, start, stop, lookups.scratch)
-        for index in range(start, stop):
-            check_candidates(lookups, index, load_word(lookups.scratch + 8 * (index - start)))
+    begin_lookups(lookups)
+    for index in range(lookups.key_count):
+        check_candidates(lookups, index)
 
 
 @kernel

@@ -35,13 +35,13 @@ from shardembed.numerics.key_directory.buckets import (
     Buckets,
     Lookups,
     TableLookups,
+    begin_lookups,
     check_candidates,
     compute_tag,
     count_bits,
     find_first_way,
     find_rows,
     hash_key,
-    list_candidates,
     locate_buckets,
     locate_entry,
     match_bytes,
@@ -305,17 +305,15 @@ def resolve_keys(writer: Writer, rules: Any, lookups: Lookups) -> NDArray[np.int
 
     The keys are all of the step's for some buckets of one table. A repeated key's counts add up.
     """
-    candidates, timestamps = lookups.scratch, lookups.scratch + 8 * BLOCK_KEY_COUNT
+    timestamps = lookups.scratch + 8 * BLOCK_KEY_COUNT
+    begin_lookups(lookups)
     unused_word, miss_count = timestamps + 8 * BLOCK_KEY_COUNT, 0
     for start in range(0, lookups.key_count, BLOCK_KEY_COUNT):
         count = min(BLOCK_KEY_COUNT, lookups.key_count - start)
-        list_candidates(lookups, start, start + count, candidates)
         records = reserve_records(writer, count) if writer.header else 0
         for index in range(count):
             bucket = load_word(lookups.buckets + 8 * (start + index))
-            way, is_hit = check_candidates(
-                lookups, start + index, load_word(candidates + 8 * index)
-            )
+            way, is_hit = check_candidates(lookups, start + index)
             address = locate_entry(bucket, way) + TIMESTAMP_OFFSET
             if records:  # For a miss, it saves a word that need not change.
                 write_record(writer, records + 8 * index, bucket, address)
