@@ -190,3 +190,14 @@ The micro-batch takes 160 of those microseconds, and 32 on a core of family 26 w
 Two passes over the vectors would go, which is 28%, if `deepfm` ran 8 or 16 samples at a time in a buffer that stays in the cache. That was not
 built. Each call of the layers packs all weights again, an estimated 5 to 8 us per sample at 16, and a thread's share of the L3 cache may be too small
 for 16. Decoding the rows again instead of storing them [lost before](dense_model_speed.md), on a machine that was not saturated.
+
+CPU microseconds per sample of all processes on four cores of a busy EPYC of family 26, with a million rows, in alternating runs:
+
+| Job | 0.4.1 | Now |
+|---|---|---|
+| `marketplace`, one host of 4 workers, batch 1,024 | 79.6; 82.7; 85.0 | 66.7; 73.7; 81.6 |
+| `marketplace`, one worker, batch 256 | 81.6; 95.7; 86.8 | 88.0; 81.9; 80.0 |
+| `long_bags`, 2 hosts of 2 workers, batch 1,024 | 155.9; 121.4; 127.3 | 147.8; 118.1; 131.3 |
+
+`long_bags` has gained nothing over 0.4.1, whose sums were not exact. In single profiles its updates took 42 us then, 58 with exact sums, and 49 now.
+Its hot rows still take two passes, one for the bound and one for two terms. With one worker, the Python around the index kernels takes about 10 us.
