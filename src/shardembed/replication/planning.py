@@ -149,6 +149,12 @@ def plan_copies(state: ReplicationState, goal: Goal, files: Sequence[StoredFile]
     else:
         is_feasible = planner.protect_files(files, goal.kind == "tolerant")
     requests = build_copy_requests(state, goal, locations, planner)
+    for address, request in list(requests.items()):
+        sources = {copy.source_address for copy in request.copies}
+        is_known_slow = any(sources & each for each in state.records[address].abandoned_sources)
+        if is_known_slow and repeats_running_copies(state, goal, request):
+            del requests[address]  # It would only take a part of that source's link.
+            is_feasible = False  # Until the running copies end.
     needs_running_copies, sequence = bool(requests) or not is_feasible, get_sequence(goal)
     for address in locations.holders if goal.kind == "readable" else ():
         needs_retention = state.records[address].retained_sequence < sequence
@@ -162,6 +168,14 @@ def is_busy(state: ReplicationState, goal: Goal, address: str) -> bool:
     """Return whether a request to `address` would cancel one that also serves `goal`."""
     running = state.records[address].running
     return running is not None and running.goal == goal
+
+
+def repeats_running_copies(state: ReplicationState, goal: Goal, request: CopyRequest) -> bool:
+    """Return whether other receivers already read each piece of `request` from the same source."""
+    hosts = (h for h in state.cluster.hosts if not (h.is_leaving or h.is_disk_blocked))
+    running = (state.records[host.address].running for host in hosts)
+    copies = {c for each in running if each and each.goal == goal for c in each.request.copies}
+    return bool(request.copies) and copies.issuperset(request.copies)
 
 
 def select_receivers(state: ReplicationState, goal: Goal, locations: PieceLocations) -> list[str]:
@@ -236,13 +250,16 @@ def build_copy_requests(
                 sequence,
                 includes_leaving=goal.kind == "repaired",
             )
-    if goal.is_urgent and state.abandonment_count < MAX_ABANDONMENT_COUNT:
-        requests |= allow_abandonment(state, locations, planner, {a: requests[a] for a in copies})
+    if goal.is_urgent:
+        requests |= allow_abandonment(
+            state, goal, locations, planner, {a: requests[a] for a in copies}
+        )
     return requests
 
 
 def allow_abandonment(
     state: ReplicationState,
+    goal: Goal,
     locations: PieceLocations,
     planner: CopyPlanner,
     requests: dict[str, CopyRequest],
@@ -257,7 +274,10 @@ def allow_abandonment(
     counts = {address: records[address].slow_request_count for address in locations.receivers}
     best_receivers = heapq.nsmallest(2, counts, key=counts.__getitem__)
     for address, request in requests.items():
-        has_substitute = any(a != address and counts[a] <= counts[address] for a in best_receivers)
+        has_substitute = repeats_running_copies(state, goal, request)
+        if state.abandonment_count >= MAX_ABANDONMENT_COUNT and not has_substitute:
+            continue
+        has_substitute |= any(a != address and counts[a] <= counts[address] for a in best_receivers)
         names = frozenset(copy.name for copy in request.copies)
         results[address] = replace(
             request,

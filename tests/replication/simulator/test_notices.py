@@ -11,6 +11,8 @@ def revoke_hosts(*hosts):
 
 
 SCHEDULES = {
+    "hedges share the only source": generate_schedule(6031501),
+    "hedges share a slow source of one piece": generate_schedule(4867661),
     "slow sender replies only to the fourth attempt": generate_schedule(4465376),
     "generation ends between the attempts": generate_schedule(4336706),
     "etcd loses a head that the hosts protect": generate_schedule(4046756),
