@@ -254,7 +254,7 @@ class FaultInjector:
 
     def _restore_backup(self, backup):
         self._cluster.store.state, oracle = backup, self._cluster.oracle
-        if oracle.stored_head != backup.head:  # An unreported head may be lost with the store.
+        if oracle.stored_head not in (backup.head, oracle.reported_head):  # The store loses it.
             oracle.unreported_head, oracle.stored_head = oracle.stored_head, oracle.reported_head
         self._cluster.end_term()
 

@@ -24,7 +24,7 @@ def test_schedules_violate_no_promise(first_seed):
     assert recovered_count > 0.9 * BATCH_SIZE
 
 
-@pytest.mark.parametrize("seed", [550188, 514018, 4159061, 4712926])
+@pytest.mark.parametrize("seed", [550188, 514018, 4159061, 4712926, 7034031])
 def test_schedules_that_once_failed_violate_no_promise(seed):
     assert run_schedule(generate_schedule(seed)).error_message is None
 
