@@ -108,6 +108,36 @@ One more schedule is no longer generated: with an emptied etcd, a leaving host o
 which was then refused. Heads without a run ID have only an order, and ignoring the later one would omit needed copies after
 a restore of etcd.
 
+## The second million
+
+On a busy machine. Each run has the fixes of the failures that the previous one had shown by its start.
+
+| Revision | First seed | Count | Processes | Seconds | Recovered | Exceeded a promise | Failed |
+|---|---|---|---|---|---|---|---|
+| `fbc9b58a` | 4,000,000 | 1,000,000 | 24 | 1,674 | 945,177 | 54,814 | 9 |
+| `6b1ffb9c` | 6,000,000 | 94,601 | 2 | 1,101 | 89,397 | 5,202 | 2 |
+| `5cc5e8f8` | 7,000,000 | 70,601 | 4 | 480 | 66,743 | 3,857 | 1 |
+
+None was a `tolerance` failure. The fixes were tested only in the simulator.
+
+| Check | Seeds | Cause | Fix |
+|---|---|---|---|
+| `release` | 4712926 | etcd was emptied, and a leaving host of another run lost the reply with its inventory | Without a stored head, a release needs that inventory |
+| `notice` | 4465376 | After three lost replies the last commit was no longer suspended, and its stripes slowed the receiver | It is suspended during every urgent copy |
+| `notice` | 4336706 | The end of the generation restarted the three attempts | Only a change of the hosts does |
+| `notice` | 4867661, 6031501 | Up to three hedges read one piece from the same slow source | Such a hedge can always be abandoned, and its receiver does not repeat it |
+| `release`, `notice` | 4159061, 7034031, 4046756, 4274449 | The oracle expected the reported head, where a restore selects a later one that etcd has lost or stored since | In the oracle |
+
+### Open cases
+
+Three `notice` failures remain. In each, several leaving hosts have slow links, and the
+[three attempts](replication.md#slow-and-failed-hosts-during-a-notice) take 6 s without finding a fast source.
+
+| Seeds | Then |
+|---|---|
+| 4510843, 6052569 | The copy from a slow source ends later than the check allows |
+| 4298319 | A paused host with a fast link returns, and the running copy stays with its slow source. Moving it would discard 20 s of bytes for a source whose rate is unknown |
+
 ## Wrong guesses
 
 - The first 4,000 schedules had one failure, which seemed to show a correct machine. The reintroduced bugs showed a weak oracle.
