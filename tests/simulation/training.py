@@ -60,11 +60,15 @@ class SimulatedWorkers:
             fence_workers=lambda: None,
             close=lambda: None,
             collect_crash=lambda: False,
+            describe_model=self.describe_model,
             get_initial_dense_values=lambda: np.zeros((DENSE_LAYOUT.row_count, 128), np.float32),
         )
 
     def describe_model(self):
         return MODEL
+
+    def select_execution(self, sample_count):
+        return ""
 
     def get_cpu_seconds(self):
         return {}
@@ -77,7 +81,7 @@ class SimulatedWorkers:
 
 
 class SimulatedMesh:
-    def __init__(self, steps, server, generation, host_index, addresses, routes):
+    def __init__(self, steps, server, generation, host_index, addresses, routes, worker_count):
         self.steps, self.host_index, self.host_count = steps, host_index, len(addresses)
         self.generation_number = int(generation.partition("-")[0])
         self._is_link_measurement = generation.endswith("link")
