@@ -103,7 +103,8 @@ a cap of 1e12 that became 1e10.
 An audit hook sees Python's `open`. Arrow and safetensors open files in native code, so a profile
 function also records each existing file whose path the user's code passes to a library. A file that
 the code writes is an output. Only the variables that the user's code reads itself count, since
-libraries read `HOME` and their own settings.
+libraries read `HOME` and their own settings. Nor do the files that load code: at first Numba's cache was
+recorded when a model's call was the first to use a kernel, and loads with another cache were refused.
 
 A commit of 0.4.1 has a hash of each constant. A resume recomputes them, and refuses a changed, new or
 missing one. With a built-in model, 0.4.1 did not store which parts of a loss's variable it had left

@@ -4,6 +4,8 @@ import contextlib
 import json
 import re
 import shutil
+import subprocess
+import sys
 
 import numpy as np
 import pyarrow.parquet as pq
@@ -119,3 +121,13 @@ def test_resume_refuses_a_changed_file_of_the_loss_until_it_is_ignored(tmp_path)
         assert f"`ignored_constants = {names}`" in command.stderr
         command = harness.start_train(1, "--set", f"model.ignored_constants={names}")
         assert command.get_summary()["committed_step"] == 3
+
+
+def test_kernel_caches_are_no_inputs(tmp_path):
+    """A new process loads each kernel during the model's first call of it."""
+    definitions = "import numba\ndouble = numba.njit(cache=True)(lambda x: 2 * x)"
+    forward = "dense = dense * double(embeddings.get_padded().shape[1])"
+    create_model_job(tmp_path, "", forward, definitions, model=EAGER)
+    command = [sys.executable, "-m", "shardembed", "reference", "job.toml", "--output", "model"]
+    subprocess.run(command, cwd=tmp_path, check=True)
+    assert ".nbi" not in (tmp_path / "model" / "model.json").read_text()

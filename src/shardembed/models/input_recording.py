@@ -25,6 +25,8 @@ from shardembed.models.user_code import imported_sources
 # They have the state of the machine and the files of installed libraries, not those of a model.
 EXCLUDED_DIRECTORIES = ("/dev/", "/proc/", "/sys/")
 LIBRARY_DIRECTORY_NAMES = frozenset({"site-packages", "dist-packages"})
+# They read modules and compiled kernels, at the first use in each process.
+CODE_LOADERS = ("importlib._bootstrap", "numba.core.")
 ENVIRONMENT_WRAPPERS = frozenset({"os", "collections.abc", "posixpath"})
 # Instead of the hash of a file. The code computes what it writes from its other inputs.
 WRITTEN = "written"
@@ -49,9 +51,9 @@ def get_module_name(frame: FrameType) -> str:
 
 
 def find_user_frame(frame: FrameType | None) -> FrameType | None:
-    """Return the innermost frame of the user's code, unless it is importing another module."""
+    """Return the innermost frame of the user's code, unless it is waiting for code to load."""
     while frame and get_module_name(frame) not in imported_sources:
-        if get_module_name(frame).startswith("importlib._bootstrap"):
+        if get_module_name(frame).startswith(CODE_LOADERS):
             return None
         frame = frame.f_back
     return frame
