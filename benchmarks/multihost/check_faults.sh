@@ -67,6 +67,11 @@ inject_faults random --job-count 14 --fault-count 38
 inject_faults features --first-seed 21 --job-count 7 --fault-count 15 --features
 inject_faults dynamic-tables --first-seed 56 --job-count 7 --fault-count 10 --features \
     --feature=dynamic_tables
+inject_faults compiled --first-seed 7020 --job-count 4 --fault-count 10 --features \
+    --feature={compiled_model,block16,repeated_bags,delta_input}
+inject_faults nan --first-seed 7005 --job-count 2 --host-count 4 --no-export \
+    --feature={compiled_model,block16,repeated_bags,dynamic_tables} \
+    --scenario=write_nan{,_and_kill_worker,_and_terminate_agent} --scenario=fail_in_final_evaluation
 # Ten hosts are an incomplete grid. Seed 37 deduplicates at the relays, and seed 40 pools.
 for seed in 37 40; do
     inject_faults "grid-$seed" --first-seed "$seed" --job-count 1 --host-count 10 --worker-count 1 \
@@ -76,4 +81,4 @@ inject_faults killed-workers --first-seed 49 --job-count 7 --host-count 4 --no-e
     --scenario=kill_workers_rapidly{,,}
 wait
 cat "$directory/results.txt"
-[[ $(grep -c ': passed' "$directory/results.txt") == 19 ]]
+[[ $(grep -c ': passed' "$directory/results.txt") == 21 ]]

@@ -61,6 +61,12 @@ def run_action(action, fired_path, context):
         # The step's own updates would overwrite a flip that happened at once.
         arguments = (context["replicas"].view("uint32"), context["step"])
         threading.Timer(FLIP_DELAY_SECONDS, flip_bit, arguments).start()
+    elif action == "write_nan":
+        context["gradients"][:] = float("nan")
+    elif action == "write_nan_and_pause_at_summary":
+        context["gradients"][:] = float("nan")
+        (temporary_path := fired_path.with_name("next")).write_text("pause")
+        temporary_path.rename(fired_path.with_name(f"{TASK_POINT}:send_summary"))
     elif action != "continue":
         raise ValueError(f"unknown action {action!r}")
 

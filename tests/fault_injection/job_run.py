@@ -13,20 +13,23 @@ from typing import NamedTuple
 
 from tests.fault_injection import storage
 from tests.fault_injection.disks import enter_private_mount_namespace
+from tests.fault_injection.ending_scenarios import EndingScenarios
 from tests.fault_injection.handler import FEATURES_VARIABLE
 from tests.fault_injection.injected_bugs import INJECTED_BUG_VARIABLE
 from tests.fault_injection.injector import REDUNDANT_HOST_COUNT
 from tests.fault_injection.record import Violation, check_progress_timeouts, check_record
 from tests.fault_injection.scenarios import SCENARIO_WEIGHTS
-from tests.fault_injection.storage_scenarios import StorageScenarios
 from tests.fault_injection.testbed import ViolationError, create_testbed
 from tests.fault_injection.workload import (
-    FEATURES,
     compute_reference,
     draw_job_options,
+    list_overrides,
+    repeat_bags,
+    write_delta_table,
     write_fault_job,
 )
 from tests.support import task_delays
+from tests.support.jobs import format_toml_value
 from tests.support.s3 import start_s3
 
 PROGRESS_TIMEOUT_SECONDS = 20
@@ -117,7 +120,12 @@ def run_and_check_job(settings):
     directory, start_time = settings.directory, time.time()
     options = draw_job_options(settings.seed, random.Random(settings.seed))
     job_path = write_fault_job(directory / "job", options, settings.exchange_bits)
-    overrides = [override for name in settings.feature_names for override in FEATURES[name]]
+    overrides, input_arguments, delta_writer = list_overrides(settings.feature_names), [], None
+    if "repeated_bags" in settings.feature_names:
+        repeat_bags(job_path.parent, settings.seed)
+    if "delta_input" in settings.feature_names:
+        delta_writer = write_delta_table(job_path.parent)
+        input_arguments = [f"--set=data.train={format_toml_value(delta_writer.source)}"]
     output = storage.get_storage_url(storage.OUTPUT) if settings.uses_s3 else directory / "model"
     if settings.uses_s3:
         overrides += storage.upload_job(job_path.parent, options, settings.exchange_bits)
@@ -125,6 +133,7 @@ def run_and_check_job(settings):
         *(job_path, "--workers", settings.worker_count, "--output", output),
         *("--min-hosts", REDUNDANT_HOST_COUNT, "--progress-timeout", PROGRESS_TIMEOUT_SECONDS),
         *(f"--set={override}" for override in overrides),
+        *input_arguments,
         *(argument.format(directory=directory) for argument in settings.agent_arguments),
     ]
     environment = {
@@ -138,11 +147,14 @@ def run_and_check_job(settings):
         create_testbed(directory, settings.host_count, arguments, environment) as testbed,
         storage.start_proxies(testbed.hosts if settings.uses_s3 else []) as proxies,
     ):
-        scenarios = StorageScenarios(testbed, random.Random(settings.seed), proxies)
+        scenarios = EndingScenarios(testbed, random.Random(settings.seed), proxies)
         try:
             if settings.starts_agents:
                 testbed.start_agents(testbed.hosts)
                 testbed.wait_for_members(testbed.hosts)
+                if delta_writer:  # Every recovery must keep the snapshot of the job's start.
+                    delta_writer.append_rows(delta_writer.read_rows().slice(0, 777))
+                    delta_writer.compact_files()
                 scenarios.run_without_faults(settings.fault_free_seconds)
             run_scenarios(scenarios, settings)
             if settings.ends_with_export:

@@ -4,6 +4,8 @@ import random
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
+import pyarrow.parquet as pq
 
 from shardembed.config.loader import load_job
 from tests.support.jobs import write_job
@@ -22,6 +24,7 @@ TABLES = (
 # An epoch ends with a partial batch, and no file ends on a batch boundary.
 SAMPLE_COUNTS = (9_001, 1, 7_013, 3_988)
 BATCH_SIZE = 200
+ROW_GROUP_SIZE = 1_500
 PLANS = (
     {},
     {"sharding": "row_wise", "scheme": "dedup", "relocation": True, "hot_rows": 0},
@@ -60,6 +63,16 @@ FEATURES = {
         "tables.shop.ttl_steps=2",
     ),
 }
+# Only `--feature` enables these, so that they change no job that a seed has drawn before.
+EXPLICIT_FEATURES = {
+    "block16": tuple(f"tables.{name}.weight_dtype=block16" for name in ("user", "item", "tag")),
+    "compiled_model": (*FEATURES["pytorch_model"], "model.execution=compiled"),
+    "repeated_bags": ("data.shuffle=false",),
+    # The reference reads the Parquet files, whose row groups differ.
+    "delta_input": ("data.shuffle=false",),
+}
+REPEATED_COLUMNS = ("user", "history", "shop")
+MAX_RUN_LENGTH = 24
 
 
 class Reference(NamedTuple):
@@ -98,7 +111,7 @@ def write_fault_job(directory, options, exchange_bits=None):
         tables=TABLES,
         sample_counts=SAMPLE_COUNTS,
         eval_sample_count=1_003,
-        row_group_size=1_500,
+        row_group_size=ROW_GROUP_SIZE,
         training={
             "batch_size": BATCH_SIZE,
             "micro_batch_size": 16,
@@ -107,6 +120,33 @@ def write_fault_job(directory, options, exchange_bits=None):
         },
         **options,
     )
+
+
+def list_overrides(feature_names):
+    return [override for name in feature_names for override in (FEATURES | EXPLICIT_FEATURES)[name]]
+
+
+def repeat_bags(directory, seed):
+    """Rewrite the input, so that runs of samples share their bags of REPEATED_COLUMNS."""
+    rng = np.random.default_rng(seed)
+    for path in sorted(directory.glob("*/*.parquet")):
+        rows = pq.read_table(path)
+        run_lengths = rng.integers(1, MAX_RUN_LENGTH + 1, len(rows))
+        indices = np.arange(len(rows)).repeat(run_lengths)[: len(rows)]
+        for name in REPEATED_COLUMNS:
+            rows = rows.set_column(rows.column_names.index(name), name, rows[name].take(indices))
+        pq.write_table(rows, path, row_group_size=ROW_GROUP_SIZE)
+
+
+def write_delta_table(directory):
+    """Copy the training files to a Delta table, and return its writer."""
+    from tests.support.warehouse import DeltaWriter
+
+    files = [pq.read_table(path) for path in sorted(directory.glob("train/*.parquet"))]
+    writer = DeltaWriter(directory / "delta", files[0].schema)
+    for rows in files:
+        writer.append_rows(rows)
+    return writer
 
 
 def count_samples(job, epoch_sample_count, step):
