@@ -277,3 +277,17 @@ digest. An independent run of the first case on an idle machine gave 2.1 times T
 | `long_bags` | 19,250 | 17,016 | 1.13 |
 | `low_skew` | 41,310 | 19,597 | 2.11 |
 | `mlp` | 3,745 | 2,455 | 1.53 |
+
+## PyTorch models in release 0.5.0
+
+[Performance](../docs/performance.md#pytorch-models) has the runs of revision `9479f28d`, with seed 4711, on an idle EPYC of
+family 25. All tuning had been done on family 26, and we had expected about 2 times TorchRec for `dcn`. It got 0.91.
+
+- One product of 256 × 3,456 × 512 ran at 70, 63 and 63 GFLOP/s (forward, input gradient, weight gradient), and in
+  PyTorch at 87, 76 and 88. On family 26 the same command gives 196, 200 and 198 against 85, 86 and 86 without the preload.
+- TorchRec's slower configuration ran once or twice. Without `--compile`: `dcn` 5,204; `attention` 12,009 and 10,444;
+  `din_mmoe` 14,554; `hstu` 7,436; `hstu_shared` 28,612. With it at 5 Gbit/s: `dcn` 4,346.
+- The median steps in ms were 831 (`dcn`), 281, 204, 324, 833 (`dcn` at 5 Gbit/s) and 73 (`hstu_shared`). The only commit cost
+  at most 3% of a run. The peak memory of `dcn` was 12.4, 12.4 and 8.5 GiB without a link limit, and 7.2 to 8.6 with one.
+- Both systems left much of the cores' time idle: ours 16% to 29%, and TorchRec 14% to 35%. A task of four micro-batches
+  per worker leaves nothing to balance cores of unequal speed. That is a guess, since no trace was taken.
