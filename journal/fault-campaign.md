@@ -457,3 +457,19 @@ Each size ran once. [The manual](../docs/fault-testing.md#large-clusters-on-one-
 
 `check_faults.sh` first ran to its end on `dddb62f`, with 7 parallel jobs, 1,228 faults, 9,473 commits and no violation.
 [The manual](../docs/fault-testing.md#results) has the latest figures. The result of an earlier run was lost after 14 of its 16 stages had passed.
+
+## Early row updates and the features of 0.5.0
+
+On `b1ba0108`, `fe932e35` and `6b19c2ef`, 23 jobs of 4 to 10 hosts had 267 faults, 2,777 commits and no violation.
+They ran two at a time on 4 cores of a busy machine. Of those jobs, 20 had `block16`, 18 dynamic tables, 18 repeated bags,
+9 a compiled model, 7 no pre-images and 5 a Delta table. Of the faults, 27 were NaN, and 7 were in the final evaluation, 4 of them before the
+last commit was reported. The whole of `check_faults.sh` was not run: only its stages `preemptions` and `nan`, and two jobs of `compiled`.
+
+- A worker that was killed just after another host's NaN tested little: in most runs the NaN had already ended the job, so
+  nothing was undone. Now the worker that would send the summary pauses, and is killed 0.2 s later. With the injected bug
+  `no_undo`, the first such fault gives a commit with a wrong digest.
+- `mlp` and `deepfm` reach `worker.gradients` after their check for NaN. The injected NaN then ends the job
+  as a row that is out of range. Only a PyTorch model tests the report in the summary.
+- Seed 3 of `preemptions` had failed on `3d7f8ce7`, because a power loss brought back the deleted filler of a full disk.
+  An fsync after the deletion ends that, but also makes an agent's unsynced rename durable, which would hide a missing fsync.
+  So the filler is deleted again after the power loss. All three behaviors were reproduced on a loop device without an agent.
