@@ -145,3 +145,40 @@ def test_labels_weights_warmup_and_table_settings_agree(tmp_path, name):
 def test_weight_decay_and_schedules_agree(tmp_path, dense, training):
     optimizer = {"sparse": {"name": "rowwise_adagrad", "lr": 0.003}, "dense": dense}
     check_agreement(tmp_path, optimizer=optimizer, training=training)
+
+
+def test_optimizers_of_single_tables_agree(tmp_path):
+    optimizers = [
+        "adam",
+        {"name": "sgd", "lr": 1.0},
+        {"name": "adam", "betas": [0.5, 0.9]},
+        {"lr": 0.01, "initial_accumulator_value": 1e-5},
+        {"name": "adagrad", "lr": 0.01, "initial_accumulator_value": 1e-5},
+        "ftrl",
+        None,
+    ]
+    tables = [create_table(f"t{i}", 200, optimizer=each) for i, each in enumerate(optimizers)]
+    check_agreement(tmp_path, tables=tables, model={"name": "mlp"})
+
+
+@pytest.mark.parametrize("training", [{}, {"lr_schedule": "cosine", "warmup_steps": 3}])
+def test_regularized_ftrl_agrees(tmp_path, training):
+    ftrl = {"name": "ftrl", "lr": 0.01, "initial_accumulator_value": 1e-6, "l1": 3e-4, "l2": 0.02}
+    check_agreement(tmp_path, optimizer={"sparse": ftrl, "dense": ftrl}, training=training)
+
+
+@pytest.mark.parametrize(
+    "dense", [{"name": "adamw"}, {"name": "adagrad", "initial_accumulator_value": 1e-5}]
+)
+def test_dense_parameter_groups_agree(tmp_path, dense):
+    groups = [
+        {"pattern": "mlp.0.*", "lr": 0.002, "lr_schedule": "constant", "warmup_steps": 0},
+        {"pattern": "*.bias", "weight_decay": 0.0, "eps": 1e-4},
+        {"pattern": "mlp.[4-9].weight", "lr": 0.001, "lr_schedule": "cosine", "warmup_steps": 5},
+    ]
+    optimizer = {
+        "sparse": {"name": "rowwise_adagrad", "lr": 0.003},
+        "dense": dense | {"lr": 0.003, "weight_decay": 0.1, "groups": groups},
+    }
+    training = {"lr_schedule": "linear", "warmup_steps": 2}
+    check_agreement(tmp_path, optimizer=optimizer, training=training)

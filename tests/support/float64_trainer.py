@@ -4,6 +4,7 @@ It imports nothing from shardembed. It reads the job file and the Parquet files 
 its initial values come from the caller.
 """
 
+import fnmatch
 import tomllib
 
 import pyarrow.parquet as pq
@@ -12,21 +13,46 @@ from torch.nn import functional
 
 
 class RowwiseAdagrad(torch.optim.Optimizer):
-    def __init__(self, parameters, lr, eps):
-        super().__init__(parameters, {"lr": lr, "eps": eps})
+    def __init__(self, parameters, lr, eps, initial_accumulator_value=0):
+        super().__init__(parameters, {"lr": lr, "eps": eps, "initial": initial_accumulator_value})
 
     @torch.no_grad()
     def step(self):
         for group in self.param_groups:
             for table in group["params"]:
                 gradient = table.grad.to_dense()
-                moment = self.state[table].get("moment", 0) + gradient.square().mean(1, True)
+                moment = self.state[table].get("moment", group["initial"])
+                moment = moment + gradient.square().mean(1, True)
                 self.state[table]["moment"] = moment
                 table -= group["lr"] * gradient / (moment.sqrt() + group["eps"])
 
 
+class Ftrl(torch.optim.Optimizer):
+    """Section 3 of McMahan et al., 2013: the sum of all `sigma` is the reciprocal of the rate."""
+
+    def __init__(self, parameters, lr, eps, initial_accumulator_value=0, l1=0, l2=0):
+        super().__init__(parameters, {"lr": lr})
+        self.beta, self.initial, self.l1, self.l2 = eps, initial_accumulator_value, l1, l2
+
+    @torch.no_grad()
+    def step(self):
+        for group in self.param_groups:
+            for weights in group["params"]:
+                z, squares, sigma_sums = self.state[weights].setdefault(
+                    "arrays", weights.new_zeros(3, *weights.shape)
+                )
+                rows = weights.grad.coalesce().indices()[0] if weights.grad.is_sparse else ...
+                gradient = weights.grad.to_dense()[rows]
+                squares[rows] += gradient.square()
+                sigma_sum = (self.beta + (self.initial + squares[rows]).sqrt()) / group["lr"]
+                z[rows] += gradient - (sigma_sum - sigma_sums[rows]) * weights[rows]
+                sigma_sums[rows] = sigma_sum
+                weights[rows] = -functional.softshrink(z[rows], self.l1) / (sigma_sum + self.l2)
+
+
 def create_optimizer(groups, settings, is_sparse):
-    options = {key: settings[key] for key in ("lr", "weight_decay") if key in settings}
+    keys = ("lr", "weight_decay", "betas", "initial_accumulator_value", "l1", "l2")
+    options = {key: settings[key] for key in keys if key in settings}
     if settings["name"] == "sgd":
         return torch.optim.SGD(groups, **options)
     optimizer_type = {
@@ -34,6 +60,7 @@ def create_optimizer(groups, settings, is_sparse):
         "rowwise_adagrad": RowwiseAdagrad,
         "adam": torch.optim.SparseAdam if is_sparse else torch.optim.Adam,
         "adamw": torch.optim.AdamW,
+        "ftrl": Ftrl,
     }[settings["name"]]
     return optimizer_type(groups, eps=settings.get("eps", 1e-8), **options)
 
@@ -41,7 +68,7 @@ def create_optimizer(groups, settings, is_sparse):
 def create_scheduler(optimizer, training, step_count):
     schedulers, warmup_steps = torch.optim.lr_scheduler, training.get("warmup_steps", 0)
     warmup = schedulers.LambdaLR(optimizer, lambda step: min(1, (step + 1) / max(1, warmup_steps)))
-    if "lr_schedule" not in training:
+    if training.get("lr_schedule", "constant") == "constant":
         return warmup
     if training["lr_schedule"] == "linear":
         decay = schedulers.LinearLR(optimizer, 1.0, 0.0, step_count - warmup_steps)
@@ -126,19 +153,24 @@ def train_plain_pytorch(job_path, initial_tables, initial_parameters, dtype):
         for name, values in initial_parameters.items()
     }
     sparse, dense = job["optimizer"]["sparse"], job["optimizer"]["dense"]
-    groups = [
-        {"params": [table], "lr": settings.get("lr", sparse["lr"])}
-        for table, settings in zip(tables, job["tables"], strict=True)
-        if not settings.get("frozen")
-    ]
-    optimizers = [
-        create_optimizer(groups, sparse, is_sparse=True),
-        create_optimizer(list(parameters.values()), dense, is_sparse=False),
-    ]
+    optimizers, schedules = [], []
+    for table, settings in zip(tables, job["tables"], strict=True):
+        if not settings.get("frozen"):
+            own = settings.get("optimizer", {})
+            own = {"name": own} if isinstance(own, str) else own
+            options = sparse | {"lr": settings.get("lr", sparse["lr"])} | own
+            optimizers.append(create_optimizer([table], options, is_sparse=True))
+            schedules.append(job["training"])
+    remaining = dict(parameters)
+    for group in [*dense.get("groups", []), {"pattern": "*"}]:
+        if names := fnmatch.filter(remaining, group["pattern"]):
+            members = [remaining.pop(name) for name in names]
+            optimizers.append(create_optimizer(members, dense | group, is_sparse=False))
+            schedules.append(job["training"] | group)
     samples = pq.read_table(sorted(job_path.parent.glob("train/*.parquet")))
     batch_size = job["training"]["batch_size"]
     step_count = -(-len(samples) // batch_size)
-    schedulers = [create_scheduler(each, job["training"], step_count) for each in optimizers]
+    schedulers = [create_scheduler(*x, step_count) for x in zip(optimizers, schedules, strict=True)]
     for start in range(0, len(samples), batch_size):
         batch = samples.slice(start, batch_size)
         compute_mean_loss(job, tables, parameters, batch, dtype).backward()

@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import itertools
 import math
+import statistics
 import time
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NamedTuple
@@ -14,6 +15,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shardembed.config.job import Job
+from shardembed.config.optimizers import resolve_table_optimizer
 from shardembed.config.tables import TableLayout, build_embedding_layout
 from shardembed.engine.kernels.state import TASK_PROGRESS_BYTES
 from shardembed.errors import InvalidJobError
@@ -77,6 +79,7 @@ def build_row_benchmark(
     rule = optimizers.build_update_rule(layout, weights, state, width, row_count, 0)
     rules = np.array([rule], optimizers.UPDATE_RULE)  # With a step size of 0.
     rules["step_epsilon"] = 1
+    rules["l1"] = rules["l2"] = 0  # FTRL would write negative values to the shared table.
     references = np.zeros(VECTOR_COUNT, np.int64)
     no_square_sums, log_header = np.empty(0, np.float32), np.zeros(1, PRE_IMAGE_LOG)
     progress = np.zeros(TASK_PROGRESS_BYTES // 8, np.int64)
@@ -175,7 +178,8 @@ def time_worker(
 ) -> list[float]:
     """Return the median of each time of KernelTimes, in the order of its fields."""
     job, arena = context.runner.job, context.arena
-    layout = build_embedding_layout(job, job.tables[0])
+    optimizer = statistics.mode(resolve_table_optimizer(job, table) for table in job.tables)
+    layout = replace(build_embedding_layout(job, job.tables[0]), optimizer=optimizer)
     buffers = itertools.cycle(
         [arena.get_offset(buffer) for buffer in memory.buffers[context.worker_index]]
     )

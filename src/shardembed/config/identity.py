@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 
 from shardembed.config.job import Job, TableConfig
+from shardembed.config.optimizers import list_schedules
 from shardembed.config.redaction import redact_text
 from shardembed.errors import InvalidJobError
 
@@ -92,7 +93,8 @@ def describe_arithmetic(job: Job) -> dict[str, str]:
     """Return the settings that change the arithmetic or the data, as JSON text by dotted key."""
     settings = dict(iterate_settings(job, ""))
     settings["data.label"] = format_value(job.data.label_names)
-    if job.training.lr_schedule != "constant":  # The schedule ends at the last step.
+    # A schedule ends at the last step.
+    if any(schedule.lr_schedule != "constant" for schedule in list_schedules(job)):
         settings["training.epochs"] = format_value(job.training.epochs)
         settings["training.max_steps"] = format_value(job.training.max_steps)
     has_sequences = any(feature.pooling == "none" for feature in job.features)

@@ -18,6 +18,8 @@ Sharding = Literal["table_wise", "row_wise", "column_wise", "row_column_wise", "
 Scheme = Literal["dedup", "pooled"]
 Route = Literal["direct", "host", "grid"]
 Auto = Literal["auto"]
+Schedule = Literal["constant", "linear", "cosine"]
+SparseOptimizerName = Literal["sgd", "adagrad", "rowwise_adagrad", "adam", "ftrl"]
 SequenceNulls = Literal["keep", "drop", "unrecorded"]
 
 # A step's gradient quantization coarsens with its longest bag. See journal/long-bags.md.
@@ -41,6 +43,8 @@ FORMAT_KEYS = (
 FUNCTION_PATTERN = r"[\w.]+:[\w.]+"
 
 SamplingRate = Annotated[float, Meta(ge=1e-6, le=1)]
+# The update kernels compute in float32.
+OptimizerTerm = Annotated[float, Meta(ge=0, le=1e30)]
 BagLength = Annotated[int, Meta(gt=0, le=MAX_BAG_LENGTH)]
 
 
@@ -124,7 +128,7 @@ class TrainingConfig(Section, frozen=True, kw_only=True):
     epochs: PositiveInt = 1
     max_steps: NonNegativeInt | None = None
     warmup_steps: NonNegativeInt = 0
-    lr_schedule: Literal["constant", "linear", "cosine"] = "constant"
+    lr_schedule: Schedule = "constant"
     max_gradient_norm: PositiveFloat | None = None
     # Gives PyTorch the same bits on all x86 CPUs. It is off because it slows PyTorch's matrix
     # products; turn it on for hosts of different CPU types. See journal/arithmetic.md.
@@ -192,13 +196,44 @@ class ModelConfig(Section, frozen=True, kw_only=True):
         return self.factory is None and self.name in (None, "deepfm", "mlp")
 
 
+# With `omit_defaults`, a new key of these two sections changes no stored run key.
+class ParameterGroup(Section, frozen=True, kw_only=True, omit_defaults=True):
+    """Overrides of [optimizer.dense] and [training] for the dense parameters that match."""
+
+    pattern: Annotated[str, Meta(min_length=1)]
+    lr: NonNegativeFloat | None = None
+    eps: PositiveFloat | None = None
+    betas: tuple[float, float] | None = None
+    weight_decay: NonNegativeFloat | None = None
+    warmup_steps: NonNegativeInt | None = None
+    lr_schedule: Schedule | None = None
+
+
+class TableOptimizer(Section, frozen=True, kw_only=True, omit_defaults=True):
+    """Overrides of [optimizer.sparse] for one table."""
+
+    name: SparseOptimizerName | None = None
+    lr: NonNegativeFloat | None = None
+    eps: PositiveFloat | None = None
+    betas: tuple[float, float] | None = None
+    initial_accumulator_value: OptimizerTerm | None = None
+    l1: OptimizerTerm | None = None
+    l2: OptimizerTerm | None = None
+
+
 class OptimizerConfig(Section, frozen=True, kw_only=True):
-    name: Literal["sgd", "adagrad", "rowwise_adagrad", "adam", "adamw"]
+    name: Literal[SparseOptimizerName, "adamw"]
     lr: NonNegativeFloat = 0.001
     eps: PositiveFloat = 1e-8
     betas: tuple[float, float] = (0.9, 0.999)
     # None is the default of `torch.optim`: 0.01 for AdamW, otherwise 0.
     weight_decay: NonNegativeFloat | None = None
+    # 0 is the default of `torch.optim`. Raise it if the first updates of rare rows are too large.
+    # See journal/optimizers.md.
+    initial_accumulator_value: OptimizerTerm = 0.0
+    l1: OptimizerTerm = 0.0
+    l2: OptimizerTerm = 0.0
+    groups: tuple[ParameterGroup, ...] = ()
 
     @property
     def is_adam(self) -> bool:
@@ -347,6 +382,7 @@ class TableConfig(Section, frozen=True, kw_only=True):
     # See journal/block16.md.
     weight_dtype: Literal["float32", "block16"] = "float32"
     lr: NonNegativeFloat | None = None
+    optimizer: SparseOptimizerName | TableOptimizer | None = None
     frozen: bool = False
     initializer: Literal["uniform", "normal", "constant"] = "uniform"
     initializer_scale: float = 0.01

@@ -1,12 +1,14 @@
 """The storage layout of each table, derived from the job. It does not depend on the plan."""
 
 import math
+from collections.abc import Hashable
 from typing import Any
 
 import xxhash
 from msgspec import Struct, field
 
 from shardembed.config.job import BUCKET_ROW_COUNT, Job, OptimizerConfig, TableConfig
+from shardembed.config.optimizers import resolve_table_optimizer
 
 # Column shards begin at multiples of this width. Row-wise Adagrad and the digest work in blocks.
 COLUMN_BLOCK_WIDTH = 32
@@ -68,11 +70,12 @@ class TableLayout(Struct, frozen=True):
     def get_state_width(self, column_count: int) -> int:
         """Return the floats of optimizer state per row of a shard with `column_count` columns.
 
-        Adam stores the first moments of these columns, then their second moments. Every column
-        shard stores the same row-wise Adagrad value.
+        Adam stores the first moments of these columns, then their second moments, and FTRL their
+        residuals, then their accumulators. Every column shard stores the same row-wise Adagrad
+        value.
         """
-        widths = {"sgd": 0, "rowwise_adagrad": 1, "adagrad": column_count, "adam": 2 * column_count}
-        return widths["adam" if self.optimizer.is_adam else self.optimizer.name]
+        widths = {"sgd": 0, "rowwise_adagrad": 1, "adagrad": column_count}
+        return widths.get(self.optimizer.name, 2 * column_count)
 
     def get_weight_words(self, column_count: int) -> int:
         """Return the 4-byte words of weights per row of a shard with `column_count` columns.
@@ -96,25 +99,23 @@ def count_block16_words(column_count: Any) -> Any:
     return 8 * -(-column_count // 16) + -(-column_count // (4 * COLUMN_BLOCK_WIDTH))
 
 
-def get_relocation_class(layout: TableLayout) -> tuple[int, float, float, bool] | None:
+def get_relocation_class(layout: TableLayout) -> Hashable | None:
     """Return what tables must have in common to share a pool of relocated rows.
 
     Return None if a row's optimizer state is so large that a move costs more than it saves.
     """
     is_movable = layout.optimizer.name in ("sgd", "rowwise_adagrad")
-    return (
-        (layout.width, layout.learning_rate, layout.weight_quantization_step, layout.is_block16)
-        if is_movable
-        else None
-    )
+    row_format = (layout.width, layout.weight_quantization_step, layout.is_block16)
+    return (*row_format, layout.optimizer, layout.learning_rate) if is_movable else None
 
 
 def get_gradient_bit_count(job: Job) -> int:
     """Return the signed bits of a bag's gradient, relative to its largest element.
 
-    Elementwise Adagrad amplifies the error of small elements. See journal/arithmetic.md.
+    Elementwise Adagrad and FTRL amplify the error of small elements. See journal/arithmetic.md.
     """
-    default_bit_count = FLOAT32_PRECISION + 4 * (job.optimizer.sparse.name == "adagrad")
+    names = {resolve_table_optimizer(job, table).name for table in job.tables}
+    default_bit_count = FLOAT32_PRECISION + 4 * bool(names & {"adagrad", "ftrl"})
     return job.training.exchange_bits or default_bit_count
 
 
@@ -127,12 +128,13 @@ def compute_weight_quantization_step(initializer_scale: float) -> float:
 
 
 def build_embedding_layout(job: Job, table: TableConfig) -> TableLayout:
+    optimizer = resolve_table_optimizer(job, table)
     return TableLayout(
         name=table.name,
         row_count=table.row_count,
         width=table.embedding_dim,
-        optimizer=job.optimizer.sparse,
-        learning_rate=job.optimizer.sparse.lr if table.lr is None else table.lr,
+        optimizer=optimizer,
+        learning_rate=optimizer.lr if table.lr is None else table.lr,
         is_frozen=table.frozen,
         initializer=table.initializer,
         initializer_scale=table.initializer_scale,

@@ -21,6 +21,7 @@ from shardembed.config.job import (
     ModelConfig,
     TableConfig,
 )
+from shardembed.config.optimizers import validate_optimizers
 from shardembed.config.suggestions import suggest_name
 from shardembed.config.table_source import TableSource, list_sources, validate_table_source
 from shardembed.config.tables import DENSE_TABLE_NAME, KEY_TABLE_NAME
@@ -146,6 +147,9 @@ def validate_job(job: Job) -> None:
     validate_columns(job)
     validate_transforms(job)
     validate_training(job)
+    for index, group in enumerate(job.optimizer.dense.groups):
+        require_finite(group, f"optimizer.dense.groups.{index}")
+    validate_optimizers(job)
     validate_gate_metrics(job)
     validate_model_sizes(job.model)
 
@@ -280,18 +284,3 @@ def validate_training(job: Job) -> None:
         f'[model] if all outputs are logits, or else `raw_outputs = ["{job.data.label_names[-1]}"]`'
         " with each such label.",
     )
-    require(
-        job.optimizer.dense.name != "rowwise_adagrad",
-        "optimizer.dense.name must be sgd, adagrad, adam or adamw.",
-    )
-    require(
-        job.optimizer.sparse.name != "adamw" and not job.optimizer.sparse.weight_decay,
-        "adamw and weight_decay apply only to optimizer.dense: as in torch.optim, weight decay is "
-        "not defined for sparse gradients.",
-    )
-    for key in ("sparse", "dense"):
-        betas = getattr(job.optimizer, key).betas
-        require(
-            all(0 <= beta < 1 for beta in betas),
-            f"optimizer.{key}.betas = {list(betas)} must be at least 0 and less than 1.",
-        )

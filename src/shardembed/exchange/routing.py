@@ -166,6 +166,7 @@ class Routing:
             weights=self.store.arena.get_offset(local.weights),
             weight_bytes=4 * local.weights.shape[1],
             weight_header=local.layout.get_weight_header(shard.column_count),
+            state_width=local.state.shape[1],
             row_count=shard.row_count,
             column_count=shard.column_count,
             table_index=shard.table_index,

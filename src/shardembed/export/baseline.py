@@ -146,6 +146,7 @@ def describe_scoring(job: Job) -> dict[str, str]:
     # another capacity or TTL may have lost keys.
     training_defaults = {
         "lr": None,
+        "optimizer": None,
         "frozen": False,
         "admission_threshold": 1,
         "eviction_policy": "lru",

@@ -91,7 +91,7 @@ class TableReader:
         column_count = column_stop - column_start
         slot_count = self.layout.get_state_width(1) if is_state else 1
         is_row_wise = is_state and self.layout.optimizer.name == "rowwise_adagrad"
-        # Adam has two slots of values per column. Row-wise Adagrad has one value for all columns.
+        # Adam and FTRL have two slots per column. Row-wise Adagrad has one value for all columns.
         shape = (stop - start, slot_count, 1 if is_row_wise else column_count)
         output = np.empty(shape, np.float32)
         for (group_start, group_stop), tensor_slices in self.column_groups.items():

@@ -180,6 +180,8 @@ def build_table_source(
         weights[:] = stored_weights[start:stop].detach().float().numpy()
         if stored_state is not None:
             state[:] = stored_state[start:stop].detach().float().numpy().reshape(state.shape)
+            # The source's accumulators include their initial value, which each update here adds.
+            state -= np.minimum(state, np.float32(layout.optimizer.initial_accumulator_value))
         round_chunk(layout, RowChunk(table_index, 0, row_ids, weights, state), str(checkpoint.path))
         return weights, state
 

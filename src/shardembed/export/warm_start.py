@@ -274,11 +274,20 @@ class WarmStart:
             yield entry
         for name in stored_tables:
             yield WarmStartEntry("table", name, "unused", "not in the job")
-        name, stored_name = job.optimizer.sparse.name, self._index.job.optimizer.sparse.name
-        if name != stored_name:
-            self._has_state = [False] * len(self._layouts)
-            detail = f"the optimizer is {name} but {stored_name} in the export"
-            yield WarmStartEntry("optimizer state", "sparse", "initialized", detail)
+        yield from dict.fromkeys(self._match_table_optimizers(job))
+
+    def _match_table_optimizers(self, job: Job) -> Iterator[WarmStartEntry]:
+        """The tables that follow `optimizer.sparse` in both jobs yield equal entries."""
+        stored_tables = {table.name: table for table in self._index.job.tables}
+        for table_index, table in enumerate(job.tables):
+            if (stored := stored_tables.get(table.name)) is None:
+                continue
+            name = self._layouts[table_index].optimizer.name
+            if name != (stored_name := self._readers[table.name].layout.optimizer.name):
+                self._has_state[table_index] = False
+                subject = table.name if table.optimizer or stored.optimizer else "sparse"
+                detail = f"the optimizer is {name} but {stored_name} in the export"
+                yield WarmStartEntry("optimizer state", subject, "initialized", detail)
 
     def _match_dense_tensors(self, job: Job) -> Iterator[WarmStartEntry]:
         new_parameters = []

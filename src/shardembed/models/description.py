@@ -14,6 +14,7 @@ from shardembed.models.graphs.model_graphs import TracedModel, trace_model
 from shardembed.models.input_recording import record_inputs
 from shardembed.models.layout import GRAPH_KEY, PROBE_KEY, TENSOR_KEY, DenseLayout, ModelDescription
 from shardembed.models.mixing import detect_sample_mixing, should_interleave_predictions
+from shardembed.models.parameter_groups import assign_row_groups
 from shardembed.models.runner import DenseRunner
 from shardembed.models.synthetic_lengths import call_with_accepted_inputs
 
@@ -21,6 +22,7 @@ from shardembed.models.synthetic_lengths import call_with_accepted_inputs
 def describe_model(runner: DenseRunner) -> ModelDescription:
     """Run fixed micro-batches on the initial values, and refuse an unrepeatable model."""
     job, bound_values = runner.job, runner.bound_values
+    assign_row_groups(job, runner.layout)  # It refuses a group without parameters.
     traced = refusal = None
     try:
         traced = trace_model(runner) if job.model.is_traced else None

@@ -25,13 +25,14 @@ from shardembed.numerics.row_format import read_row, store_block16
 from shardembed.numerics.rows import mix_bits
 from shardembed.system.addresses import Address
 
-SGD, ADAGRAD, ROWWISE_ADAGRAD, ADAM, BUFFER_MEAN = range(5)
+SGD, ADAGRAD, ROWWISE_ADAGRAD, ADAM, BUFFER_MEAN, FTRL = range(6)
 OPTIMIZER_CODES = {
     "sgd": SGD,
     "adagrad": ADAGRAD,
     "rowwise_adagrad": ROWWISE_ADAGRAD,
     "adam": ADAM,
     "adamw": ADAM,
+    "ftrl": FTRL,
 }
 DEFAULT_ADAMW_WEIGHT_DECAY = 0.01
 # Below this decay, the difference from the previous moment would cancel a small squared gradient.
@@ -64,6 +65,12 @@ UPDATE_RULE = np.dtype(
         ("weight_limit", np.float32),
         ("weight_decay", np.float64),
         ("decouples_decay", np.int32),
+        # It is added where an accumulator is read, so an untrained row has a state of zeros.
+        ("initial_accumulator", np.float32),
+        ("l1", np.float32),
+        ("l2", np.float32),
+        # The offset of an int32 per row, or 0. The row's rule is that many records after this one.
+        ("rule_distances", np.int64),
         ("step_size", np.float32),  # This field and the later ones are set for each step.
         ("step_epsilon", np.float32),
         ("step_decay", np.float32),
@@ -110,6 +117,10 @@ def build_update_rule(
         weight_limit=layout.weight_limit,
         weight_decay=weight_decay,
         decouples_decay=is_adamw,
+        initial_accumulator=optimizer.initial_accumulator_value,
+        l1=optimizer.l1,
+        l2=optimizer.l2,
+        rule_distances=0,
         step_size=0.0,
         step_epsilon=0.0,
         step_decay=0.0,
@@ -214,7 +225,19 @@ def compute_rowwise_step(
         square_sum = sum_row_squares(gradient, column_count)
     moment = simd.load_scalar(base + rule.state + 4 * row, np.float32)
     moment += square_sum / np.float32(rule.table_width)
-    return moment, rule.step_size / (np.sqrt(moment) + rule.step_epsilon)
+    return moment, rule.step_size / (np.sqrt(moment + rule.initial_accumulator) + rule.step_epsilon)
+
+
+@inline_kernel
+def store_weights(
+    address: Address, count: int, values: simd.Vector, quantization_step: float
+) -> simd.Vector:
+    """Round and store up to `count` weights, and return the bits of their magnitudes."""
+    if quantization_step:
+        reciprocal = np.float32(1) / quantization_step
+        values = simd.round_to_even(values * reciprocal) * quantization_step + 0.0
+    simd.store_prefix(address, values, count)
+    return get_magnitude_bits(values)
 
 
 @inline_kernel
@@ -223,11 +246,7 @@ def subtract_change(
 ) -> simd.Vector:
     """Update a block of up to `count` weights, and return the bits of their magnitudes."""
     values = simd.load_block(lanes, address, np.float32, count) - change
-    if quantization_step:
-        reciprocal = np.float32(1) / quantization_step
-        values = simd.round_to_even(values * reciprocal) * quantization_step + 0.0
-    simd.store_prefix(address, values, count)
-    return get_magnitude_bits(values)
+    return store_weights(address, count, values, quantization_step)
 
 
 @inline_kernel
@@ -287,6 +306,47 @@ def apply_rowwise_step(
 
 
 @inline_kernel
+def clip_magnitudes(lanes: simd.Vector, values: simd.Vector, limits: simd.Vector) -> simd.Vector:
+    excess = simd.maximum(get_magnitude_bits(values) - get_magnitude_bits(limits), lanes)
+    return simd.reinterpret(simd.reinterpret(values, np.int32) - excess, np.float32)
+
+
+@inline_kernel
+def apply_ftrl_step(
+    rule: Any, weights: int, state: Address, column_count: int, gradient: int
+) -> bool:
+    """Apply FTRL-Proximal (McMahan et al., 2013). Return whether the results are in range.
+
+    The state has the residual `z + weight / rate` instead of the paper's `z`. A state of zeros then
+    continues from any weights, and the rate may change. See journal/optimizers.md.
+    """
+    lanes = largest_weight = largest_state = simd.get_narrow_lanes()
+    step_sizes = simd.broadcast(rule.step_size, np.float32)
+    reciprocal = np.float32(1) / rule.step_size if rule.step_size else np.float32(0)
+    for column in range(0, column_count, LANE_COUNT):
+        count, offset = column_count - column, 4 * column
+        residual_address, accumulator_address = state + offset, state + 4 * column_count + offset
+        gradients = simd.load(gradient + offset, np.float32)
+        accumulators = simd.load_block(lanes, accumulator_address, np.float32, count)
+        accumulators += gradients * gradients
+        divisors = simd.square_root(accumulators + rule.initial_accumulator) + rule.step_epsilon
+        rates = step_sizes / divisors
+        gradients += simd.load_block(lanes, residual_address, np.float32, count)
+        values = simd.load_block(lanes, weights + offset, np.float32, count) - gradients * rates
+        shrinkage = clip_magnitudes(lanes, values, rates * rule.l1)
+        # Adding 0.0 replaces -0.0.
+        values = (values - shrinkage) / (rates * rule.l2 + 1.0) + 0.0
+        residuals = (shrinkage * divisors * reciprocal + values * rule.l2) * -1.0 + 0.0
+        simd.store_prefix(residual_address, residuals, count)
+        simd.store_prefix(accumulator_address, accumulators, count)
+        largest_state = simd.maximum(get_magnitude_bits(residuals), largest_state)
+        largest_state = simd.maximum(get_magnitude_bits(accumulators), largest_state)
+        magnitudes = store_weights(weights + offset, count, values, rule.quantization_step)
+        largest_weight = simd.maximum(magnitudes, largest_weight)
+    return is_in_range(rule, largest_weight, simd.reduce_maximum(largest_state))
+
+
+@inline_kernel
 def update_row(
     lanes: simd.Vector,
     base: Address,
@@ -306,6 +366,10 @@ def update_row(
     optimizer = BUFFER_MEAN if row >= rule.buffer_row_start else rule.optimizer
     if rule.step_decay and optimizer != BUFFER_MEAN:
         apply_weight_decay(lanes, rule, weights, scratch, column_count)
+    if optimizer == FTRL:
+        is_valid = apply_ftrl_step(rule, weights, state, column_count, scratch)
+        close_weights(simd.get_narrow_lanes(), base, rule, row, column_count, weights)
+        return is_valid
     step_size = np.float32(-1) if optimizer == BUFFER_MEAN else rule.step_size
     epsilon, quantization_step = rule.step_epsilon, rule.quantization_step
     largest_state, largest_weight = np.int32(0), lanes
@@ -334,6 +398,8 @@ def update_row(
                 second = simd.load_block(lanes, address, np.float32, count) + squares
             simd.store_prefix(address, second, count)
             largest_state = max(largest_state, simd.reduce_maximum(get_magnitude_bits(second)))
+            if optimizer == ADAGRAD:
+                second += rule.initial_accumulator
             direction /= simd.square_root(second) + epsilon
         block = (weights + 4 * column, count, direction * step_size, quantization_step)
         largest_weight = simd.maximum(subtract_change(lanes, *block), largest_weight)

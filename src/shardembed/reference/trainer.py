@@ -5,6 +5,7 @@ Micro-batches run in order. Threads only pool their inputs, and work on separate
 """
 
 import functools
+import itertools
 import logging
 import math
 import os
@@ -22,6 +23,7 @@ from numpy.typing import NDArray
 from shardembed.config.id_rules import inherit_id_notations
 from shardembed.config.identity import describe_arithmetic
 from shardembed.config.job import Job
+from shardembed.config.optimizers import list_schedules
 from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import build_table_layouts
 from shardembed.data.batch import SampleBatch, permute_batch, slice_batch
@@ -57,6 +59,7 @@ from shardembed.export.writer import check_output, write_export
 from shardembed.models.environment import apply_arithmetic_environment
 from shardembed.models.grouped_auc import GroupedScores
 from shardembed.models.metrics import EvaluationResult, MetricAccumulator
+from shardembed.models.parameter_groups import assign_row_groups, list_group_layouts
 from shardembed.models.skipped_samples import count_empty_micro_batches
 from shardembed.models.vectors import ReusableBuffer, index_engine_vectors
 from shardembed.numerics.clipping import compute_clipped_divisor, sum_dense_squares
@@ -103,7 +106,7 @@ class Lookups(NamedTuple):
 
 class ReferenceTrainer:
     def __init__(self, job: Job, step_count: int | None = None, sample_count: int = 0) -> None:
-        """`step_count`, of the whole job, is required only by `training.lr_schedule`.
+        """`step_count`, of the whole job, is required only by an `lr_schedule`.
 
         `sample_count`, of one epoch, decides `model.execution = "auto"`.
         """
@@ -125,6 +128,9 @@ class ReferenceTrainer:
         self.dense_values = self.runner.get_initial_values()
         state_width = self.layouts[-1].get_state_width(self.layouts[-1].width)
         self.dense_state = np.zeros((dense_layout.row_count, state_width), np.float32)
+        self._row_groups = assign_row_groups(job, dense_layout)
+        self._group_layouts = list_group_layouts(self.layouts[-1])
+        self._schedules = list_schedules(job)
         self.progress = TrainingProgress()
         micro_batch_count = math.ceil(job.training.batch_size / job.training.micro_batch_size)
         self._dense_sums = DenseSums.create_zeros(dense_layout.row_count, micro_batch_count)
@@ -325,16 +331,18 @@ class ReferenceTrainer:
             (0, layout.buffer_row_start, parameter_divisor, False),
             (layout.buffer_row_start, layout.constant_row_start, micro_batch_count, True),
         ):
-            rows, sums = np.arange(start, stop), dense_sums[start:stop]
-            self._apply_gradients(
-                len(self.layouts) - 1,
-                divisor,
-                self.dense_values,
-                self.dense_state,
-                rows,
-                sums,
-                is_buffer,
-            )
+            group_starts = start + 1 + np.flatnonzero(np.diff(self._row_groups[start:stop]))
+            for first, last in itertools.pairwise(sorted({start, *group_starts.tolist(), stop})):
+                self._apply_gradients(
+                    len(self.layouts) - 1,
+                    divisor,
+                    self.dense_values,
+                    self.dense_state,
+                    np.arange(first, last),
+                    dense_sums[first:last],
+                    is_buffer,
+                    self._row_groups[first],
+                )
 
     def _apply_gradients(
         self,
@@ -345,13 +353,14 @@ class ReferenceTrainer:
         rows: NDArray[np.int64],
         sums: NDArray[np.float64],
         is_buffer: bool = False,
+        group: int = 0,
     ) -> None:
         offsets = self.progress.adam_step_offsets
         apply_row_gradients(
-            self.layouts[table_index],
+            self._group_layouts[group] if group else self.layouts[table_index],
             self.progress.step,
             divisor,
-            compute_rate_factor(self.job.training, self.progress.step, self._step_count),
+            compute_rate_factor(self._schedules[group], self.progress.step, self._step_count),
             weights,
             state,
             rows,

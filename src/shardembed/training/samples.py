@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from shardembed.config.optimizers import list_schedules
 from shardembed.data.sample_loader import HostShare, SampleLoader
 from shardembed.engine.engine import Engine, Request
 from shardembed.engine.kernels.messages import NO_MESSAGE
@@ -21,7 +22,7 @@ class StepInput(NamedTuple):
     sample_count: int  # Of the global batch.
     is_snapshot_scheduled: bool  # After this step.
     is_evaluation_scheduled: bool  # After this step, which is not the last.
-    rate_factor: float  # Of the learning rates.
+    rate_factors: list[float]  # Of the learning rates, for each of `list_schedules`.
     share: HostShare
     host_bounds: NDArray[np.int64]  # The start of each host's share, and then `sample_count`.
     source_count: int  # The hosts that have samples for this one.
@@ -43,6 +44,7 @@ class SampleForwarder:
         self._before_step = before_step
         self._engine, self._queue_name, self._loader = engine, queue_name, loader
         self._steps, self._commit_interval_steps = steps, commit_interval_steps
+        self._schedules = list_schedules(loader.job)
         self.read_seconds = 0.0  # The total time spent waiting for this host's own reader.
         self.thread = threading.Thread(target=self._forward_samples, name="samples", daemon=True)
         self.thread.start()
@@ -74,7 +76,7 @@ class SampleForwarder:
             sample_count=loader.schedule.get_sample_count(step),
             is_snapshot_scheduled=step + 1 == self._steps.stop or (step + 1) % interval == 0,
             is_evaluation_scheduled=step + 1 in range(0, self._steps.stop, evaluation_interval),
-            rate_factor=compute_rate_factor(loader.job.training, step, self._steps.stop),
+            rate_factors=[compute_rate_factor(x, step, self._steps.stop) for x in self._schedules],
             share=loader.get_share(step),
             host_bounds=loader.schedule.get_host_bounds(step, loader.host_count),
             source_count=len(loader.get_source_hosts(step)),

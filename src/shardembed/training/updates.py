@@ -7,13 +7,16 @@ from numpy.typing import NDArray
 
 from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
+from shardembed.config.tables import DENSE_TABLE_NAME, TableLayout
 from shardembed.engine.task import Task
 from shardembed.exchange.block_sums import BlockSumLayout
 from shardembed.exchange.graph import ExchangeGraph
 from shardembed.exchange.routing import Routing
 from shardembed.models.layout import DenseLayout
+from shardembed.models.parameter_groups import assign_row_groups, list_group_layouts
 from shardembed.numerics import optimizers
 from shardembed.storage.row_keys import RowKeys
+from shardembed.system.arena import Scope
 from shardembed.training import priorities
 from shardembed.training.backward import GradientNodes
 from shardembed.training.clipping import ClippingNodes
@@ -24,16 +27,19 @@ from shardembed.training.update_state import UpdateState
 
 
 def build_update_rules(
-    routing: Routing, buffer_row_start: int, adam_step_offsets: tuple[int, ...]
+    routing: Routing,
+    buffer_row_start: int,
+    adam_step_offsets: tuple[int, ...],
+    group_layout: TableLayout | None = None,
 ) -> NDArray[Any]:
-    """Return one UPDATE_RULE per held shard."""
+    """Return one UPDATE_RULE per held shard. `group_layout` replaces that of the dense table."""
     rules, store = [], routing.store
     for local in routing.held_shards:
         shard = local.shard
         is_dense = shard.table_index == len(store.layouts) - 1
         weights = store.arena.get_offset(local.weights)
         rule = optimizers.build_update_rule(
-            local.layout,
+            group_layout if is_dense and group_layout else local.layout,
             weights,
             weights + local.weights.nbytes,
             shard.column_count,
@@ -42,6 +48,26 @@ def build_update_rules(
         )
         rules.append(rule)
     return np.array(rules, optimizers.UPDATE_RULE)
+
+
+def build_group_rules(
+    routing: Routing, job: Job, dense_layout: DenseLayout, progress: TrainingProgress, scope: Scope
+) -> NDArray[Any]:
+    """Return the rules of all held shards for each of `list_group_layouts`, in `scope`.
+
+    Kernels index the first sequence, whose dense rules refer to the others.
+    """
+    arguments = (routing, dense_layout.buffer_row_start, progress.adam_step_offsets)
+    layouts = list_group_layouts(routing.store.layouts[-1])
+    rules = np.concatenate([build_update_rules(*arguments, layout) for layout in layouts])
+    if job.optimizer.dense.groups:
+        distances = scope.copy_array(assign_row_groups(job, dense_layout))
+        distances *= len(routing.held_shards)
+        for index, local in enumerate(routing.held_shards):
+            if local.layout.name == DENSE_TABLE_NAME:
+                offset = scope.arena.get_offset(distances) + 4 * local.shard.position_start
+                rules["rule_distances"][index] = offset
+    return scope.copy_array(rules)
 
 
 class UpdateNodes:
@@ -65,11 +91,9 @@ class UpdateNodes:
         routing = self._routing = graph.routing
         self._training, self._first_step, self._input = job.training, progress.step, index.input
         self._decided = decided = gradients.decided
-        rules = build_update_rules(
-            routing, dense_layout.buffer_row_start, progress.adam_step_offsets
-        )
+        rules = build_group_rules(routing, job, dense_layout, progress, graph.scope)
         self._state = state = UpdateState(
-            index.indexed, graph.scope.copy_array(rules), graph.scope.create_zeros(np.float64, 2)
+            index.indexed, rules, graph.scope.create_zeros(np.float64, 2)
         )
         allowed = gradients.all_marked if job.commit.pre_images else decided
         begun = graph.add_node("begin_updates", [allowed], self._begin_updates)
@@ -121,7 +145,10 @@ class UpdateNodes:
     def _begin_updates(self, task: Task) -> None:
         step_input = task.get_result(self._input)
         self._routing.store.pre_images.begin_step(step_input.step)
-        optimizers.set_step_sizes(self._state.rules, step_input.step, step_input.rate_factor)
+        shard_count = len(self._routing.held_shards)
+        for index, rate_factor in enumerate(step_input.rate_factors):
+            rules = self._state.rules[index * shard_count : (index + 1) * shard_count]
+            optimizers.set_step_sizes(rules, step_input.step, rate_factor)
         self._state.scales[:] = 1 / step_input.sample_count
 
     def _scale_buffers(self, task: Task) -> None:

@@ -15,7 +15,7 @@ from shardembed.exchange.request_lists import NO_KEY, ExtraRows, RowQueries
 from shardembed.exchange.request_messages import Outgoing
 from shardembed.exchange.routing_kernels import Routes, locate_row
 from shardembed.exchange.sums.lists import HEADER_BITS
-from shardembed.jit.compilation import inline_kernel, kernel
+from shardembed.jit.compilation import inline_kernel, kernel, short_kernel
 from shardembed.jit.indexing import (
     convert_counts_to_starts,
     find_hash_slot,
@@ -168,13 +168,23 @@ def sort_moves(moves: MoveCommands, row_keys: NDArray[np.int64]) -> None:
         cursors[lists[index]] += 1
 
 
+@short_kernel
+def count_row_vectors(
+    shards: NDArray[Any], row_keys: NDArray[np.int64], peer_starts: NDArray[np.int64]
+) -> NDArray[np.int64]:
+    """Return the index in the result of `list_row_vectors` of each of `peer_starts`."""
+    vector_starts = np.zeros(len(peer_starts), np.int64)
+    for peer in range(len(peer_starts) - 1):
+        count = vector_starts[peer]
+        for index in range(peer_starts[peer], peer_starts[peer + 1]):
+            count += 2 if shards[row_keys[index] >> ROW_KEY_BITS].state_width else 1
+        vector_starts[peer + 1] = count
+    return vector_starts
+
+
 @kernel
 def list_row_vectors(
-    shards: NDArray[Any],
-    row_keys: NDArray[np.int64],
-    state_width: int,
-    is_sent: bool,
-    out: Outgoing,
+    shards: NDArray[Any], row_keys: NDArray[np.int64], is_sent: bool, out: Outgoing
 ) -> None:
     """List each row's weights and, if it has any, its state, as sums of one source.
 
@@ -186,6 +196,7 @@ def list_row_vectors(
     for key in row_keys:
         shard, row = shards[key >> ROW_KEY_BITS], key & ROW_MASK
         address, width = shard.weights + row * shard.weight_bytes, shard.weight_bytes >> 2
+        state_width = shard.state_width
         for _ in range(2 if state_width else 1):
             starts[index], widths[index] = index, width
             sources[index] = address << HEADER_BITS | FLOAT32_HEADER if is_sent else ~index

@@ -89,14 +89,13 @@ def read_locations(
     def list_vectors(kind: int) -> Outgoing:
         peer_starts = starts[kind * host_count : (kind + 1) * host_count + 1]
         keys = row_keys[peer_starts[0] : peer_starts[-1]]
-        state_width = routing.held_shards[-1].state.shape[1]
-        vectors_per_row = 2 if state_width else 1
-        vector_count = vectors_per_row * len(keys)
+        vector_starts = move_kernels.count_row_vectors(routing.owned_shards, row_keys, peer_starts)
+        vector_count = int(vector_starts[-1])
         first_channel = routing.relocation_route_index * host_count
         vectors = create_outgoing(scope, first_channel + host_count, vector_count, vector_count)
-        vectors.group_starts[first_channel:] = vectors_per_row * (peer_starts - peer_starts[0])
+        vectors.group_starts[first_channel:] = vector_starts
         is_sent = kind < RECEIVE_EARLY
-        move_kernels.list_row_vectors(routing.owned_shards, keys, state_width, is_sent, vectors)
+        move_kernels.list_row_vectors(routing.owned_shards, keys, is_sent, vectors)
         return vectors
 
     def list_moves(timing: int) -> Moves:

@@ -17,7 +17,7 @@ from shardembed.exchange.sums.sources import (
 )
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
-from shardembed.jit.records import view_element, view_record
+from shardembed.jit.records import locate_record, view_element, view_record
 from shardembed.jit.simd import CACHE_LINE_BYTES, LANE_COUNT, WIDE_LANE_COUNT
 from shardembed.jit.unsigned_views import view_unsigned
 from shardembed.numerics.codec import FLOAT64_HEADER, is_expansion, prefetch_row_values
@@ -115,6 +115,9 @@ def write_row(
     if rule.has_early_step:
         step = (gradient, slot.moment, slot.step_size)
         return apply_rowwise_step(lanes, base, rule, row, width, *step)
+    if rule.rule_distances:  # Dense parameter groups.
+        distance = simd.load_scalar(base + rule.rule_distances + 4 * row, np.int32)
+        rule = view_element(locate_record(rule), np.int64(distance), UPDATE_RULE)
     return update_row(lanes, base, rule, row, width, gradient, slot.square_sum)
 
 

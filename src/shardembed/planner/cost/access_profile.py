@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from shardembed.config.host_grid import HostGrid
 from shardembed.config.job import Job, TableConfig
-from shardembed.config.tables import TableLayout, get_relocation_class
+from shardembed.config.tables import TableLayout, get_gradient_bit_count, get_relocation_class
 from shardembed.models.network import Network, has_compiled_tasks
 from shardembed.planner.cluster import (
     NARROW_WIDTH,
@@ -416,6 +416,16 @@ class AccessProfile:
         """The fraction of each table's rows in a step that were also in the previous step."""
         pair_counts = self.estimate_distinct_rows(np.full(self.table_count, 2.0 * self.batch_size))
         return np.clip(2 - pair_counts / np.maximum(self.access_counts[:, UPDATES], 1e-30), 0, 1)
+
+    @cached_property
+    def state_widths(self) -> IntArray:
+        """[per row or per column, table]: the floats of optimizer state."""
+        widths = [[layout.get_state_width(count) for layout in self.layouts] for count in (0, 1)]
+        return np.diff(widths, axis=0, prepend=0)
+
+    @cached_property
+    def gradient_bit_count(self) -> int:
+        return get_gradient_bit_count(self.job)
 
     def count_moved_rows(self, tables: Sequence[TablePlan]) -> float:
         """Return the most rows of one relocation class that arrive at a host in a step."""

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from shardembed.config.tables import COLUMN_BLOCK_WIDTH, count_block16_words, get_gradient_bit_count
+from shardembed.config.tables import COLUMN_BLOCK_WIDTH, count_block16_words
 from shardembed.numerics.rows import permute_rows
 from shardembed.planner.cost.access_profile import (
     LOOKUPS,
@@ -121,7 +121,7 @@ class ShardLoads(NamedTuple):
 def get_value_bits(profile: AccessProfile, is_packed: bool) -> ValueBits:
     if not is_packed:
         return UNPACKED_BITS
-    gradient = get_gradient_bit_count(profile.job)
+    gradient = profile.gradient_bit_count
     sum_growth = PACKED_BITS.gradient_sum - PACKED_BITS.gradient
     large_fraction = max(1 - SMALL_DENSE_ROW_COUNT / max(profile.layouts[-1].row_count, 1), 0)
     saved_bits = large_fraction * (PACKED_BITS.dense_gradient - LARGE_DENSE_GRADIENT_BITS)
@@ -197,8 +197,8 @@ def compute_shard_loads(profile: AccessProfile, shapes: ShardShapes, is_packed: 
         moved_weight = np.minimum(moved_weight, VECTOR_HEADER_BYTES + 4 * weight_words)
         sum_bytes = VECTOR_HEADER_BYTES + BLOCK16_SUM_BITS * columns / 8
         pooled = np.where(is_block16 & is_packed, np.minimum(pooled, sum_bytes), pooled)
-    layout = profile.layouts[0]
-    peer_counts = (shapes.column_block_counts - 1) * (layout.optimizer.name == "rowwise_adagrad")
+    row_state_widths, column_state_widths = profile.state_widths[:, tables]
+    peer_counts = (shapes.column_block_counts - 1) * (row_state_widths > 0)
     block_sum_bytes = (
         updates * peer_counts * BLOCK_SUM_BYTES * np.ceil(columns / COLUMN_BLOCK_WIDTH)
     )
@@ -258,8 +258,7 @@ def compute_shard_loads(profile: AccessProfile, shapes: ShardShapes, is_packed: 
     local_requests = np.where(is_whole | shapes.is_pooled, local_bags, lookups)
     bookkeeping_bytes = BOOKKEEPING_BYTES + DIRECTORY_ENTRY_BYTES * (moving > 0)
     gradient_bytes = gradient_count * gradient + gradient_sum_count * (gradient_sum - gradient)
-    fixed_state_width = layout.get_state_width(0)
-    state_widths = fixed_state_width + (layout.get_state_width(1) - fixed_state_width) * columns
+    state_widths = row_state_widths + column_state_widths * columns
     value_bytes = shapes.row_counts * 4 * (weight_words + state_widths)
     is_replicated = (replicated[:, LOOKUPS] > 0) & (sharded[:, LOOKUPS] == 0)
     return ShardLoads(
