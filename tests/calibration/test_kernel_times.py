@@ -41,7 +41,11 @@ def load_inputs(directory, **options):
 
 @pytest.mark.parametrize(
     ("optimizer", "tables"),
-    [("rowwise_adagrad", DEFAULT_TABLES), ("adam", [*DEFAULT_TABLES, SEQUENCE_TABLE])],
+    [
+        ("rowwise_adagrad", DEFAULT_TABLES),
+        ("ftrl", DEFAULT_TABLES),
+        ("adam", [*DEFAULT_TABLES, SEQUENCE_TABLE]),
+    ],
 )
 def test_every_kernel_and_the_model_get_a_time(tmp_path, optimizer, tables):
     job, rates = load_inputs(tmp_path, tables=tables, optimizer={"sparse": {"name": optimizer}})

@@ -32,6 +32,19 @@ def test_text_shows_table_names_literally_and_why_an_alternative_does_not_fit(tm
     assert "memory shortfall" in " ".join(output.split())
 
 
+def test_memory_follows_the_optimizer_of_each_table(tmp_path):
+    table = {"name": "large", "num_embeddings": 10**7, "embedding_dim": 32}
+    path = write_job(tmp_path, tables=[*DEFAULT_TABLES, table], commit={"buffer_fraction": 0})
+
+    def get_memory_bytes(optimizer):
+        options = ["--set=plan.relocation=false", f"--set=tables.large.optimizer={optimizer}"]
+        plan = json.loads(run_plan(path, "--json", *options).stdout)
+        return sum(host["memory_bytes"] for host in plan["hosts"])
+
+    state_bytes = get_memory_bytes("ftrl") - get_memory_bytes("sgd")
+    assert state_bytes == pytest.approx(10**7 * 32 * 8, rel=0.02)
+
+
 def test_tables_that_do_not_fit_are_refused_with_exit_status_2(tmp_path):
     table = {"name": "item", "num_embeddings": 10**10, "embedding_dim": 64}
     with pytest.raises(InfeasiblePlanError, match=r"shortfall is \d+ bytes.*Use \d+ hosts") as info:

@@ -90,6 +90,24 @@ def test_import_from_each_format(tmp_path, file_name):
     np.testing.assert_array_equal(chunk.state[:, 0], accumulators[chunk.row_ids])
 
 
+def test_import_follows_the_optimizer_of_each_table(tmp_path):
+    torch.save(state := draw_checkpoint(), tmp_path / "state.pt")
+    overrides = [
+        "optimizer.sparse.name=ftrl",
+        "tables.item.optimizer={name='rowwise_adagrad', initial_accumulator_value=0.25}",
+    ]
+    job = load_job(EXAMPLE_DIRECTORY / "job.toml", overrides)
+    entries = import_checkpoint(job, tmp_path / "state.pt", str(tmp_path / "model"))
+    assert [(entry.name, entry.detail) for entry in entries if entry.kind == "optimizer state"] == [
+        ("user", "the source has no matching ftrl state")
+    ]
+    trainer = ReferenceTrainer(replace(job, warm_start=WarmStartConfig(path=f"{tmp_path}/model")))
+    user, item = trainer.get_chunks()[:2]
+    assert user.state.shape == (1000, 32) and not user.state.any()
+    accumulators = state["optimizer"]["state"][ITEM_KEY]["item.momentum1"].clamp(min=0.25)
+    np.testing.assert_allclose(item.state[:, 0] + 0.25, accumulators[item.row_ids], rtol=1e-6)
+
+
 @pytest.mark.parametrize(
     ("overrides", "prefix", "value", "message"),
     [

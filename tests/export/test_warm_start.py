@@ -24,6 +24,7 @@ from tests.support.exports import (
     write_sharded_export,
 )
 from tests.support.jobs import create_job
+from tests.support.optimizers import build_grouped_optimizer, list_mixed_tables
 
 pytestmark = pytest.mark.usefixtures("small_blocks")
 
@@ -76,10 +77,11 @@ def test_any_sharding_loads_into_any_other(tmp_path, seed):
         ]
 
 
-@pytest.mark.parametrize("optimizer", ["adam", "rowwise_adagrad"])
+@pytest.mark.parametrize("optimizer", ["adam", "rowwise_adagrad", "ftrl"])
 def test_three_nights_equal_uninterrupted_training(tmp_path, optimizer):
     """This needs the optimizer state and Adam's step count, also through a second warm start."""
-    job = create_job(tmp_path, optimizer={"sparse": {"name": optimizer}})
+    sparse = {"name": optimizer, "l1": 0.01 * (optimizer == "ftrl")}
+    job = create_job(tmp_path, optimizer={"sparse": sparse})
     batches = list(iterate_batches(job, list_dataset(job, "train"), "train"))
     uninterrupted, trainer = ReferenceTrainer(job), ReferenceTrainer(job)
     for night in range(3):
@@ -141,6 +143,29 @@ def test_other_optimizer_starts_with_zero_state(tmp_path):
         chunks = list(warm_start.iterate_chunks(get_table_region(index, layout)))
         assert chunks and not any(chunk.state.any() for chunk in chunks)
         assert chunks[0].state.shape[1] == layout.get_state_width(layout.width)
+
+
+@pytest.mark.parametrize("is_dynamic", [False, True])
+def test_only_tables_with_another_optimizer_lose_their_state(tmp_path, is_dynamic):
+    tables = list_mixed_tables(40, dynamic=is_dynamic)
+    options = {"optimizer": build_grouped_optimizer(), "eval_sample_count": 0}
+    old = ReferenceTrainer(create_job(tmp_path, tables=tables, **options), step_count=8)
+    for batch in iterate_batches(old.job, list_dataset(old.job, "train"), "train"):
+        old.run_step(batch)
+    old.export_model(str(tmp_path / "model"), Summary(stop_reason="completed"))
+    # Adam and FTRL have equally wide states. Only a setting of table 2 changes.
+    for index, optimizer in {0: "ftrl", 2: None, 4: "adam"}.items():
+        tables[index]["optimizer"] = optimizer
+    job = create_job(tmp_path, tables=tables, **options)
+    actions = get_actions(open_warm_start(job, tmp_path / "model")[0])
+    assert [name for kind, name in actions if kind == "optimizer state"] == ["table_0", "table_4"]
+    new = ReferenceTrainer(add_warm_start(job, tmp_path / "model"))
+    assert new.progress.adam_step_offsets[:7] == (0, 0, 0, 0, 0, 8, 0)
+    for index, (table, stored) in enumerate(zip(new.tables, old.tables, strict=True)):
+        np.testing.assert_array_equal(*(x.read_rows(np.arange(128)) for x in (table, stored)))
+        slots = [each.find_slots(np.arange(128)) for each in (table, stored)]
+        expected = 0 if index in (0, 4) else stored.state[slots[1]]
+        np.testing.assert_array_equal(table.state[slots[0]], expected)
 
 
 @pytest.mark.parametrize(

@@ -93,6 +93,8 @@ class RecordingHooks:
         owner_slots = slots.get_owner_slots(slots.local_starts[shard_index] + rows, entries[rows])
         for item, start in zip(slots.ranges, slots.arrays.range_starts, strict=False):
             is_member = (owner_slots >= start) & (owner_slots < start + item.shard.row_count)
+            if not is_member.any():  # Another class may have another state width.
+                continue
             owner = LocalShard(item.shard, self.store.layouts[item.shard.table_index], None, None)
             held_shard = self.store.held_shards[shard_index]
             digest += hash_held_rows(
@@ -188,9 +190,10 @@ class ThreadCluster:
 
 def list_reference_digests(job):
     """Return the digest after 0, 1, 2, ... steps."""
-    trainer = ReferenceTrainer(job)
+    batches = list(iterate_batches(job, list_dataset(job, "train"), "train"))
+    trainer = ReferenceTrainer(job, step_count=len(batches))
     digests = [trainer.get_digest()]
-    for batch in iterate_batches(job, list_dataset(job, "train"), "train"):
+    for batch in batches:
         trainer.run_step(batch)
         digests.append(trainer.get_digest())
     return digests

@@ -64,18 +64,19 @@ UPDATE_RULE = np.dtype(
         ("quantization_step", np.float32),
         ("weight_limit", np.float32),
         ("weight_decay", np.float64),
+        ("l1", np.float64),
+        ("l2", np.float64),
+        # The offset of an int32 per row, or 0. The row's rule is that many records after this one.
+        ("rule_distances", np.int64),
         ("decouples_decay", np.int32),
         # It is added where an accumulator is read, so an untrained row has a state of zeros.
         ("initial_accumulator", np.float32),
-        ("l1", np.float32),
-        ("l2", np.float32),
-        # The offset of an int32 per row, or 0. The row's rule is that many records after this one.
-        ("rule_distances", np.int64),
         ("step_size", np.float32),  # This field and the later ones are set for each step.
         ("step_epsilon", np.float32),
         ("step_decay", np.float32),
         ("rounding_key", np.int64),
-    ]
+    ],
+    align=True,
 )
 
 
