@@ -312,16 +312,19 @@ def clip_magnitudes(lanes: simd.Vector, values: simd.Vector, limits: simd.Vector
     return simd.reinterpret(simd.reinterpret(values, np.int32) - excess, np.float32)
 
 
-@inline_kernel
-def apply_ftrl_step(
-    rule: Any, weights: int, state: Address, column_count: int, gradient: int
-) -> bool:
-    """Apply FTRL-Proximal (McMahan et al., 2013). Return whether the results are in range.
+# It is not inlined, so that it takes no registers from the other optimizers' loops.
+@kernel
+def update_ftrl_row(base: Address, rule: Any, row: int, gradient: int) -> bool:
+    """Do as `update_row` with FTRL-Proximal (McMahan et al., 2013).
 
     The state has the residual `z + weight / rate` instead of the paper's `z`. A state of zeros then
     continues from any weights, and the rate may change. See journal/optimizers.md.
     """
     lanes = largest_weight = largest_state = simd.get_narrow_lanes()
+    column_count, state = rule.column_count, base + rule.state + 4 * row * rule.state_width
+    weights = open_weights(lanes, base, rule, row, column_count, gradient)
+    if rule.step_decay:
+        apply_weight_decay(lanes, rule, weights, gradient, column_count)
     step_sizes = simd.broadcast(rule.step_size, np.float32)
     reciprocal = np.float32(1) / rule.step_size if rule.step_size else np.float32(0)
     for column in range(0, column_count, LANE_COUNT):
@@ -344,6 +347,7 @@ def apply_ftrl_step(
         largest_state = simd.maximum(get_magnitude_bits(accumulators), largest_state)
         magnitudes = store_weights(weights + offset, count, values, rule.quantization_step)
         largest_weight = simd.maximum(magnitudes, largest_weight)
+    close_weights(lanes, base, rule, row, column_count, weights)
     return is_in_range(rule, largest_weight, simd.reduce_maximum(largest_state))
 
 
@@ -362,15 +366,13 @@ def update_row(
     `square_sum` is the sum of squared gradients of the whole row if the shard has only some of its
     columns, and negative otherwise.
     """
+    if rule.optimizer == FTRL and row < rule.buffer_row_start:
+        return update_ftrl_row(base, rule, row, scratch)
     weights = open_weights(lanes, base, rule, row, column_count, scratch)
     state = base + rule.state + 4 * row * rule.state_width
     optimizer = BUFFER_MEAN if row >= rule.buffer_row_start else rule.optimizer
     if rule.step_decay and optimizer != BUFFER_MEAN:
         apply_weight_decay(lanes, rule, weights, scratch, column_count)
-    if optimizer == FTRL:
-        is_valid = apply_ftrl_step(rule, weights, state, column_count, scratch)
-        close_weights(simd.get_narrow_lanes(), base, rule, row, column_count, weights)
-        return is_valid
     step_size = np.float32(-1) if optimizer == BUFFER_MEAN else rule.step_size
     epsilon, quantization_step = rule.step_epsilon, rule.quantization_step
     largest_state, largest_weight = np.int32(0), lanes
