@@ -228,8 +228,8 @@ class OptimizerConfig(Section, frozen=True, kw_only=True):
     betas: tuple[float, float] = (0.9, 0.999)
     # None is the default of `torch.optim`: 0.01 for AdamW, otherwise 0.
     weight_decay: NonNegativeFloat | None = None
-    # 0 is the default of `torch.optim`. Raise it if the first updates of rare rows are too large.
-    # See journal/optimizers.md.
+    # Damps the first updates of rare rows: 1e-6 gained 0.003 AUC on `demo`. It is 0, as in
+    # `torch.optim`, because the best value depends on the gradients. See journal/optimizers.md.
     initial_accumulator_value: OptimizerTerm = 0.0
     l1: OptimizerTerm = 0.0
     l2: OptimizerTerm = 0.0
