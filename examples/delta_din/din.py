@@ -11,18 +11,17 @@ def build_mlp(input_width, output_width):
 class MultiTaskDin(nn.Module):
     def __init__(self, spec):
         super().__init__()
-        width = sum(spec.get_feature(name).embedding_dim for name in ("item", "price_bucket"))
-        self.attention = build_mlp(3 * width, 1)
+        width = spec.get_sequence_width("history")
+        side_width = len(spec.get_sequence_group("history").dense_features)
+        self.attention = build_mlp(3 * width + side_width, 1)
         input_width = spec.padded_width + spec.dense_feature_count + 2 * width
         self.towers = nn.ModuleList(build_mlp(input_width, 1) for _ in spec.label_names)
 
     def forward(self, dense, embeddings):
         candidate = torch.cat([embeddings["item"], embeddings["price_bucket"]], dim=1)
-        items, _ = embeddings.get_sequence("history.item")
-        prices, mask = embeddings.get_sequence("history_price_bucket")
-        history = torch.cat([items, prices], dim=2)
+        history, ages, mask, _ = embeddings.get_sequence_group("history")
         query = candidate[:, None].expand_as(history)
-        weights = self.attention(torch.cat([query, history, query * history], dim=2))
+        weights = self.attention(torch.cat([query, history, query * history, ages], dim=2))
         interest = (weights * mask[:, :, None] * history).sum(dim=1)
         inputs = torch.cat([embeddings.get_padded(), dense, interest, interest * candidate], dim=1)
         return torch.cat([tower(inputs) for tower in self.towers], dim=1)

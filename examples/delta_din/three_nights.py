@@ -32,6 +32,11 @@ def draw_log(day_index: int, row_count: int) -> pa.Table:
         logit = ITEM_LOGITS[item] - ITEM_PRICES[item] / 50
         click = rng.random() < 1 / (1 + np.exp(-logit))
         if click or rng.random() < 0.5:
+            ages = np.sort(rng.exponential(48, len(history)))[::-1]
+            events = [
+                {"item": f"sku-{each}", "price": ITEM_PRICES[each], "age_hours": age}
+                for each, age in zip(history, ages, strict=True)
+            ]
             rows.append(
                 {
                     "dt": DAYS[day_index],
@@ -39,7 +44,7 @@ def draw_log(day_index: int, row_count: int) -> pa.Table:
                     "country": ["DE", "FR", "PL"][rng.integers(3)],
                     "item": f"sku-{item}",
                     "price": ITEM_PRICES[item] if rng.random() < 0.95 else None,
-                    "history": [{"item": f"sku-{i}", "price": ITEM_PRICES[i]} for i in history],
+                    "history": events,
                     "click": bool(click),
                     "purchase": bool(click and rng.random() < 5 / (5 + ITEM_PRICES[item])),
                 }

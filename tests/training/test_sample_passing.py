@@ -5,6 +5,8 @@ import os
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
@@ -13,6 +15,7 @@ from shardembed.training.loop import TrainingLoop
 from tests.support import host_delays
 from tests.support.hosts import ThreadCluster, draw_plan, train_reference
 from tests.support.jobs import create_job
+from tests.support.sequence_groups import create_group_job, draw_rows
 
 BATCH_SIZE = 83
 SAMPLE_COUNT = 12 * BATCH_SIZE + 30
@@ -49,6 +52,18 @@ def test_passed_samples_equal_the_reference(tmp_path, monkeypatch, seed):
     job = create_job(
         tmp_path, tables=TABLES, sample_counts=[SAMPLE_COUNT], model=MODELS[seed], training=training
     )
+    check_passed_samples(job, monkeypatch, seed)
+
+
+def test_sequence_groups_are_passed(tmp_path, monkeypatch):
+    overrides = [f"training.batch_size={BATCH_SIZE}", "training.micro_batch_size=4"]
+    overrides += ["training.epochs=3", "optimizer.dense.lr=0.1"]
+    job = create_group_job(tmp_path, overrides=overrides)
+    pq.write_table(pa.Table.from_pylist(draw_rows(SAMPLE_COUNT)), job.data.train)
+    check_passed_samples(job, monkeypatch, 0)
+
+
+def check_passed_samples(job, monkeypatch, seed):
     faults.load_environment_handlers()  # It is cached, so only the workers get the handler.
     monkeypatch.setenv(faults.FAULT_HANDLER_VARIABLE, f"{host_delays.__name__}:report_random_delay")
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)

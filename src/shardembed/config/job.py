@@ -52,6 +52,24 @@ class Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """A section of the job file."""
 
 
+class SequenceGroup(Section, frozen=True, kw_only=True):
+    """An entry of `[[data.sequences]]`: parallel lists, which have one length in each row."""
+
+    name: str
+    max_length: BagLength
+    features: tuple[str, ...] = ()  # Lists of IDs, which tables look up.
+    dense_features: tuple[str, ...] = ()  # Lists of numbers.
+
+    @property
+    def column_names(self) -> tuple[str, ...]:
+        return (*self.features, *self.dense_features)
+
+    @property
+    def value_count(self) -> int:
+        """The group's columns in `SampleBatch.sequence_values`."""
+        return 1 + self.max_length * len(self.dense_features)
+
+
 class DataConfig(Section, frozen=True, kw_only=True):
     train: InputSources
     eval: InputSources | None = None
@@ -68,6 +86,7 @@ class DataConfig(Section, frozen=True, kw_only=True):
     dense_features: tuple[str, ...] = ()
     dense_transform: Literal["none", "signed_log1p"] = "none"
     transforms: tuple[Transform, ...] = ()
+    sequences: tuple[SequenceGroup, ...] = ()
     # The share of the rows at the end of `train` that is held out for evaluation.
     eval_fraction: Annotated[float, Meta(gt=0, lt=1)] | None = None
     shuffle: bool = False
@@ -105,6 +124,14 @@ class DataConfig(Section, frozen=True, kw_only=True):
     @property
     def label_names(self) -> tuple[str, ...]:
         return (self.label,) if isinstance(self.label, str) else self.label
+
+    @property
+    def dense_sequence_names(self) -> list[str]:
+        return [name for group in self.sequences for name in group.dense_features]
+
+    @property
+    def sequence_value_count(self) -> int:
+        return sum(group.value_count for group in self.sequences)
 
     @property
     def has_sample_weights(self) -> bool:
@@ -440,18 +467,20 @@ class Job(Section, frozen=True, kw_only=True, dict=True):
     @cached_property
     def features(self) -> tuple[Feature, ...]:
         """All features, ordered by table and then by `feature_names`."""
+        group_lengths = {name: x.max_length for x in self.data.sequences for name in x.features}
         return tuple(
             Feature(
                 name=name,
                 table_index=table_index,
                 embedding_dim=table.embedding_dim,
-                pooling=override.pooling or table.pooling,
-                max_length=override.max_length or table.max_length,
+                pooling=override.pooling or ("none" if group_length else table.pooling),
+                max_length=override.max_length or group_length or table.max_length,
                 weight_column=override.weight_column,
             )
             for table_index, table in enumerate(self.tables)
             for name in table.feature_names or (table.name,)
             for override in [table.features.get(name, FeatureConfig())]
+            for group_length in [override.pooling in (None, "none") and group_lengths.get(name)]
         )
 
     @cached_property
@@ -475,6 +504,7 @@ class Job(Section, frozen=True, kw_only=True, dict=True):
         names = [
             *((*self.data.label_names, self.data.sample_weight) if has_labels else ()),
             *self.data.dense_features,
+            *self.data.dense_sequence_names,
             *(feature.name for feature in self.features),
             *(feature.weight_column for feature in self.features),
             self.data.request_column if has_labels else None,

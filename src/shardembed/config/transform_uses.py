@@ -15,6 +15,7 @@ class ColumnUse(NamedTuple):
     tables: list[TableConfig]  # Those that look it up.
     number_users: list[str]  # The settings that read it as numbers.
     scalar_users: list[str]  # Those of them that accept no list.
+    sequence_groups: list[str]  # Those in which an empty list must remain empty.
 
 
 def has_id_input(transform: Transform, use: ColumnUse) -> bool:
@@ -23,7 +24,7 @@ def has_id_input(transform: Transform, use: ColumnUse) -> bool:
 
 def find_transform_uses(job: Job) -> dict[str, ColumnUse]:
     """Return the use of each transform's result, by its name."""
-    uses = defaultdict[str, ColumnUse](lambda: ColumnUse([], [], []))
+    uses = defaultdict[str, ColumnUse](lambda: ColumnUse([], [], [], []))
     for key, names in {
         "data.label": job.data.label_names,
         "data.sample_weight": filter(None, [job.data.sample_weight]),
@@ -36,10 +37,17 @@ def find_transform_uses(job: Job) -> dict[str, ColumnUse]:
         uses[feature.name].tables.append(job.tables[feature.table_index])
         if feature.weight_column:
             uses[feature.weight_column].number_users.append("a weight_column")
+    for group in job.data.sequences:
+        for name in group.column_names:
+            uses[name].sequence_groups.append(group.name)
+        for name in group.dense_features:
+            uses[name].number_users.append(f"data.sequences.{group.name}.dense_features")
     results = {}
     for transform in reversed(job.data.transforms):
-        results[transform.name] = use = uses.pop(transform.name, ColumnUse([], [], []))
+        results[transform.name] = use = uses.pop(transform.name, ColumnUse([], [], [], []))
         for input_use in map(uses.__getitem__, transform.input_names):
+            if not transform.cross:
+                input_use.sequence_groups.extend(use.sequence_groups)
             if has_id_input(transform, use):
                 input_use.tables.extend([CROSS_TABLE] if transform.cross else use.tables)
             else:

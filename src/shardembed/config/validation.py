@@ -22,6 +22,7 @@ from shardembed.config.job import (
     TableConfig,
 )
 from shardembed.config.optimizers import validate_optimizers
+from shardembed.config.sequence_groups import validate_sequence_groups
 from shardembed.config.suggestions import suggest_name
 from shardembed.config.table_source import TableSource, list_sources, validate_table_source
 from shardembed.config.tables import DENSE_TABLE_NAME, KEY_TABLE_NAME
@@ -145,6 +146,7 @@ def validate_job(job: Job) -> None:
         'plan.relocation = true cannot be combined with plan.route = "direct".',
     )
     validate_columns(job)
+    validate_sequence_groups(job)
     validate_transforms(job)
     validate_training(job)
     for index, group in enumerate(job.optimizer.dense.groups):
@@ -220,6 +222,7 @@ def validate_table(table: TableConfig) -> None:
 
 def validate_columns(job: Job) -> None:
     inputs = {*job.data.dense_features, *(feature.name for feature in job.features)}
+    inputs.update(job.data.dense_sequence_names)
     for label in job.data.label_names:
         require(label not in inputs, f"The column {label!r} is both a label and a feature.")
 

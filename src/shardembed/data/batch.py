@@ -47,6 +47,8 @@ class SampleBatch(NamedTuple):
     dense_nulls: NDArray[np.bool_] | None = None
     # The hash of each sample's `data.request_column`, or NO_KEY. None if it was not read.
     request_keys: NDArray[np.int64] | None = None
+    # [sample_count, data.sequence_value_count], or None without groups. See `sequence_groups`.
+    sequence_values: NDArray[np.float32] | None = None
 
     @property
     def sample_count(self) -> int:
@@ -64,12 +66,14 @@ def create_empty_bags(bag_count: int) -> Bags:
 def create_empty_batch(job: Job, sample_count: int = 0) -> SampleBatch:
     """Return samples without IDs, whose labels, weights and dense features are 0."""
     sequence_count = len(job.masked_feature_indices)
+    value_count = job.data.sequence_value_count
     return SampleBatch(
         np.zeros((sample_count, len(job.data.label_names)), np.float32),
         np.zeros(sample_count, np.float32),
         np.zeros((sample_count, len(job.data.dense_features)), np.float32),
         *create_empty_bags(len(job.features) * sample_count),
         create_empty_bags(sequence_count * sample_count) if sequence_count else None,
+        sequence_values=np.zeros((sample_count, value_count), np.float32) if value_count else None,
     )
 
 
@@ -125,6 +129,7 @@ def slice_batch(batch: SampleBatch, start: int, stop: int) -> SampleBatch:
         batch.sequence_masks and slice_bags(*batch.sequence_masks, batch.sample_count, start, stop),
         None if batch.dense_nulls is None else batch.dense_nulls[start:stop],
         None if batch.request_keys is None else batch.request_keys[start:stop],
+        None if batch.sequence_values is None else batch.sequence_values[start:stop],
     )
 
 
@@ -147,6 +152,7 @@ def permute_batch(
         batch.sequence_masks and permute_bags(batch.sequence_masks),
         None if batch.dense_nulls is None else batch.dense_nulls[order],
         None if batch.request_keys is None else batch.request_keys[order],
+        None if batch.sequence_values is None else batch.sequence_values[order],
     )
 
 
@@ -196,6 +202,7 @@ def concatenate_batches(batches: Sequence[SampleBatch]) -> SampleBatch:
         return (parts or batches)[0]
     sample_counts = [part.sample_count for part in parts]
     masks = [part.sequence_masks for part in parts if part.sequence_masks]
+    sequence_values = [x.sequence_values for x in parts if x.sequence_values is not None]
     dense_nulls = request_keys = None
     if any(part.request_keys is not None for part in parts):
         request_keys = np.concatenate(list(map(get_request_keys, parts)))
@@ -216,6 +223,7 @@ def concatenate_batches(batches: Sequence[SampleBatch]) -> SampleBatch:
         concatenate_bags(masks, sample_counts) if masks else None,
         dense_nulls,
         request_keys,
+        np.concatenate(sequence_values) if sequence_values else None,
     )
 
 

@@ -36,6 +36,11 @@ from shardembed.data.kernels.bags import Bags
 from shardembed.data.kernels.keys import apply_signed_log1p
 from shardembed.data.key_columns import build_key_job, extract_keys
 from shardembed.data.list_text import split_text
+from shardembed.data.sequence_groups import (
+    copy_last_numbers,
+    get_common_lengths,
+    split_sequence_values,
+)
 from shardembed.data.transforms import ColumnTransformer, TransformError
 from shardembed.errors import InvalidInputError
 
@@ -145,12 +150,12 @@ def check_model_schema(job: Job, schema: pa.Schema, source: str, has_labels: boo
     names = job.get_model_column_names(has_labels)
     check_columns(names, schema.names, source)
     scalar_names = {*job.data.label_names, job.data.sample_weight, *job.data.dense_features}
-    weight_names = {feature.weight_column for feature in job.features}
+    number_list_names = {*job.data.dense_sequence_names, *(x.weight_column for x in job.features)}
     for name in names:
         data_type = schema.field(name).type
         if name in scalar_names:
             is_valid, expected = columns.is_numeric(data_type), "a number"
-        elif name in weight_names:
+        elif name in number_list_names:
             is_valid = columns.is_numeric(columns.get_element_type(data_type))
             expected = "a number or a list of numbers"
         else:
@@ -239,7 +244,8 @@ class SampleDecoder:
         labels, weights, dense, dense_nulls = self.decode_numbers(rows)
         if bags := self.decode_bags(rows, batch, self.descriptors):
             keys = extract_keys(self.request_decoder.decode(rows)) if self.request_decoder else None
-            return SampleBatch(labels, weights, dense, *bags, dense_nulls, keys)
+            sequence_values = self.decode_sequence_groups(rows) if self.job.data.sequences else None
+            return SampleBatch(labels, weights, dense, *bags, dense_nulls, keys, sequence_values)
         for index in np.flatnonzero(self.descriptors["needs_conversion"]):
             self.converted_names.add(self.job.features[index].name)
         self.plan = None
@@ -380,6 +386,29 @@ class SampleDecoder:
                 is_finite = np.isfinite(weights[:, None])
                 require(is_finite, dense_count + label_count, "finite after its sampling weight")
         return labels, weights, dense, dense_nulls
+
+    def decode_sequence_groups(self, rows: RawRows) -> NDArray[np.float32]:
+        """Return the `sequence_values` of a batch."""
+        data = self.job.data
+        values = np.zeros((rows.batch.num_rows, data.sequence_value_count), np.float32)
+        views = split_sequence_values(data.sequences, values)
+        applies_log1p = data.dense_transform == "signed_log1p"
+
+        def split_cells(cells: pa.Array) -> pa.Array:
+            return split_text(cells, data.list_separator, has_current_notations(data), True)
+
+        for group, (numbers, kept_lengths) in zip(data.sequences, views, strict=True):
+            lists = {name: convert_column(rows, name, split_cells) for name in group.column_names}
+            subject = f"sequence {group.name!r}"
+            try:
+                lengths = get_common_lengths({x: count_list_elements(lists[x]) for x in lists})
+                for index, name in enumerate(group.dense_features):
+                    subject = f"column {name!r}"
+                    copy_last_numbers(lists[name], lengths, numbers[:, :, index], applies_log1p)
+            except InvalidValueError as error:
+                raise rows.describe_error(error.index, subject, str(error)) from None
+            kept_lengths[:] = np.minimum(lengths, group.max_length)
+        return values
 
     def decode_bags(
         self, rows: RawRows, batch: pa.RecordBatch, descriptors: NDArray

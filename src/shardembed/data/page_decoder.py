@@ -122,12 +122,14 @@ def read_chunks(file: pa.NativeFile, chunks: NDArray, is_remote: bool) -> NDArra
 
 
 class PageDecoder:
-    """One thread at a time may use it. Arrow reads the numbers and the inputs of transforms."""
+    """One thread at a time may use it. Arrow reads numbers, transform inputs, sequence groups."""
 
     def __init__(self, decoder: SampleDecoder) -> None:
         self._decoder, job = decoder, decoder.job
-        result_names = {each.name for each in job.data.transforms}
-        self._is_stored = [feature.name not in result_names for feature in job.features]
+        arrow_names = {each.name for each in job.data.transforms}
+        # The page kernels do not return the lengths before truncation, which a group compares.
+        arrow_names.update(name for group in job.data.sequences for name in group.features)
+        self._is_stored = [feature.name not in arrow_names for feature in job.features]
         self._stored_decoder, self._arrow_decoder = (
             SampleDecoder(select_features(job, mask), decoder.has_labels, decoder.skips_unseen_ids)
             for mask in (self._is_stored, [not each for each in self._is_stored])

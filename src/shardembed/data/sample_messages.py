@@ -1,9 +1,9 @@
 """The encoding of the samples that one host decodes for another.
 
 A sample message is a concatenation of sample ranges. A sample range holds consecutive samples of
-one step: a header, the float32 labels, sample weights and dense features, and the bags of
-`data.kernels.bit_packing`. With sequence masks, their element count precedes the bags, and they
-follow the bags, as bags of 1-bit values.
+one step: a header, the float32 labels, sample weights, dense features and sequence values, and the
+bags of `data.kernels.bit_packing`. With sequence masks, their element count precedes the bags, and
+they follow the bags, as bags of 1-bit values.
 """
 
 import struct
@@ -62,8 +62,9 @@ class SampleCodec:
         has_sample_weights = job.data.has_sample_weights or bool(job.data.max_invalid_rows)
         self.dense_start = self.label_count + has_sample_weights
         self.dense_stop = self.dense_start + len(job.data.dense_features)
+        self.key_start = self.dense_stop + job.data.sequence_value_count
         # A request's key takes the bytes of two floats.
-        self.float_count = self.dense_stop + 2 * bool(job.data.request_column)
+        self.float_count = self.key_start + 2 * bool(job.data.request_column)
         self.mask_count = count = len(job.masked_feature_indices)
         self.mask_widths, self.has_mask_weights = (
             np.ones(count, np.int64),
@@ -107,8 +108,10 @@ class SampleCodec:
         floats[:, : self.label_count] = batch.labels[start:stop]
         floats[:, self.label_count : self.dense_start] = batch.sample_weights[start:stop, None]
         floats[:, self.dense_start : self.dense_stop] = batch.dense[start:stop]
-        if self.float_count > self.dense_stop:
-            floats[:, self.dense_stop :].view(np.int64)[:, 0] = get_request_keys(batch)[start:stop]
+        if batch.sequence_values is not None:
+            floats[:, self.dense_stop : self.key_start] = batch.sequence_values[start:stop]
+        if self.float_count > self.key_start:
+            floats[:, self.key_start :].view(np.int64)[:, 0] = get_request_keys(batch)[start:stop]
         return content
 
     def split_message(self, sample_message: Buffer) -> Iterable[EncodedSampleRange]:
@@ -193,8 +196,11 @@ class SampleCodec:
             ids,
             id_weights,
             masks,
-            request_keys=floats[:, self.dense_stop :].copy().view(np.int64).ravel()
-            if self.float_count > self.dense_stop
+            request_keys=floats[:, self.key_start :].copy().view(np.int64).ravel()
+            if self.float_count > self.key_start
+            else None,
+            sequence_values=floats[:, self.dense_stop : self.key_start].copy()
+            if self.key_start > self.dense_stop
             else None,
         )
 

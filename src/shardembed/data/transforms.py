@@ -36,10 +36,10 @@ class Cells(NamedTuple):
     def get_lengths(self) -> NDArray[np.int64]:
         return np.ones(len(self.values), np.int64) if self.lengths is None else self.lengths
 
-    def fill_nulls(self, default: np.generic) -> "Cells":
-        """An empty list gets one element, since text does not distinguish it from a null."""
+    def fill_nulls(self, default: np.generic, keeps_lengths: bool) -> "Cells":
+        """Without `keeps_lengths`, an empty list gets one element: in text it equals a null."""
         values, lengths = np.where(self.is_null, default, self.values), self.lengths
-        if lengths is not None:
+        if lengths is not None and not keeps_lengths:
             values = np.insert(values, np.cumsum(lengths)[lengths == 0], default)
             lengths = np.maximum(lengths, 1)
         return Cells(values, np.zeros(len(values), bool), lengths)
@@ -93,10 +93,10 @@ def cross_cells(left: Cells, right: Cells) -> Cells:
     return Cells(keys, left.is_null[left_indices] | right.is_null[right_indices], lengths)
 
 
-def transform_numbers(transform: Transform, cells: Cells) -> Cells:
+def transform_numbers(transform: Transform, cells: Cells, keeps_lengths: bool) -> Cells:
     with np.errstate(over="ignore"):
         if transform.default is not None:
-            cells = cells.fill_nulls(np.float32(transform.default))
+            cells = cells.fill_nulls(np.float32(transform.default), keeps_lengths)
         values = cells.values
         if transform.normalizer == "signed_log1p":
             logarithms = np.where(is_finite := np.isfinite(values), values, np.float32(0))
@@ -166,8 +166,11 @@ class ColumnTransformer:
             values = split_text(values, data.list_separator, has_current_notations(data), True)
         elif columns.is_any_list(values.type):
             raise InvalidValueError(-1, f"has lists, but {use.scalar_users[0]} needs one number")
+        keeps_lengths = bool(use.sequence_groups)
         if not is_id:
-            return transform_numbers(transform, read_numbers(values))
+            return transform_numbers(transform, read_numbers(values), keeps_lengths)
         table = CROSS_TABLE if transform.cross else use.tables[0]
         cells = read_keys(values, lambda elements: self._convert_ids(elements, table))
-        return cells if transform.cross else cells.fill_nulls(self._default_keys[transform.name])
+        if transform.cross:
+            return cells
+        return cells.fill_nulls(self._default_keys[transform.name], keeps_lengths)

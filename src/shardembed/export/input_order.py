@@ -25,6 +25,11 @@ def describe_columns(job: Job, shared_tables: set[str]) -> dict[str, list[str]]:
         "data.label": list(map(repr, job.data.label_names)),
         "data.dense_features": list(map(repr, job.data.dense_features)),
         SPARSE_FEATURES: sparse_features,
+        **{
+            f"data.sequences.{group.name}.{key}": list(map(repr, getattr(group, key)))
+            for group in job.data.sequences
+            for key in ("features", "dense_features")
+        },
     }
 
 
@@ -52,7 +57,7 @@ def check_input_order(job: Job, stored_job: Job, loaded_tensor_names: Collection
     shared_tables = {table.name for table in job.tables} & {t.name for t in stored_job.tables}
     current, stored = (describe_columns(item, shared_tables) for item in (job, stored_job))
     settings = [name for name in current if has_dependent_tensor(job, name, loaded_tensor_names)]
-    reasons = [find_moved_column(name, current[name], stored[name]) for name in settings]
+    reasons = [find_moved_column(name, current[name], stored.get(name, ())) for name in settings]
     # A concatenation of both kinds of input keeps its shape if their widths change oppositely.
     spec, stored_spec = ModelSpec(job), ModelSpec(stored_job)
     shift = spec.padded_width - stored_spec.padded_width

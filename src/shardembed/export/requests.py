@@ -55,11 +55,12 @@ class RequestDecoder:
             self._split_text = functools.partial(
                 split_text, separator=separator, reads_objects=has_current_notations(job.data)
             )
-            self._sequence_splitters = {
-                name: functools.partial(self._split_text, keeps_indices=True)
-                for feature in filter(job.has_mask, job.features)
-                for name in (feature.name, feature.weight_column)
-            }
+            sequences = filter(job.has_mask, job.features)
+            names = [name for each in sequences for name in (each.name, each.weight_column)]
+            self._sequence_splitters = dict.fromkeys(
+                [*names, *job.data.dense_sequence_names],
+                functools.partial(self._split_text, keeps_indices=True),
+            )
         # The job's columns, and the structs and vectors that may contain them.
         self._source_names = {
             name[: match.start()]

@@ -27,6 +27,7 @@ from shardembed.models.synthetic_lengths import (
     apply_length_pattern,
     copy_synthetic_settings,
     create_labels,
+    create_sequence_values,
 )
 from shardembed.models.user_code import import_function, read_normalized_sources
 from shardembed.models.vectors import index_engine_vectors
@@ -68,6 +69,8 @@ def draw_synthetic_input(
     offsets = np.cumsum(np.append(0, lengths), dtype=np.int32)
     labels = draw_values(sample_count * spec.label_count, key + 1)
     dense = draw_values(sample_count * spec.dense_feature_count, key + 2)
+    value_count = spec.sequence_value_count
+    draws = draw_values(sample_count * value_count, key + 5).reshape(sample_count, value_count)
     batch = SampleBatch(
         labels=create_labels(spec, labels.reshape(sample_count, spec.label_count)),
         sample_weights=np.ones(sample_count, np.float32),
@@ -75,6 +78,7 @@ def draw_synthetic_input(
         offsets=offsets,
         ids=np.zeros(offsets[-1], np.int64),
         id_weights=draw_values(offsets[-1], key + 3),
+        sequence_values=create_sequence_values(spec, lengths, draws),
     )
     value_count = index_engine_vectors(spec, batch).value_starts[-1]
     vectors = (2 * draw_values(value_count, key + 4) - 1) * np.float32(vector_scale)

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from shardembed.data.batch import NO_KEY, get_request_keys
+from shardembed.data.sequence_groups import split_sequence_values
 from shardembed.errors import InvalidJobError
 from shardembed.models.kernels.interaction import copy_slices
 from shardembed.models.vectors import PooledVectors
@@ -37,6 +38,31 @@ class UnpaddedSequence(NamedTuple):
     vectors: Tensor  # [id_count, embedding_dim]
     sample_indices: Tensor  # [id_count], int64
     positions: Tensor  # [id_count], int64, within the sample's sequence
+
+
+class DenseSequence(NamedTuple):
+    """Each number at its index in the sequence, and zeros for nulls and padding."""
+
+    values: Tensor  # [sample_count, max_length], float32
+    mask: Tensor  # [sample_count, max_length], True where there is a number
+
+
+class PaddedSequenceGroup(NamedTuple):
+    """The parallel lists of an entry of `data.sequences`, with zeros for nulls and padding."""
+
+    vectors: Tensor  # [sample_count, max_length, width]: the features side by side
+    dense: Tensor  # [sample_count, max_length, dense_feature_count], float32
+    mask: Tensor  # [sample_count, max_length], True at the indices below the sample's length
+    lengths: Tensor  # [sample_count], int64
+
+
+class UnpaddedSequenceGroup(NamedTuple):
+    """The elements of those lists, ordered by sample and then in input order."""
+
+    vectors: Tensor  # [element_count, width]
+    dense: Tensor  # [element_count, dense_feature_count], float32
+    sample_indices: Tensor  # [element_count], int64
+    positions: Tensor  # [element_count], int64, within the sample's sequence
 
 
 class Requests(NamedTuple):
@@ -141,6 +167,45 @@ class EmbeddingBatch:
             torch.from_numpy(samples),
             torch.from_numpy(np.flatnonzero(is_id) - (np.cumsum(lengths) - lengths)[samples]),
         )
+
+    def get_sequence_group(self, name: str) -> PaddedSequenceGroup:
+        """Return the lists of the entry `name` of `data.sequences`, with their common mask."""
+        spec, index = self.spec, self.spec.get_group_index(name)
+        numbers, lengths = self.get_group_values(index)
+        vectors = [
+            self.get_sequence(feature.name, spec.table_names[feature.table_index])[0]
+            for each in spec.list_group_features(spec.sequence_groups[index])
+            for feature in [spec.features[each]]
+        ]
+        return PaddedSequenceGroup(
+            torch.cat(vectors, 2) if vectors else numbers.new_zeros(*numbers.shape[:2], 0),
+            numbers.masked_fill(numbers.isnan(), 0),
+            torch.arange(numbers.shape[1]) < lengths[:, None],
+            lengths,
+        )
+
+    def get_unpadded_sequence_group(self, name: str) -> UnpaddedSequenceGroup:
+        """Do as `get_sequence_group`, without padding."""
+        vectors, dense, mask, _ = self.get_sequence_group(name)
+        indices = mask.nonzero(as_tuple=True)
+        return UnpaddedSequenceGroup(vectors[indices], dense[indices], *indices)
+
+    def get_dense_sequence(self, name: str) -> DenseSequence:
+        """Return one of the `dense_features` of an entry of `data.sequences`."""
+        group_index, column = self.spec.find_dense_sequence(name)
+        numbers, lengths = self.get_group_values(group_index)
+        values = numbers[:, :, column]
+        mask = (torch.arange(values.shape[1]) < lengths[:, None]) & ~values.isnan()
+        return DenseSequence(torch.where(mask, values, 0.0), mask)
+
+    def get_group_values(self, index: int) -> tuple[Tensor, Tensor]:
+        """Return the `dense` of a group with NaN for nulls, and its `lengths`. Not for models."""
+        values = self.flat_vectors.batch.sequence_values
+        assert values is not None
+        numbers, lengths = list(split_sequence_values(self.spec.sequence_groups, values))[index]
+        # The clone has PyTorch's alignment, by which BLAS libraries choose their summation order.
+        dense = torch.from_numpy(numbers).clone(memory_format=torch.contiguous_format)
+        return dense, torch.from_numpy(lengths.astype(np.int64))
 
     def get_lengths(self, name: str, table: str | None = None) -> Tensor:
         """Return the number of IDs in each sample's bag or sequence: int64 [sample_count]."""

@@ -17,7 +17,11 @@ from shardembed.models.compiled import compute_gradient_values
 from shardembed.models.determinism import SyntheticInput, draw_values
 from shardembed.models.runner import DenseRunner
 from shardembed.models.specification import ModelSpec
-from shardembed.models.synthetic_lengths import apply_length_pattern, create_labels
+from shardembed.models.synthetic_lengths import (
+    apply_length_pattern,
+    create_labels,
+    create_sequence_values,
+)
 from shardembed.models.vectors import index_engine_vectors
 
 MAX_SAMPLE_COUNT = 16
@@ -57,6 +61,9 @@ def create_grouped_input(
         offsets=np.cumsum(np.append(0, lengths), dtype=np.int32),
         ids=np.zeros(lengths.sum(), np.int64),
         id_weights=draw_columns(len(spec.features), 3).T.ravel().repeat(lengths),
+        sequence_values=create_sequence_values(
+            spec, lengths.reshape(-1, count), draw_columns(spec.sequence_value_count, 5)
+        ),
     )
     index = index_engine_vectors(spec, batch)
     widths = spec.columns.widths.repeat(np.diff(index.vector_starts))

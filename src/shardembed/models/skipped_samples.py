@@ -19,7 +19,7 @@ def count_empty_micro_batches(batch: SampleBatch, micro_batch_size: int) -> int:
 def remove_samples(batch: SampleBatch, is_removed: NDArray[np.bool_]) -> SampleBatch:
     """The removed samples have no IDs, so the vectors of `batch` are also those of the result."""
     is_kept = ~is_removed
-    masks = batch.sequence_masks
+    masks, sequence_values = batch.sequence_masks, batch.sequence_values
 
     def select_offsets(offsets: NDArray[np.int32]) -> NDArray[np.int32]:
         return np.append(offsets[:-1].reshape(-1, batch.sample_count)[:, is_kept], offsets[-1:])
@@ -29,6 +29,7 @@ def remove_samples(batch: SampleBatch, is_removed: NDArray[np.bool_]) -> SampleB
         sample_weights=batch.sample_weights[is_kept],
         dense=batch.dense[is_kept],
         request_keys=None if batch.request_keys is None else batch.request_keys[is_kept],
+        sequence_values=None if sequence_values is None else sequence_values[is_kept],
         offsets=select_offsets(batch.offsets),
         sequence_masks=masks and (select_offsets(masks[0]), *masks[1:]),
     )

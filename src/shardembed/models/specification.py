@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.config.job import Feature, Job
+from shardembed.config.job import Feature, Job, SequenceGroup
 from shardembed.errors import InvalidJobError
 from shardembed.models.layout import LengthPattern
 
@@ -32,6 +32,8 @@ class ModelSpec:
         self.features = job.features
         self.has_sequence_masks = bool(job.masked_feature_indices)
         self.dense_feature_names = job.data.dense_features
+        self.sequence_groups = job.data.sequences
+        self.sequence_value_count = job.data.sequence_value_count
         self.label_names = job.data.label_names
         self.table_names = [table.name for table in job.tables]
         self.length_pattern: LengthPattern = "independent"  # Of the fixed micro-batches.
@@ -87,6 +89,38 @@ class ModelSpec:
     def describe_unbounded_sequences(self) -> str:
         names = (self.features[index].name for index in self.list_unbounded_sequences())
         return ", ".join(f"feature {name!r}" for name in names)
+
+    def get_sequence_group(self, name: str) -> SequenceGroup:
+        return self.sequence_groups[self.get_group_index(name)]
+
+    def get_sequence_width(self, name: str) -> int:
+        """Return the sum of the `embedding_dim` of the features of the group `name`."""
+        indices = self.list_group_features(self.get_sequence_group(name))
+        return sum(self.features[index].embedding_dim for index in indices)
+
+    def get_group_index(self, name: str) -> int:
+        names = [group.name for group in self.sequence_groups]
+        if name not in names:
+            raise InvalidJobError(
+                f"the model reads the sequence group {name!r}, but data.sequences has: {names}"
+            )
+        return names.index(name)
+
+    def list_group_features(self, group: SequenceGroup) -> list[int]:
+        """Return indices into `features`, in the order of `group.features` and then of tables."""
+        indices = (index for name in group.features for index in self._feature_indices[name])
+        return [index for index in indices if self.features[index].pooling == "none"]
+
+    def find_dense_sequence(self, name: str) -> tuple[int, int]:
+        """Return the index of the group that has `name`, and its index in `dense_features`."""
+        for index, group in enumerate(self.sequence_groups):
+            if name in group.dense_features:
+                return index, group.dense_features.index(name)
+        names = [each for group in self.sequence_groups for each in group.dense_features]
+        raise InvalidJobError(
+            f"the model reads the dense sequence {name!r}, but the dense_features of "
+            f"data.sequences are: {names}"
+        )
 
     def get_feature(self, name: str, table: str | None = None) -> Feature:
         return self.features[self.get_feature_index(name, table)]

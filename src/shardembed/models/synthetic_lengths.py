@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.job import Job
+from shardembed.data.sequence_groups import split_sequence_values
 from shardembed.errors import InvalidJobError
 from shardembed.models.layout import LengthPattern
 from shardembed.models.skipped_samples import find_placeholders
@@ -30,6 +31,22 @@ def apply_length_pattern(spec: ModelSpec, lengths: NDArray) -> NDArray[np.int64]
         lengths = np.broadcast_to(np.c_[[each or FULL_BAG_LENGTH for each in full]], lengths.shape)
     limits = np.c_[[feature.max_length or np.inf for feature in spec.features]]
     return np.minimum(lengths, limits).astype(np.int64)
+
+
+def create_sequence_values(
+    spec: ModelSpec, lengths: NDArray, draws: NDArray[np.float32]
+) -> NDArray[np.float32] | None:
+    """Turn [sample_count, spec.sequence_value_count] `draws` into `sequence_values`, in place.
+
+    A group is as long as the longest of its features in [feature_count, sample_count] `lengths`.
+    """
+    views = split_sequence_values(spec.sequence_groups, draws)
+    for group, (numbers, group_lengths) in zip(spec.sequence_groups, views, strict=True):
+        longest = lengths[spec.list_group_features(group) or [0]].max(axis=0)
+        is_full = spec.length_pattern == "full" and not group.features
+        group_lengths[:] = group.max_length if is_full else np.minimum(longest, group.max_length)
+        numbers[np.arange(group.max_length) >= group_lengths[:, None]] = 0
+    return draws if spec.sequence_groups else None
 
 
 def create_labels(spec: ModelSpec, draws: NDArray[np.float32]) -> NDArray[np.float32]:

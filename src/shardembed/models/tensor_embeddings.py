@@ -37,11 +37,23 @@ def collect_inputs(
         torch.from_numpy(lengths),
         tuple(sequence.vectors for sequence in sequences),
         tuple(sequence.mask for sequence in sequences),
+        tuple(map(embeddings.get_group_values, range(len(spec.sequence_groups)))),
     )
     if sample_count == padded_count == batch.sample_count:
         return inputs
     indices = torch.arange(padded_count).clamp(max=sample_count - 1)
     return tree_map(lambda tensor: tensor[indices], inputs)
+
+
+def create_full_groups(spec: ModelSpec, sample_count: int) -> tuple[tuple[Tensor, Tensor], ...]:
+    """Return `groups` of `TensorEmbeddingBatch` whose lists have `max_length` zeros."""
+    return tuple(
+        (
+            torch.zeros(sample_count, group.max_length, len(group.dense_features)),
+            torch.full((sample_count,), group.max_length),
+        )
+        for group in spec.sequence_groups
+    )
 
 
 class TensorEmbeddingBatch(EmbeddingBatch):
@@ -54,11 +66,12 @@ class TensorEmbeddingBatch(EmbeddingBatch):
         lengths: Tensor,
         sequences: tuple[Tensor, ...],
         masks: tuple[Tensor, ...] = (),
+        groups: tuple[tuple[Tensor, Tensor], ...] = (),
     ) -> None:
         """Without `masks`, no sequence has a null element."""
         self.spec, self.sample_count = spec, lengths.shape[0]
         self._pooled, self._lengths, self._sequences = pooled, lengths, sequences
-        self._masks = masks
+        self._masks, self._groups = masks, groups
 
     def get_feature(self, name: str, table: str | None = None) -> Tensor:
         feature = self._find_feature(name, table, is_sequence=False)
@@ -93,6 +106,10 @@ class TensorEmbeddingBatch(EmbeddingBatch):
         vectors, mask = self.get_sequence(name, table)
         samples, positions = mask.nonzero(as_tuple=True)
         return UnpaddedSequence(vectors[samples, positions], samples, positions)
+
+    def get_group_values(self, index: int) -> tuple[Tensor, Tensor]:
+        numbers, lengths = self._groups[index]
+        return numbers, lengths.clone()
 
     def get_lengths(self, name: str, table: str | None = None) -> Tensor:
         return self._lengths[:, self.spec.get_feature_index(name, table)].clone()

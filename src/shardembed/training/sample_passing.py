@@ -1,5 +1,7 @@
 """The nodes that pass a host's samples on to the hosts that a `LoadBalancer` has chosen."""
 
+from typing import Any
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -21,11 +23,10 @@ def list_contents(task: Task, node: Node) -> list[Buffer]:
 
 def copy_to_arena(task: Task, batch: SampleBatch) -> SampleBatch:
     """Copy the arrays that `SampleCodec.decode_messages` does not take from its allocator."""
-    labels, sample_weights, dense = map(task.scope.copy_array, batch[:3])
-    keys = None if batch.request_keys is None else task.scope.copy_array(batch.request_keys)
-    return batch._replace(
-        labels=labels, sample_weights=sample_weights, dense=dense, request_keys=keys
-    )
+    names = ("labels", "sample_weights", "dense", "request_keys", "sequence_values")
+    arrays = {name: x for name in names if (x := getattr(batch, name)) is not None}
+    copies: dict[str, Any] = {name: task.scope.copy_array(x) for name, x in arrays.items()}
+    return batch._replace(**copies)
 
 
 def list_overlaps(bounds: NDArray[np.int64], start: int, stop: int) -> list[tuple[int, int, int]]:

@@ -13,6 +13,7 @@ from shardembed.config.job import (
     Feature,
     FeatureConfig,
     Job,
+    SequenceGroup,
     SequenceNulls,
     TableConfig,
     TrainingConfig,
@@ -29,8 +30,17 @@ PREVIOUS_FORMAT = "shardembed-serving-2"
 MASKED_FORMAT = "shardembed-serving-4"
 # It has a dynamic table, whose keys the loaders of the other formats would read as row indices.
 DYNAMIC_FORMAT = "shardembed-serving-5"
+# The program has the argument `groups`.
+GROUP_FORMAT = "shardembed-serving-6"
 # The defaults of `ServingIndex` are the rules of the first format.
-READABLE_FORMATS = ("shardembed-serving-1", PREVIOUS_FORMAT, FORMAT, MASKED_FORMAT, DYNAMIC_FORMAT)
+READABLE_FORMATS = (
+    "shardembed-serving-1",
+    PREVIOUS_FORMAT,
+    FORMAT,
+    MASKED_FORMAT,
+    DYNAMIC_FORMAT,
+    GROUP_FORMAT,
+)
 
 TableType = Literal["float32", "float16", "int8"]
 
@@ -79,6 +89,7 @@ class ServingIndex(Struct, frozen=True, dict=True):
     id_notations: Literal["0.4.1", "unrecorded"] = "unrecorded"
     sequence_nulls: SequenceNulls | None = "unrecorded"
     transforms: tuple[Transform, ...] = ()
+    sequences: tuple[SequenceGroup, ...] = ()
 
     @cached_property
     def job(self) -> Job:
@@ -113,6 +124,7 @@ class ServingIndex(Struct, frozen=True, dict=True):
             sequence_nulls=self.sequence_nulls,
             format=self.data_format,
             transforms=self.transforms,
+            sequences=self.sequences,
         )
         training = TrainingConfig(exchange_bits=self.exchange_bits)
         return Job(data=data, tables=tables, training=training)

@@ -11,11 +11,12 @@ from torch.overrides import TorchFunctionMode
 
 from shardembed.errors import InvalidJobError, ModelAllocationError
 from shardembed.export.serving.program_check import ProgramChecker
+from shardembed.export.serving.program_inputs import count_program_arguments
 from shardembed.models.attention import disable_attention_fast_path
 from shardembed.models.loss import extract_logits
 from shardembed.models.runner import DenseRunner
 from shardembed.models.specification import ModelSpec
-from shardembed.models.tensor_embeddings import TensorEmbeddingBatch
+from shardembed.models.tensor_embeddings import TensorEmbeddingBatch, create_full_groups
 from shardembed.models.user_code import report_model_errors
 
 EXAMPLE_SEQUENCE_LENGTH = 3
@@ -50,10 +51,11 @@ class TensorModel(nn.Module):
         lengths: Tensor,
         sequences: tuple[Tensor, ...],
         masks: tuple[Tensor, ...] = (),
+        groups: tuple[tuple[Tensor, Tensor], ...] = (),
     ) -> Tensor:
         """Change only copies of the buffers, as `predict` resets them for each micro-batch."""
         buffers = {name: self.model.get_buffer(name).clone() for name in self.changing_buffer_names}
-        return self._run_model(buffers, dense, pooled, lengths, sequences, masks)
+        return self._run_model(buffers, dense, pooled, lengths, sequences, masks, groups)
 
     def find_changing_buffers(self, *inputs: Any) -> list[str]:
         copies = {name: buffer.clone() for name, buffer in self.model.named_buffers()}
@@ -126,9 +128,12 @@ def export_program(runner: DenseRunner, probe_module: nn.Module) -> DenseProgram
         torch.ones(size, len(spec.features), dtype=torch.int64),
     )
     masks = tuple(torch.ones(each.shape[:2], dtype=torch.bool) for each in sequences)
-    sequence_inputs = (sequences, masks) if runner.job.masked_feature_indices else (sequences,)
+    argument_count = count_program_arguments(spec)
+    arguments = (*inputs, sequences, masks, create_full_groups(spec, size))[:argument_count]
     static = torch.export.Dim.STATIC
     sequence_shapes = tuple({0: auto, 1: static if each.max_length else auto} for each in features)
+    group_shapes = tuple(({0: auto}, {0: auto}) for _ in spec.sequence_groups)
+    shapes = (*({0: auto} for _ in inputs), sequence_shapes, sequence_shapes, group_shapes)
     with (
         report_export_errors(),
         torch.no_grad(),
@@ -136,16 +141,10 @@ def export_program(runner: DenseRunner, probe_module: nn.Module) -> DenseProgram
     ):
         model, probe = TensorModel(runner.module, spec), TensorModel(probe_module, spec)
         with PackedSequenceRefusal():
-            model.changing_buffer_names = probe.find_changing_buffers(*inputs, *sequence_inputs)
+            model.changing_buffer_names = probe.find_changing_buffers(*arguments)
         runner.state.restore_shared_layers()
         program = torch.export.export(
-            model,
-            (*inputs, *sequence_inputs),
-            dynamic_shapes=(
-                *({0: auto} for _ in inputs),
-                *(sequence_shapes for _ in sequence_inputs),
-            ),
-            strict=False,
+            model, arguments, dynamic_shapes=shapes[:argument_count], strict=False
         )
     # The example inputs stay in the file: without them, PyTorch does not check the guards.
     torch.export.save(program, buffer := io.BytesIO())

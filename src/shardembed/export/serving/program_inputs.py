@@ -14,6 +14,11 @@ from shardembed.models.vectors import PooledVectors, ReusableBuffer
 NO_GRADIENTS = np.empty(0, np.float32)
 
 
+def count_program_arguments(spec: ModelSpec) -> int:
+    """A program has `masks` and `groups`, the last results of `collect_inputs`, only if needed."""
+    return 6 if spec.sequence_groups else 5 if spec.has_sequence_masks else 4
+
+
 @torch.no_grad()
 def run_program(
     program: nn.Module,
@@ -26,6 +31,6 @@ def run_program(
     """Return the logits of a micro-batch. The program receives `padded_count` samples."""
     embeddings = EmbeddingBatch(PooledVectors(spec, batch, vectors, NO_GRADIENTS, buffer))
     inputs = collect_inputs(torch.tensor(batch.dense), embeddings, batch.sample_count, padded_count)
-    arguments = inputs if spec.has_sequence_masks else inputs[:-1]
+    arguments = inputs[: count_program_arguments(spec)]
     with torch.autocast("cpu", enabled=False):
         return program(*arguments)[: batch.sample_count].numpy()

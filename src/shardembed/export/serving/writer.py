@@ -14,6 +14,7 @@ from shardembed.export.model import load_model
 from shardembed.export.serving.index import (
     DYNAMIC_FORMAT,
     FORMAT,
+    GROUP_FORMAT,
     INDEX_FILE_NAME,
     MASKED_FORMAT,
     PREVIOUS_FORMAT,
@@ -72,6 +73,7 @@ def write_serving_export(
         na_is_null=bool(job.data.na_is_null),
         data_format="parquet" if job.data.format == "orc" else job.data.format,
         transforms=job.data.transforms,
+        sequences=job.data.sequences,
         id_notations=job.data.id_notations,
         sequence_nulls=job.data.sequence_nulls,
         exchange_bits=job.training.exchange_bits,
@@ -94,6 +96,8 @@ def write_serving_export(
 
 def select_format(job: Job) -> str:
     """A running server decodes an update with its own code, so it must refuse newer ID rules."""
+    if job.data.sequences:
+        return GROUP_FORMAT
     if job.dynamic_table_indices:
         return DYNAMIC_FORMAT
     if job.masked_feature_indices or job.data.transforms:

@@ -21,7 +21,11 @@ from shardembed.models.graphs.recorder import get_storage_key, list_tensors
 from shardembed.models.graphs.records import SELECTING_METHODS
 from shardembed.models.loss import check_shape, extract_logits
 from shardembed.models.programs.inputs import ProgramInputs
-from shardembed.models.programs.records import InputCall, UncompilableModelError
+from shardembed.models.programs.records import (
+    NO_GRADIENT_METHODS,
+    InputCall,
+    UncompilableModelError,
+)
 from shardembed.models.runner import DenseRunner
 from shardembed.models.specification import ModelSpec
 from shardembed.models.vectors import PooledVectors, ReusableBuffer
@@ -70,6 +74,9 @@ class CapturedEmbeddings(EmbeddingBatch):
 
     def get_unpadded_sequence(self, name: str, table: str | None = None) -> Any:
         return self._copy_result("get_unpadded_sequence", self._find_feature(name, table, True))
+
+    def get_group_values(self, index: int) -> Any:
+        return self._copy_result("get_group_values", index)
 
     def get_lengths(self, name: str, table: str | None = None) -> Any:
         return self._copy_result("get_lengths", self.spec.get_feature_index(name, table))
@@ -244,6 +251,8 @@ def capture_training(runner: DenseRunner, example: SyntheticInput) -> Capture:
 
     def record_call(call: InputCall) -> Any:
         result = results.setdefault(call, real_inputs.call_method(call))
+        if call[0] in NO_GRADIENT_METHODS:
+            return result
         return tree_map_only(Tensor, lambda x: x.requires_grad_(x.is_floating_point()), result)
 
     runner.prepare_module(True, "capture")

@@ -27,7 +27,7 @@ from shardembed.models.compilation.native_build import Kernel, build_library, ge
 from shardembed.models.compilation.product_rewriting import PRODUCT_DECOMPOSITIONS, ProductRewriter
 from shardembed.models.determinism import SyntheticInput
 from shardembed.models.programs.records import (
-    INTEGER_METHODS,
+    NO_GRADIENT_METHODS,
     Program,
     Signature,
     UncompilableModelError,
@@ -104,7 +104,7 @@ def describe_size_condition(capture: Capture) -> str:
 def generate_program(runner: DenseRunner, example: SyntheticInput) -> Program:
     capture = capture_training(runner, example)
     layout, findings = runner.layout, dict[str, Any]()
-    vector_count = sum(name not in INTEGER_METHODS for name, _ in capture.calls)
+    vector_count = sum(name not in NO_GRADIENT_METHODS for name, _ in capture.calls)
 
     def lower_graph(module: fx.GraphModule, arguments: Any, **options: Any) -> Any:
         if any(x.target is torch.ops.aten.copy_.default for x in module.graph.nodes):

@@ -120,6 +120,7 @@ def compute_key(runner: DenseRunner, layout: DenseLayout, example: SyntheticInpu
         replace(job.model, execution="auto", precision="float32"),
         (layout.tensors, layout.buffer_row_start, layout.code and layout.code.sources),
         graph_hash,
+        spec.sequence_groups,
         (features, spec.label_names, spec.length_pattern, example.batch.dense.shape),
         (str(torch.__version__), torch.version.git_version, get_instruction_set(), sys.version),
         hash_inlined_sources(Path(__file__)),

@@ -29,7 +29,7 @@ from shardembed.models.graphs.records import (
 from shardembed.models.graphs.size_replay import SHAPE_FUNCTIONS, SizeReplay, create_placeholder
 from shardembed.models.graphs.tracing import Trace
 from shardembed.models.specification import ModelSpec
-from shardembed.models.tensor_embeddings import TensorEmbeddingBatch
+from shardembed.models.tensor_embeddings import TensorEmbeddingBatch, create_full_groups
 
 SIZE_FUNCTIONS = SHAPE_FUNCTIONS | {"Tensor.stride", "Tensor.is_contiguous"}
 # PyTorch's recurrent layers read the sample count from the values of its result.
@@ -274,4 +274,6 @@ class GuardCoverage:
         lengths = torch.tensor(shape.max_lengths).repeat(count, 1)
         pooled = torch.zeros(count, spec.padded_width)
         inputs = self._create_inputs(InputShape(count, (0,) * len(spec.features)))
-        return inputs._replace(embeddings=TensorEmbeddingBatch(spec, pooled, lengths, sequences))
+        groups = create_full_groups(spec, count)
+        embeddings = TensorEmbeddingBatch(spec, pooled, lengths, sequences, groups=groups)
+        return inputs._replace(embeddings=embeddings)

@@ -20,11 +20,19 @@ EMBEDDING_METHODS = (
     "get_bags",
     "get_sequence",
     "get_unpadded_sequence",
+    "get_sequence_group",
+    "get_unpadded_sequence_group",
+    "get_dense_sequence",
     "get_lengths",
     "get_requests",
 )
 # The methods whose first result has a length that depends on the input's values.
-SELECTING_METHODS = ("get_bags", "get_unpadded_sequence", "get_requests")
+SELECTING_METHODS = (
+    "get_bags",
+    "get_unpadded_sequence",
+    "get_unpadded_sequence_group",
+    "get_requests",
+)
 DOCUMENT_KEY = "graphs.json"
 ENUMERATION_TYPES = (torch.dtype, torch.layout, torch.memory_format)
 PYTHON_VALUES = {"bool": bool, "int": int, "float": float, "...": ...}

@@ -20,7 +20,7 @@ from shardembed.models.products.gradients import ProductGradient
 from shardembed.models.products.operators import multiply, multiply_each
 from shardembed.models.programs.dropout import draw_mask
 from shardembed.models.programs.inputs import ProgramInputs
-from shardembed.models.programs.records import INTEGER_METHODS, Program
+from shardembed.models.programs.records import NO_GRADIENT_METHODS, Program
 from shardembed.models.user_code import ALLOCATION_ERROR_TEXTS
 from shardembed.models.vectors import ALIGNMENT_BYTES, PooledVectors
 
@@ -194,8 +194,8 @@ class ProgramRunner:
         if finished.outputs is None or not finished.outputs[1]:
             return None
         self.has_accepted_input, outputs = True, iter(finished.outputs[2:])
-        calls = self._signature.calls
-        finished.inputs.add_gradients([next(outputs) for x, _ in calls if x not in INTEGER_METHODS])
+        vector_calls = [x for x, _ in self._signature.calls if x not in NO_GRADIENT_METHODS]
+        finished.inputs.add_gradients([next(outputs) for _ in vector_calls])
         gradients: list[DenseGradient] = []
         for kind in self._signature.gradient_kinds:
             if kind == "product":

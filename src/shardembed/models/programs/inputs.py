@@ -50,8 +50,8 @@ class ProgramInputs(EmbeddingBatch):
         name, argument = call
         if name in ("get_padded", "get_requests"):
             return getattr(self, name)()
-        if name == "get_bags":
-            return self.get_bags(argument)
+        if name in ("get_bags", "get_group_values"):
+            return getattr(self, name)(argument)
         feature = self.spec.features[argument]
         return getattr(self, name)(feature.name, self.spec.table_names[feature.table_index])
 

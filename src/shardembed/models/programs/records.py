@@ -8,9 +8,10 @@ from shardembed.errors import InvalidJobError
 
 TRACED_REMEDY = 'To train without compiling, set `execution = "traced"` in [model].'
 
-# The name of a method of `EmbeddingBatch`, and a feature's index or the width of the bags.
+# The name of a method of `EmbeddingBatch`, and the index of a feature or group, or the bags' width.
 InputCall = tuple[str, int]
-INTEGER_METHODS = ("get_lengths", "get_requests")  # The others return vectors.
+# The other methods return vectors.
+NO_GRADIENT_METHODS = ("get_lengths", "get_requests", "get_group_values")
 # A gradient is absent, one output, or the product of two outputs.
 GradientKind = Literal["none", "values", "product"]
 

@@ -86,6 +86,7 @@ def compute_sample_bytes(profile: AccessProfile) -> float:
     id_bits = profile.input_lookup_counts @ bit_counts
     length_bits = sum(len(tables[feature.table_index].bag_rates) for feature in job.features)
     float_count = len(job.data.dense_features) + len(job.data.label_names)
+    float_count += job.data.sequence_value_count
     return float(id_bits / 8 + profile.batch_size * (length_bits / 8 + 4 * float_count))
 
 

@@ -1,0 +1,182 @@
+"""Decoding and validation of `[[data.sequences]]`. The expected values are NumPy's."""
+
+import deltalake
+import numpy as np
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.orc
+import pyarrow.parquet as pq
+import pytest
+
+from shardembed.config.loader import load_job
+from shardembed.data.batch import concatenate_batches, find_placeholders
+from shardembed.data.decode import SampleDecoder, decode_table
+from shardembed.data.dense_vectors import load_expanded_job
+from shardembed.data.listing import list_dataset
+from shardembed.data.page_decoder import MIN_ROW_COUNT, PageDecoder
+from shardembed.data.reader import iterate_batches
+from shardembed.data.sequence_groups import split_sequence_values
+from shardembed.errors import InvalidInputError, InvalidJobError
+from shardembed.models.skipped_samples import remove_samples
+from tests.support.jobs import write_job_file
+from tests.support.sequence_groups import (
+    ID_NAMES,
+    MAX_LENGTH,
+    NUMBER_NAMES,
+    create_group_job,
+    draw_rows,
+    list_field,
+    pad_field,
+    write_group_job,
+)
+
+NAMES = (*ID_NAMES, *NUMBER_NAMES)
+
+
+def build_parallel_table(rows, convert=lambda values: values):
+    columns = {name: [convert(list_field(row, name)) for row in rows] for name in NAMES}
+    return pa.table(columns | {x: [row[x] for row in rows] for x in ("user", "label")})
+
+
+def format_list(values):
+    return "|".join("null" if x is None else repr(x) for x in values)
+
+
+def read_samples(job):
+    return concatenate_batches(list(iterate_batches(job, list_dataset(job, "train"), "train")))
+
+
+def check_numbers(job, batch, rows, convert=lambda values: values):
+    ((numbers, lengths),) = split_sequence_values(job.data.sequences, batch.sequence_values)
+    assert lengths.tolist() == [min(len(row["history"] or ()), MAX_LENGTH) for row in rows]
+    expected = np.stack([pad_field(rows, name) for name in NUMBER_NAMES], 2).astype(np.float32)
+    is_element = np.arange(MAX_LENGTH) < lengths[:, None]
+    np.testing.assert_allclose(numbers[is_element], convert(expected[is_element]), 1e-6, 0)
+    assert not numbers[~is_element].any()
+
+
+@pytest.mark.parametrize("kind", ["structs", "lists", "orc", "delta", "csv", "printed"])
+def test_each_format_has_the_same_samples(tmp_path, kind):
+    rows = draw_rows(200)
+    table, path = pa.Table.from_pylist(rows), tmp_path / "x.parquet"
+    data = {}
+    if kind in ("structs", "lists"):
+        pq.write_table(table if kind == "structs" else build_parallel_table(rows), path)
+    elif kind == "orc":
+        pa.orc.write_table(table, path := tmp_path / "x.orc")
+    elif kind == "delta":
+        deltalake.write_deltalake(tmp_path / "table", table)
+        data["train"] = {"format": "delta", "url": "table"}
+    else:
+        convert, data["list_separator"] = (format_list, "|") if kind == "csv" else (str, ",")
+        pa.csv.write_csv(build_parallel_table(rows, convert), path := tmp_path / "x.csv")
+    job = load_expanded_job(write_group_job(tmp_path, **{"train": path.name} | data))
+    batch = read_samples(job)
+    check_numbers(job, batch, rows)
+    ids = np.concatenate([pad_field(rows, name).ravel() for name in ID_NAMES[::-1]])
+    assert batch.ids[: -len(rows)].tolist() == ids[~np.isnan(ids)].tolist()
+
+
+def test_page_decoder_reads_the_other_features(tmp_path, monkeypatch):
+    rows, results, decode = draw_rows(MIN_ROW_COUNT), [], PageDecoder.decode_row_group
+    monkeypatch.setattr(
+        PageDecoder, "decode_row_group", lambda *x: results.append(decode(*x)) or results[-1]
+    )
+    pq.write_table(table := build_parallel_table(rows), tmp_path / "x.parquet")
+    job = create_group_job(tmp_path, train="x.parquet")
+    batch = read_samples(job)
+    assert results and all(results)
+    check_numbers(job, batch, rows)
+    np.testing.assert_equal(batch[:7], decode_table(job, table)[:7])
+
+
+def test_transforms_keep_the_lengths(tmp_path):
+    transforms = [{"name": name, "default": 3} for name in NAMES]
+    transforms[2:] = [each | {"mean": 1, "std": 2} for each in transforms[2:]]
+    job, rows = create_group_job(tmp_path, transforms=transforms), draw_rows(99)
+    batch = decode_table(job, pa.Table.from_pylist(rows))
+    check_numbers(job, batch, rows, lambda x: (np.nan_to_num(x, nan=3) - 1) / 2)
+    assert np.diff(batch.offsets)[: len(rows)].tolist() == batch.sequence_values[:, 0].tolist()
+
+
+def test_dense_transform_applies(tmp_path):
+    job, rows = create_group_job(tmp_path, dense_transform="signed_log1p"), draw_rows(99)
+    batch = decode_table(job, pa.Table.from_pylist(rows))
+    check_numbers(job, batch, rows, lambda x: np.sign(x) * np.log1p(abs(x)))
+
+
+@pytest.mark.parametrize(
+    ("name", "cell", "message"),
+    [
+        (
+            "history.category",
+            [1] * 6,
+            "row 1, sequence 'history': its columns need equal element counts, but 'history.item' "
+            "has 7, 'history.category' has 6, 'history.dwell' has 7, 'history.price' has 7",
+        ),
+        ("history.price", None, "row 1, sequence 'history': .* 'history.price' has 0"),
+        ("history.price", [1e39] * 7, r"row 1, column 'history.price': 1e\+39 is not a finite"),
+        ("history.dwell", ["1"] * 6 + ["x"], "row 1, column 'history.dwell': 'x' is not a number"),
+        ("history.dwell", [[1]] * 7, "'history.dwell' has type .* a number or a list of numbers"),
+    ],
+)
+def test_invalid_rows_are_named(tmp_path, name, cell, message):
+    columns = {each: [[], [1] * 7] for each in NAMES} | {"user": [1, 2], "label": [0, 1]}
+    with pytest.raises(InvalidInputError, match=message):
+        decode_table(create_group_job(tmp_path), pa.table(columns | {name: [[], cell]}))
+
+
+def test_row_with_different_lengths_can_be_skipped(tmp_path):
+    rows = draw_rows(20)
+    columns = build_parallel_table(rows).to_pydict()
+    columns["history.dwell"][7].append(1.0)
+    pq.write_table(pa.table(columns), tmp_path / "x.parquet")
+    job = create_group_job(tmp_path, train="x.parquet", max_invalid_rows=1)
+    batch = read_samples(job)
+    check_numbers(job, remove_samples(batch, find_placeholders(batch)), rows[:7] + rows[8:])
+
+
+def write_table_job(directory, groups, overrides=None, **sections):
+    table = {"num_embeddings": 9, "embedding_dim": 4, "feature_names": ["item"]}
+    document = {
+        "data": {"train": "x", "sequences": groups} | sections.pop("data", {}),
+        "model": {"factory": "model:Model"},
+        "tables": [table | {"name": "a", "features": overrides and {"item": overrides}}],
+    }
+    document["tables"] += [table | each for each in sections.pop("tables", ())]
+    return write_job_file(directory / "job.toml", document | sections)
+
+
+GROUP = {"name": "history", "max_length": 2, "features": ["item"], "dense_features": ["price"]}
+
+
+def test_two_groups_scalars_and_a_pooled_copy(tmp_path):
+    groups = [GROUP, {"name": "gaps", "max_length": 3, "dense_features": ["gap"]}]
+    pooled_table = {"name": "b", "features": {"item": {"pooling": "mean"}}}
+    job = load_job(write_table_job(tmp_path, groups, tables=[pooled_table]))
+    assert [(x.pooling, x.max_length) for x in job.features] == [("none", 2), ("mean", None)]
+    table = pa.table({"item": [[1, 2, 3], []], "price": [[4, 5, 6], []], "gap": [None, 0.5]})
+    batch = SampleDecoder(job, has_labels=False).decode_table(table)
+    assert batch.sequence_values.tolist() == [[2, 5, 6, 0, 0, 0, 0], [0, 0, 0, 1, 0.5, 0, 0]]
+    assert batch.ids.tolist() == [2, 3, 1, 2, 3]
+
+
+@pytest.mark.parametrize(
+    ("groups", "options", "message"),
+    [
+        ([GROUP, GROUP], {}, "the name 'history' 2 times"),
+        ([GROUP, GROUP | {"name": "x"}], {}, "the feature 'item' 2 times"),
+        ([GROUP | {"max_length": None}], {}, "max_length"),
+        ([GROUP | {"max_length": 20_000}], {}, "above the limit of 16384"),
+        ([GROUP | {"features": ["items"]}], {}, "'items', which is in no table's .* 'item'"),
+        ([GROUP | {"features": [], "dense_features": []}], {}, "both empty"),
+        ([GROUP | {"dense_features": ["label"]}], {}, "both a label and a feature"),
+        ([GROUP], {"overrides": {"pooling": "sum"}}, "Remove features.item.pooling"),
+        ([GROUP], {"overrides": {"max_length": 3}}, "Remove features.item.max_length"),
+        ([GROUP], {"model": {"name": "mlp"}}, "Set model.factory"),
+        ([GROUP], {"data": {"sequence_nulls": "drop"}}, "would misalign"),
+    ],
+)
+def test_invalid_settings_are_refused(tmp_path, groups, options, message):
+    with pytest.raises(InvalidJobError, match=message):
+        load_job(write_table_job(tmp_path, groups, **options))
