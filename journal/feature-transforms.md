@@ -12,7 +12,7 @@ The transforms are a stage of `SampleDecoder`, which the serving export already 
 |---|---|
 | Compare boundaries in float64 or float32? | float32. A stored float32 0.7 is below the float64 0.7 of a request, so training and serving would choose different buckets |
 | Is a `default` an ID or a number? | Its use decides, and a column that is used both ways is refused |
-| Does an empty list get the default? | Yes. With `list_separator` a null cell is an empty list, and the result must not depend on the format |
+| Does an empty list get the default? | Yes. With `list_separator` a null cell is an empty list, and the result must not depend on the format. Not in a [sequence group](sequence-groups.md), whose other lists stay empty |
 | Does the page decoder decline a job with transforms? | No. It decodes the stored features, Arrow those of transforms, and the bags are merged |
 
 ## Cost

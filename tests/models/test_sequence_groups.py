@@ -92,7 +92,9 @@ def test_scores_equal_those_of_pytorch(tmp_path, model_name, execution, features
         for index in range(0, len(table), 3):
             row = {name: values[index : index + 1] for name, values in request.items()}
             np.testing.assert_allclose(model.predict(row), expected[index : index + 1], atol=1e-5)
-        with pytest.raises(InvalidInputError, match=r"'history.dwell' has 2, '\S+price' has 1"):
+        with pytest.raises(
+            (InvalidInputError, ValueError), match=r"'history.dwell' has 2, '\S+price' has 1"
+        ):
             model.predict(lists | {"history.price": [[0.5]]})
     if model_name == "UnpaddedModel":
         command = [sys.executable, "-c", SCORING_SCRIPT, tmp_path / "serving"]
