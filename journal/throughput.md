@@ -291,3 +291,11 @@ family 25. All tuning had been done on family 26, and we had expected about 2 ti
   at most 3% of a run. The peak memory of `dcn` was 12.4, 12.4 and 8.5 GiB without a link limit, and 7.2 to 8.6 with one.
 - Both systems left much of the cores' time idle: ours 16% to 29%, and TorchRec 14% to 35%. A task of four micro-batches
   per worker leaves nothing to balance cores of unequal speed. That is a guess, since no trace was taken.
+
+## Large tables in release 0.5.0
+
+[Performance](../docs/performance.md#large-tables) has the runs of revision `6b19c2ef` against `8bcfe07`, with seed 4712. They are
+shorter than the standard 190 s, so their only commit weighs more: 22%, 12% and 21% of the `marketplace` runs, and 33%, 18% and 32% of
+the others. One `marketplace` run committed fewer samples per second than the run of 0.4.1 after it, although its steps were faster.
+The median steps in ms were 101, 115 and 114 against 131, 131 and 123, and on `uniform_8_workers` 143, 150 and 162 against 169, 174 and 171.
+Idle time there fell from 11% to 4%, which is about two thirds of the gain.
