@@ -79,6 +79,15 @@ should be the first steps, in which nearly every register changes: 32 steps took
 lowered a register was hashed in full. Now only the lowest one of each call is.
 Each run adds 2 KiB to the lineage, so a commit now has room for about 100 ancestors.
 
+Two cases remain limits of this check. The model is still exactly the one that the job file asks for.
+
+| Case | Option | Why it was not built |
+|---|---|---|
+| One input has over 25 times the samples of the other | More registers | Finding `m` samples among `n` needs a record that grows with `n / m`, so any size only moves the limit. Each host also sends its registers with its first commit: 4,096 would be 64 MB from 1,000 hosts |
+| | Refuse a job that cannot be compared, unless it has a `run_name` | It refuses the first ordinary night after a first run of a month |
+| The job reads other columns | A second sketch of the ancestor's columns | Works only if columns were added, and doubles the hashing for each distinct set of columns in the lineage |
+| | A sketch of each column | A key's count in a month differs from that in a day, so it finds only inputs of equal extent. It also refuses a log with one row per user and day |
+
 ## Ancestors
 
 The commit of step 0 stores the digests and keys of the warm start and its ancestors, so the check needs no
