@@ -10,6 +10,7 @@ are loaded.
 import argparse
 import json
 import multiprocessing
+import re
 import shutil
 import time
 from concurrent.futures import ProcessPoolExecutor
@@ -20,6 +21,7 @@ import numpy as np
 import psutil
 import pyarrow as pa
 import pyarrow.csv
+import pyarrow.orc
 import pyarrow.parquet as pq
 from pyiceberg.catalog.sql import SqlCatalog
 
@@ -54,8 +56,9 @@ def draw_criteo_rows(sample_count: int) -> pa.Table:
     return pa.table(columns)
 
 
-def register_tables(plain_directory: Path, directory: Path) -> dict[str, str]:
+def register_tables(plain_directory: Path) -> dict[str, str]:
     """Return the `data.train` of a Delta and an Iceberg table with the same files."""
+    directory = plain_directory.with_suffix(".tables")
     shutil.copytree(plain_directory, directory / "delta")
     deltalake.convert_to_deltalake(directory / "delta")
     catalog = SqlCatalog("default", uri="sqlite://", warehouse=str(directory / "iceberg"))
@@ -73,7 +76,9 @@ def write_jobs(directory: Path, sample_count: int) -> dict[str, Job]:
         for name in ("marketplace", "multihot", "long_bags")
     }
     table = pq.read_table(directory / "marketplace/train")
-    pq.write_table(table, directory / "one_group.parquet", row_group_size=sample_count)
+    (directory / "one_group").mkdir()
+    pq.write_table(table, directory / "one_group/rows.parquet", row_group_size=sample_count)
+    pyarrow.orc.write_table(table, directory / "rows.orc", compression="snappy")
     pq.write_table(table, directory / "zstd.parquet", row_group_size=8192, compression="zstd")
     table = draw_criteo_rows(sample_count)
     pq.write_table(table, directory / "criteo.parquet")
@@ -85,16 +90,19 @@ def write_jobs(directory: Path, sample_count: int) -> dict[str, Job]:
     def load_with_file(job_path: Path, name: str, *overrides: str) -> Job:
         return load_job(job_path, [f"data.train={directory / name}", *overrides])
 
+    def load_table_jobs(label: str, plain_directory: Path) -> dict[str, Job]:
+        return {
+            f"{label}, {name}": load_expanded_job(paths["marketplace"], [f"data.train={source}"])
+            for name, source in register_tables(plain_directory).items()
+        }
+
     return {
         "marketplace": load_job(paths["marketplace"]),
-        **{
-            f"marketplace, {name}": load_expanded_job(
-                paths["marketplace"], [f"data.train={source}"]
-            )
-            for name, source in register_tables(directory / "marketplace/train", directory).items()
-        },
+        **load_table_jobs("marketplace", directory / "marketplace/train"),
         "marketplace, shuffled": load_job(paths["marketplace"], ["data.shuffle=true"]),
-        "marketplace, one row group": load_with_file(paths["marketplace"], "one_group.parquet"),
+        "marketplace, one row group": load_with_file(paths["marketplace"], "one_group"),
+        **load_table_jobs("marketplace, one row group", directory / "one_group"),
+        "marketplace, orc": load_with_file(paths["marketplace"], "rows.orc"),
         "marketplace, zstd": load_with_file(paths["marketplace"], "zstd.parquet"),
         "multihot": load_job(paths["multihot"]),
         "long_bags": load_job(paths["long_bags"]),
@@ -119,7 +127,7 @@ def measure_path(warmup_job: Job, job: Job, thread_count: int) -> dict[str, floa
     peak_kib = int(Path("/proc/self/status").read_text().partition("VmHWM:")[2].split()[0])
     return {
         "list_seconds": round(list_seconds, 3),
-        "read_cpu_us": round(cpu_seconds / sample_count * 1e6, 1),
+        "read_cpu_us": round(cpu_seconds / sample_count * 1e6, 2),
         "samples_per_second": round(sample_count / (time.perf_counter() - start_time)),
         "memory_mib": (peak_kib * 1024 - initial_bytes) >> 20,
     }
@@ -130,6 +138,8 @@ def main() -> None:
     parser.add_argument("scratch_directory", type=Path)
     parser.add_argument("--samples", type=int, default=65536)
     parser.add_argument("--threads", type=int, default=1, help="decoding threads")
+    parser.add_argument("--paths", default="", help="a regular expression for the paths' names")
+    parser.add_argument("--repeats", type=int, default=1)
     arguments = parser.parse_args()
     directory = arguments.scratch_directory.resolve() / "input_paths"
     directory.mkdir(parents=True)
@@ -138,9 +148,10 @@ def main() -> None:
         jobs = write_jobs(directory, arguments.samples)
         context = multiprocessing.get_context("spawn")
         with ProcessPoolExecutor(1, context, max_tasks_per_child=1) as executor:
-            for name, job in jobs.items():
+            names = [name for name in jobs if re.search(arguments.paths, name)]
+            for name in arguments.repeats * names:
                 result = executor.submit(
-                    measure_path, warmup_jobs[name], job, arguments.threads
+                    measure_path, warmup_jobs[name], jobs[name], arguments.threads
                 ).result()
                 print(json.dumps({"path": name, "samples": arguments.samples} | result), flush=True)
     finally:

@@ -6,17 +6,25 @@ import pyarrow.parquet as pq
 import pytest
 
 from tests.support.jobs import format_toml_value
+from tests.support.s3 import start_s3
 from tests.support.warehouse import create_table
 
 
+@pytest.fixture
+def table_url(request, tmp_path):
+    if getattr(request, "param", "local") == "local":
+        yield tmp_path / "table"
+        return
+    with start_s3(tmp_path / "s3") as bucket_url:
+        yield f"{bucket_url}/warehouse"
+
+
 @pytest.fixture(params=["delta", "iceberg"])
-def writer(request, harness, tmp_path, monkeypatch):
+def writer(request, harness, table_url, tmp_path, monkeypatch):
     """The table has the rows of the job's plain files, from which the reference trains."""
     harness.write_job(step_count=16)
     tables = [pq.read_table(path) for path in sorted(harness.job_path.parent.glob("train/*"))]
-    writer = create_table(
-        request.param, tmp_path / "table", tables[0].schema, (), tmp_path, monkeypatch
-    )
+    writer = create_table(request.param, table_url, tables[0].schema, (), tmp_path, monkeypatch)
     for rows in tables:
         writer.append_rows(rows)
     writer.options = ("--set", f"data.train={format_toml_value(writer.source)}")
@@ -28,6 +36,7 @@ def change_table(writer):
     writer.compact_files()
 
 
+@pytest.mark.parametrize("table_url", ["local", "s3"], indirect=True)
 def test_resume_with_only_the_commit_url_keeps_the_snapshot(harness, writer, tmp_path):
     options = (*writer.options, "--set", f"commit.url={tmp_path / 'commits'}")
     harness.add_step_barrier(9)
