@@ -66,12 +66,15 @@ def test_status_summary_and_report_show_a_table_that_is_too_small(tmp_path):
         harness.wait_for_fault("barrier")
         assert wait_until(read_tables, "the status of a commit")["user"]["is_too_small"]
         harness.faults.release("barrier")
-        tables = harness.check_result(command)["dynamic_tables"]
+        summary = harness.check_result(command)
+        tables = summary["dynamic_tables"]
         assert "Table 'user' is too small" in command.stderr and read_tables() == tables
         run_command("report", harness.state_directory, "--output", page := tmp_path / "page.html")
         assert f"<td>{tables['item']['admission_count']:,}</td>" in page.read_text()
         assert "user (too small)" in page.read_text()
-        run_command("export", harness.state_directory, "--output", tmp_path / "exported")
+        result = run_command("export", harness.state_directory, "--output", tmp_path / "exported")
+        for key in "dynamic_tables", "input_statistics", "skipped_sample_count", "skipped_rows":
+            assert json.loads(result.stdout)[key] == summary[key]
         check_export(harness, tmp_path / "exported")
         shutil.rmtree(harness.output_directory)
         assert harness.start_train(3).get_summary()["dynamic_tables"] == tables

@@ -10,6 +10,7 @@ from typing import Any
 
 import numpy as np
 
+from shardembed.checkpoint.commit_summary import summarize_commit
 from shardembed.checkpoint.errors import (
     CommitReplacedError,
     CommitUnavailableError,
@@ -308,13 +309,7 @@ def export_commit(
             parts += write_part(
                 output_url, manifest.job, commit.layouts, attempt_id, index, sources
             )
-        summary = Summary(
-            committed_step=head.step,
-            committed_samples=head.sample_count,
-            model_digest=head.model_digest,
-            stop_reason="exported_commit",
-            train_loss=manifest.progress.train_loss,
-        )
+        summary = summarize_commit(head, manifest, provenance)
         publish_export(
             output_url,
             manifest.job,
