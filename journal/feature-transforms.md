@@ -20,3 +20,14 @@ The transforms are a stage of `SampleDecoder`, which the serving export already 
 `marketplace` with 70 buckets and 30 crosses, six alternating runs on a busy machine, in microseconds of CPU per sample for
 reading and decoding: 5.9 without the 100 features (5.7 to 8.5), 8.5 with stored IDs (6.4 to 9.5), and 9.9 with transforms (8.8 to 12.4).
 The difference of 1.4 is under 1% of the step's 250.
+
+## Warm starts
+
+The first version compared only columns that both jobs compute. It assumed that a column of the files has the IDs of the
+transform that replaces it, and it ignored the names of inputs. Buckets with other boundaries then loaded the wrong rows silently.
+
+| Option | Outcome |
+|---|---|
+| Reuse `dense_tensors = "load"` | Rejected: it is about other tensors, and turns off their checks |
+| A list of features that are not compared | Rejected: a nightly job file keeps the line, which would hide a later change of boundaries |
+| `equivalent_columns`, which applies only where one job reads the column from files | Chosen. Steps that both jobs have are always compared |

@@ -170,6 +170,41 @@ def test_warm_start_refuses_other_boundaries(create_job, tmp_path):
         run_reference(job, None)
 
 
+@pytest.mark.parametrize("is_computed_first", [False, True])
+def test_warm_start_needs_a_declaration_for_replaced_columns(
+    create_job, tmp_path, is_computed_first
+):
+    def load_warm_start_job(*settings):
+        create_night(101, not is_computed_first)
+        return load_job(tmp_path / "job.toml", ["warm_start.path=model", *settings])
+
+    def create_night(row_count, is_computed):
+        rows = draw_rows(row_count)
+        return create_job(rows) if is_computed else create_job(list(map(compute_columns, rows)), [])
+
+    run_reference(create_night(100, is_computed_first), str(tmp_path / "model"))
+    with pytest.raises(InvalidJobError, match=r'`equivalent_columns = \["bucket",') as error:
+        run_reference(load_warm_start_job(), None)
+    declaration = "warm_start." + str(error.value).split("`")[1].replace(" ", "")
+    assert run_reference(load_warm_start_job(declaration), None)["model_digest"]
+
+
+def test_declaration_permits_another_input_but_no_other_boundaries(create_job, tmp_path):
+    def run_warm_start(change, *settings):
+        rows = [row | {"cost": row["price"]} for row in draw_rows(101)]
+        create_job(rows, [TRANSFORMS[0] | change, *TRANSFORMS[1:]])
+        job = load_job(tmp_path / "job.toml", ["warm_start.path=model", *settings])
+        return run_reference(job, None)["model_digest"]
+
+    run_reference(create_job(draw_rows(100)), str(tmp_path / "model"))
+    declaration = 'warm_start.equivalent_columns=["bucket","cost"]'
+    with pytest.raises(InvalidJobError, match=r'equivalent_columns = \["cost"\]'):
+        run_warm_start({"input": "cost"})
+    assert run_warm_start({"input": "cost"}, declaration) == run_warm_start({})
+    with pytest.raises(InvalidJobError, match="the transforms of 'bucket' differ"):
+        run_warm_start({"boundaries": [1, 2]}, declaration)
+
+
 @pytest.mark.parametrize(
     ("transform", "message"),
     [

@@ -309,6 +309,8 @@ class WarmStartConfig(Section, frozen=True, kw_only=True):
     # "auto" refuses to load dense tensors whose features or labels have changed their index.
     dense_tensors: Literal[Auto, "load", "initialize"] = "auto"
     check_rollback: bool = True  # Whether publication waits until `path` shows no rollback.
+    # Columns that have the export's values, although a transform was added, removed or redirected.
+    equivalent_columns: tuple[str, ...] = ()
 
 
 class EvaluationConfig(Section, frozen=True, kw_only=True):

@@ -93,21 +93,3 @@ def validate_transforms(job: Job) -> None:
     for label in job.data.label_names:
         if label in input_names or any(each.name == label for each in needed):
             raise InvalidJobError(f"The label {label!r} is also the input of a feature.")
-
-
-def describe_id_transforms(job: Job, name: str) -> list[tuple]:
-    """Return the steps that decide which ID a value of the feature `name` becomes."""
-    return [
-        (each.cross, each.normalizer, each.mean, each.std, each.boundaries)
-        for each in resolve_transforms(job.data.transforms, [name])[0]
-        if each.cross or each.boundaries or each.is_normalized
-    ]
-
-
-def find_changed_feature(job: Job, stored_job: Job, table: TableConfig) -> str | None:
-    """A column that only one job computes is assumed to be stored with the same IDs."""
-    for name in table.feature_names or (table.name,):
-        steps, stored_steps = (describe_id_transforms(each, name) for each in (job, stored_job))
-        if steps and stored_steps and steps != stored_steps:
-            return name
-    return None

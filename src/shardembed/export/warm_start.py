@@ -14,13 +14,13 @@ from shardembed.config.identity import format_value
 from shardembed.config.job import Job, TableConfig
 from shardembed.config.redaction import redact_text
 from shardembed.config.tables import TableLayout
-from shardembed.config.transform_uses import find_changed_feature
 from shardembed.errors import InvalidJobError
 from shardembed.export.baseline import has_same_code
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import ExportIndex, InvalidExportError
 from shardembed.export.input_mapping import InputMapping, find_input_mapping
 from shardembed.export.input_order import check_input_order
+from shardembed.export.input_transforms import check_id_transforms
 from shardembed.export.keys.transfer import KeyTransfer
 from shardembed.export.reader import create_table_readers
 from shardembed.export.rounding import fits_float32, round_chunk
@@ -73,9 +73,7 @@ def format_entries(title: str, entries: Sequence[WarmStartEntry]) -> list[str]:
     ]
 
 
-def compare_table(
-    table: TableConfig, stored: TableConfig | None, changed_feature: str | None
-) -> WarmStartEntry:
+def compare_table(table: TableConfig, stored: TableConfig | None) -> WarmStartEntry:
     """Raise InvalidJobError unless each stored row keeps its meaning in `table`."""
     if stored is None:
         return WarmStartEntry("table", table.name, "initialized", "not in the export")
@@ -86,10 +84,6 @@ def compare_table(
     elif table.dynamic != stored.dynamic:
         reason = f"dynamic is {table.dynamic} but {stored.dynamic} in the export".lower()
         reason += ", so IDs would select other rows"
-    elif changed_feature:
-        reason = (
-            f"the transforms of {changed_feature!r} differ, so its values would select other rows"
-        )
     elif table.hash != stored.hash:
         reason = f"hash is {table.hash} but {stored.hash} in the export".lower()
         reason += ", so IDs would select other rows"
@@ -185,6 +179,7 @@ class WarmStart:
         self._resized_tensors: dict[DenseTensor, InputMapping] = {}
         self._has_state = [False] * len(layouts)
         entries = [*self._match_tables(job), *self._match_dense_tensors(job)]
+        check_id_transforms(job, self._index.job)
         if self._dense_mode == "auto":
             check_input_order(job, self._index.job, [item.name for item in self._loaded_tensors])
             self._check_new_ties()
@@ -268,8 +263,7 @@ class WarmStart:
     def _match_tables(self, job: Job) -> Iterator[WarmStartEntry]:
         stored_tables = {table.name: table for table in self._index.job.tables}
         for table_index, table in enumerate(job.tables):
-            changed_feature = find_changed_feature(job, self._index.job, table)
-            entry = compare_table(table, stored_tables.pop(table.name, None), changed_feature)
+            entry = compare_table(table, stored_tables.pop(table.name, None))
             self._has_state[table_index] = entry.action != "initialized"
             yield entry
         for name in stored_tables:
