@@ -78,3 +78,17 @@ def test_default_values_add_nothing_to_the_run_key(load):  # noqa: F811
     assert "optimizer" not in settings["tables.item"]
     keys = {key.rpartition(".")[2] for key in settings if key.startswith("optimizer.")}
     assert keys == {"name", "lr", "eps", "betas", "weight_decay"}
+
+
+@pytest.mark.parametrize(
+    ("overrides", "expected"),
+    [
+        ("table_defaults.optimizer=adam tables.item.optimizer.lr=2", ("adam", 2, 0)),
+        ("table_defaults.optimizer={name='ftrl',l1=1} tables.item.optimizer.lr=2", ("ftrl", 2, 1)),
+        ("table_defaults.optimizer={name='ftrl',l1=1} tables.item.optimizer=sgd", ("sgd", 1e-3, 0)),
+        ("tables.item.optimizer=ftrl tables.item.optimizer.l1=1", ("ftrl", 1e-3, 1)),
+    ],
+)
+def test_one_key_keeps_the_optimizer_of_a_table(load, overrides, expected):  # noqa: F811
+    layout = build_table_layouts(load(*overrides.split()), 1)[0]
+    assert (layout.optimizer.name, layout.learning_rate, layout.optimizer.l1) == expected

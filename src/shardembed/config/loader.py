@@ -180,11 +180,25 @@ def expand_input_ranges(document: Document) -> None:
                 section[name] = expanded
 
 
+def expand_optimizer(value: Any) -> Any:
+    """Return the section for which the name of a table's optimizer stands."""
+    return {"name": value} if isinstance(value, str) else value
+
+
+def merge_table_defaults(defaults: Document, table: Document) -> Document:
+    """An `optimizer` section without a name changes single keys of the default optimizer."""
+    merged, own = defaults | table, table.get("optimizer")
+    inherited = expand_optimizer(defaults.get("optimizer"))
+    if isinstance(own, dict) and "name" not in own and isinstance(inherited, dict):
+        merged["optimizer"] = inherited | own
+    return merged
+
+
 def apply_defaults(document: Document) -> None:
     defaults = document.pop(DEFAULTS_SECTION, {})
     if not isinstance(defaults, dict):
         raise InvalidJobError(f"{DEFAULTS_SECTION} must be a section: [{DEFAULTS_SECTION}].")
-    document["tables"] = [defaults | table for table in get_table_entries(document)]
+    document["tables"] = [merge_table_defaults(defaults, x) for x in get_table_entries(document)]
     if isinstance(optimizers := document.get("optimizer"), dict):
         for key, optimizer in optimizers.items():
             if isinstance(optimizer, dict):
@@ -226,6 +240,7 @@ def apply_override(document: Document, override: str) -> None:
     for section in sections:
         for key in keys[:-1]:
             child = section.get(key, {})
+            child = expand_optimizer(child) if key == "optimizer" else child
             if not isinstance(child, dict):
                 raise InvalidJobError(f"--set {override!r}: {key} is not a section.")
             # Tables expanded from one entry share their subsections.
