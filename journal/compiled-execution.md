@@ -18,6 +18,7 @@ effects. Products become calls of our kernel, and Inductor generates C++ for the
 | Varying sizes | Symbolic sizes, whose guards are evaluated for each micro-batch | Buckets of padded sizes: padding can change a model's result |
 | Anything else | The micro-batch runs the user's code. Whether it does depends only on its samples | A program for each partial size |
 | `assert` and other conditions on tensors | The captured outcome, and an output that says whether it held | Refusing them excludes `nn.TransformerEncoder` with a mask |
+| `pack_padded_sequence` | The same packed rows with a symbolic count, and recurrent layers as masked loops over the padded steps. Serving exports share this | Passing the padded tensor as `data`, which would change a model that reads `data` itself |
 | Dropout | PyTorch's generator, whose state each micro-batch keeps | Inductor's Philox: the comparison with eager execution would be impossible |
 | Evaluation | The stored scoring graph | A second program: a loaded model would need a compiler, or have other metrics than training reported |
 | `"auto"` | Operations of one epoch, counted on a fixed micro-batch | Timing, `epochs` or the host count: a resume or a retry would choose differently |

@@ -32,14 +32,16 @@ class PlainEmbeddings(dict):
         return self[name]
 
 
-def train_ranker(directory, name, max_length=None, sample_count=128, eval_sample_count=33):
+def train_ranker(
+    directory, name, max_length=None, sample_count=128, eval_sample_count=33, **options
+):
     table = {"num_embeddings": 50, "embedding_dim": rankers.WIDTH, "initializer_scale": 1.0}
     tables = [table | {"name": each} for each in ("user", "item", "history")]
     tables[-1] |= {"pooling": "none", "max_length": max_length}
     job = create_job(
         directory,
         tables=tables,
-        model={"factory": f"{rankers.__name__}:{name}"},
+        model={"factory": f"{rankers.__name__}:{name}", **options},
         training={"batch_size": 64, "micro_batch_size": 32},
         sample_counts=(sample_count,),
         eval_sample_count=eval_sample_count,
@@ -88,7 +90,15 @@ def test_graph_has_the_logits_of_the_module(tmp_path, name):
 
 
 @pytest.mark.parametrize(
-    "name", ["DeepInterestNetwork", "Transformer", "RecurrentNetwork", "Autocast"]
+    "name",
+    [
+        "DeepInterestNetwork",
+        "Transformer",
+        "RecurrentNetwork",
+        "Autocast",
+        "PackedRecurrentNetwork",
+        "PackedBidirectionalNetwork",
+    ],
 )
 def test_graph_can_be_served(tmp_path, name):
     model = train_ranker(tmp_path, name, max_length=6)
@@ -98,9 +108,17 @@ def test_graph_can_be_served(tmp_path, name):
         np.testing.assert_allclose(served.predict(request), model.predict(request), atol=1e-6)
 
 
-def test_serving_export_of_packed_sequences_is_refused_with_the_remedy(tmp_path):
-    train_ranker(tmp_path, "PackedRecurrentNetwork", max_length=6)
-    with pytest.raises(InvalidJobError, match=r"calls pack_padded_sequence.*the padded sequence"):
+def test_eager_model_with_packed_sequences_can_be_served(tmp_path):
+    model = train_ranker(tmp_path, "PackedBidirectionalNetwork", max_length=6, execution="eager")
+    write_serving_export(tmp_path / "model", tmp_path / "serving", code_directory=tmp_path)
+    request = draw_request(40, 4)
+    scores = ServingModel(tmp_path / "serving").predict(request)
+    np.testing.assert_allclose(scores, model.predict(request), atol=1e-6)
+
+
+def test_serving_export_of_packed_sequences_requires_max_length(tmp_path):
+    train_ranker(tmp_path, "PackedRecurrentNetwork")
+    with pytest.raises(InvalidJobError, match="max_length"):
         write_serving_export(tmp_path / "model", tmp_path / "serving")
 
 

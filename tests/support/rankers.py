@@ -6,7 +6,7 @@ import numpy as np
 import torch
 from torch import nn
 from torch.nn import functional
-from torch.nn.utils.rnn import pack_padded_sequence
+from torch.nn.utils.rnn import pack_padded_sequence, pad_packed_sequence
 
 WIDTH = 8
 
@@ -100,6 +100,19 @@ class PackedRecurrentNetwork(RecurrentNetwork):
         lengths = mask.sum(1).clamp(min=1).cpu()
         packed = pack_padded_sequence(history, lengths, batch_first=True, enforce_sorted=False)
         return self.gru(packed)[1][-1]
+
+
+class PackedBidirectionalNetwork(Ranker):
+    def __init__(self, spec):
+        super().__init__(spec)
+        self.lstm = nn.LSTM(WIDTH, WIDTH // 2, bidirectional=True, batch_first=True)
+
+    def encode_history(self, history, mask, item):
+        lengths = mask.sum(1).clamp(min=1)
+        packed, (_, cells) = self.lstm(pack_padded_sequence(history, lengths, True, False))
+        states, lengths = pad_packed_sequence(packed, True)
+        full, _ = pad_packed_sequence(packed, True, total_length=history.shape[1])
+        return states.sum(1) / lengths[:, None] + (full * history).sum(1) + torch.cat([*cells], 1)
 
 
 class Autocast(Ranker):

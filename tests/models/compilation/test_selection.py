@@ -30,7 +30,7 @@ def test_other_models_need_no_compiler(tmp_path, monkeypatch, options):
 
 
 def test_uncompilable_model_is_traced_unless_the_job_requires_compilation(tmp_path, capsys):
-    job = create_ranker_job(tmp_path, "PackedRecurrence")
+    job = create_ranker_job(tmp_path, "PackedRecurrence", max_length=None)
     with pytest.raises(InvalidJobError, match=r'cannot be compiled.*`execution = "traced"`'):
         ReferenceTrainer(job)
     job = load_job(tmp_path / "job.toml", ["model.execution=auto"])

@@ -27,6 +27,7 @@ CASES = [
     ("CausalTransformer", None, 6),
     ("GatedSequentialUnit", None, 17),
     ("GatedRecurrence", None, 4),
+    ("PackedRecurrence", None, 4),
     ("ConvolutionalSequence", None, 5),
     ("CompressedInteraction", None, 4),
     ("TopExperts", None, 4),

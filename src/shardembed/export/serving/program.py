@@ -7,13 +7,13 @@ from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor, nn
-from torch.overrides import TorchFunctionMode
 
 from shardembed.errors import InvalidJobError, ModelAllocationError
 from shardembed.export.serving.program_check import ProgramChecker
 from shardembed.export.serving.program_inputs import count_program_arguments
 from shardembed.models.attention import disable_attention_fast_path
 from shardembed.models.loss import extract_logits
+from shardembed.models.packed_sequences import PaddedRecurrenceMode
 from shardembed.models.runner import DenseRunner
 from shardembed.models.specification import ModelSpec
 from shardembed.models.tensor_embeddings import TensorEmbeddingBatch, create_full_groups
@@ -70,23 +70,9 @@ class TensorModel(nn.Module):
     def _run_model(self, buffers: dict[str, Tensor], dense: Tensor, *embeddings: Any) -> Tensor:
         """A buffer that the model assigns to is replaced in `buffers`."""
         arguments = (dense.clone(), TensorEmbeddingBatch(self.spec, *embeddings))
-        outputs = torch.func.functional_call(self.model, buffers, arguments)
+        with PaddedRecurrenceMode():
+            outputs = torch.func.functional_call(self.model, buffers, arguments)
         return extract_logits(outputs, self.spec.label_names, dense.shape[0])
-
-
-class PackedSequenceRefusal(TorchFunctionMode):
-    """`torch.export` would fail later, inside the recurrent layer, without naming the cause."""
-
-    def __torch_function__(
-        self, func: Any, types: Any, args: Any = (), kwargs: dict[str, Any] | None = None
-    ) -> Any:
-        if func is torch._pack_padded_sequence:
-            raise InvalidJobError(
-                "The model calls pack_padded_sequence, which torch.export cannot trace. Run the "
-                "recurrent layer on the padded sequence and select each sample's last state by "
-                f"its length. {EXPORT_REMEDY}"
-            )
-        return func(*args, **kwargs or {})
 
 
 @contextlib.contextmanager
@@ -140,8 +126,7 @@ def export_program(runner: DenseRunner, probe_module: nn.Module) -> DenseProgram
         disable_attention_fast_path(),
     ):
         model, probe = TensorModel(runner.module, spec), TensorModel(probe_module, spec)
-        with PackedSequenceRefusal():
-            model.changing_buffer_names = probe.find_changing_buffers(*arguments)
+        model.changing_buffer_names = probe.find_changing_buffers(*arguments)
         runner.state.restore_shared_layers()
         program = torch.export.export(
             model, arguments, dynamic_shapes=shapes[:argument_count], strict=False

@@ -20,6 +20,7 @@ from shardembed.models.embedding_batch import EmbeddingBatch
 from shardembed.models.graphs.recorder import get_storage_key, list_tensors
 from shardembed.models.graphs.records import SELECTING_METHODS
 from shardembed.models.loss import check_shape, extract_logits
+from shardembed.models.packed_sequences import PaddedRecurrenceMode
 from shardembed.models.programs.inputs import ProgramInputs
 from shardembed.models.programs.records import (
     NO_GRADIENT_METHODS,
@@ -290,7 +291,7 @@ def capture_training(runner: DenseRunner, example: SyntheticInput) -> Capture:
         traced = tree_map_only(Tensor, lambda _: next(inputs), results)
         embeddings = CapturedEmbeddings(spec, batch.sample_count, traced.__getitem__)
         substitute_tensors(runner.module, substitutes)
-        with CaptureMode(branches.outcomes, substitutes) as mode:
+        with CaptureMode(branches.outcomes, substitutes) as mode, PaddedRecurrenceMode():
             loss = compute_loss(runner, leaves[len(tensors) :][: len(samples)], embeddings)
         sources = [x for x in (*leaves[len(tensors) :], *leaves[: len(tensors)]) if x.requires_grad]
         gradients: Sequence[Tensor | None] = [None] * len(sources)
