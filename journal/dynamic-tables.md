@@ -98,6 +98,11 @@ for good if it occurs before then, so the two would differ. A table whose capaci
 Buckets are permuted across hosts like any rows, so finding the row of every key means reading the whole key table on every host. That is
 needed only if rows move, or if a free row's seeded value changes. Otherwise a host copies its own buckets, and loads rows as for a static table.
 
+A rebuild holds the stored buckets, the new ones and the new row of each stored row, on every host. The planner did not count them.
+Windows of buckets would bound that, but the export permutes buckets and rows, so each window would read the whole table again.
+Temporary files would need a disk that a job with `commit.url` does not have. The first plan therefore reserves the memory.
+The prediction of hot rows runs before any plan, so it rebuilds only the buckets of the hot keys.
+
 ## Exports and serving
 
 An export stores the key table as the hosts have it, so the digest and `verify` cover it, and `load_model` maps it. A serving export

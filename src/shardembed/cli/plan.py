@@ -56,10 +56,13 @@ def run_plan(
     from shardembed.config.tables import build_table_layouts
     from shardembed.data.dense_vectors import load_expanded_job
     from shardembed.data.listing import list_dataset
+    from shardembed.errors import InvalidJobError
+    from shardembed.export.keys.transfer import compute_rebuild_bytes
+    from shardembed.export.warm_start import read_warm_start_index
     from shardembed.planner import cluster as descriptions
     from shardembed.planner.cost.access_profile import AccessProfile
     from shardembed.planner.explanation import explain_tables, list_alternatives
-    from shardembed.planner.search import search_best_plan
+    from shardembed.planner.search import InfeasiblePlanError, search_best_plan
     from shardembed.planner.snapshot_buffer import limit_buffer, search_with_largest_buffer
     from shardembed.planner.statistics import collect_statistics, list_vector_rates
 
@@ -84,20 +87,34 @@ def run_plan(
         worker_count = min(hosts * workers_per_host, get_core_count())
         times = measure_new_workers(job, worker_count, list_vector_rates(job, statistics))
         host = msgspec.structs.replace(host, kernel_times=times)
+    reserved_bytes = 0
+    if job.warm_start and job.dynamic_table_indices:
+        try:
+            reserved_bytes = compute_rebuild_bytes(job, read_warm_start_index(job))
+        except InvalidJobError as error:  # The job that writes the export may not have run yet.
+            print(f"The memory for loading the keys is not counted: {error}", file=sys.stderr)
+    host = msgspec.structs.replace(host, memory_bytes=host.memory_bytes - reserved_bytes)
     cluster = descriptions.ClusterDescription((host,) * hosts, link)
-    result = search_with_largest_buffer(
-        job, hosts, lambda job: search_best_plan(AccessProfile(job, layouts, statistics, cluster))
-    )
+    try:
+        result = search_with_largest_buffer(
+            job,
+            hosts,
+            lambda job: search_best_plan(AccessProfile(job, layouts, statistics, cluster)),
+        )
+    except InfeasiblePlanError as error:
+        error.add_reservation(reserved_bytes)
+        raise
     job = limit_buffer(job, result.plan.max_buffer_fraction)
     profile = AccessProfile(job, layouts, statistics, cluster)
     tables, alternatives = explain_tables(profile, result), list_alternatives(profile, result)
     if not prints_json:
-        output_console.print(render_plan(result, tables, alternatives, lists_all))
+        output_console.print(render_plan(result, tables, alternatives, lists_all, reserved_bytes))
         return
     print_json(
         {
             **msgspec.structs.asdict(result.estimate),
             "samples_per_second": result.estimate.batch_size / result.estimate.step_seconds,
+            "warm_start_memory_bytes": reserved_bytes,
             "round_count": result.plan.round_count,
             "max_buffer_fraction": result.plan.max_buffer_fraction,
             "is_packed": result.plan.is_packed,

@@ -38,7 +38,7 @@ def format_kilobytes(byte_count: float) -> str:
     return f"{byte_count / 1e3:,.2f} kB"
 
 
-def render_summary(result: PlanResult) -> Table:
+def render_summary(result: PlanResult, reserved_bytes: int) -> Table:
     plan, estimate = result
     limit = "link" if estimate.link_seconds > estimate.compute_seconds else "workers"
     phases = ", ".join(
@@ -61,6 +61,8 @@ def render_summary(result: PlanResult) -> Table:
     }
     if fraction := plan.max_buffer_fraction:
         rows["Memory"] += f", with commit.buffer_fraction lowered to {fraction:g}"
+    if reserved_bytes:
+        rows["Memory"] += f", and {format_byte_count(reserved_bytes)} for the warm start's keys"
     table = build_table(f"Prediction for {plan.host_count} host(s)", ("", ""), rows.items(), (0, 1))
     table.show_header = False
     return table
@@ -155,11 +157,12 @@ def render_plan(
     tables: Sequence[TableExplanation],
     alternatives: Sequence[Alternative],
     lists_all: bool,
+    reserved_bytes: int,
 ) -> RenderableType:
     headers = ("Forced in [plan]", "Step time", "Per sample", "Memory", "Result")
     rows = (format_alternative(alternative, result.estimate) for alternative in alternatives)
     return Group(
-        render_summary(result),
+        render_summary(result, reserved_bytes),
         "",
         render_tables(tables, lists_all),
         "",

@@ -38,6 +38,15 @@ class InfeasiblePlanError(InvalidJobError):
         self.shortfall_bytes = shortfall_bytes
         self.required_host_count = required_host_count
 
+    def add_reservation(self, byte_count: int) -> None:
+        """Explain that the hosts' memory in the message excludes `byte_count` for a warm start."""
+        if byte_count and self.resource == "memory":
+            self.args = (
+                f"{self} Another {format_byte_count(byte_count)} of each host is reserved for "
+                "warm_start.path: the keys of dynamic tables whose settings have changed, or the "
+                "quality gate's scoring.",
+            )
+
 
 def resize_cluster(profile: AccessProfile, host_count: int) -> AccessProfile:
     """Add copies of the host with the least memory."""

@@ -17,7 +17,6 @@ from shardembed.errors import ShardembedError
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.keys.transfer import KeyTransfer
 from shardembed.export.reader import create_table_readers
-from shardembed.export.rows import get_table_region
 from shardembed.export.warm_start import read_warm_start_index
 from shardembed.numerics.key_directory.buckets import (
     NO_ROW,
@@ -37,9 +36,7 @@ def load_warm_start_buckets(job: Job, rows: NDArray[np.int64], words: Buckets) -
     index, layouts = read_warm_start_index(job), build_table_layouts(job, 0)
     readers = create_table_readers(ExportDirectory(job.warm_start.path), index.tables, index.parts)
     transfer = KeyTransfer(job, layouts, index, {each.layout.name: each for each in readers})
-    for chunk in transfer.iterate_chunks(get_table_region(len(job.tables), layouts[-2])):
-        is_needed = np.isin(chunk.row_ids, rows)
-        words[chunk.row_ids[is_needed]] = chunk.weights[is_needed].view(np.uint32)
+    transfer.load_selected_buckets(rows, words)
     return transfer.clock_offset
 
 

@@ -77,7 +77,6 @@ from shardembed.errors import InvalidInputError, PeerError
 from shardembed.export.baseline import Baseline
 from shardembed.export.provenance import Provenance
 from shardembed.faults import reach_fault_point
-from shardembed.planner.cluster import format_byte_count
 from shardembed.planner.search import InfeasiblePlanError
 from shardembed.replication.events import RepairRequested
 from shardembed.storage.plan import Plan
@@ -186,7 +185,7 @@ class GenerationDriver:
             return outcome
         self._update_state(deadline=self._publisher.deadline)
         self._restore_counts(previous_state)
-        self._planning.reserved_bytes = self._publisher.get_scoring_bytes()
+        self._planning.reserved_bytes = self._publisher.get_reserved_bytes()
         hardware, placement = self._choose_placement(manifest, previous_state)
         plan = placement.result.plan
         if live_state and not has_same_placement(plan, live_state.plan):
@@ -328,11 +327,7 @@ class GenerationDriver:
             )
         except InfeasiblePlanError as error:
             self._check_host_sizes(error, hardware, previous_state)
-            if (byte_count := self._planning.reserved_bytes) and error.resource == "memory":
-                error.args = (
-                    f"{error} Another {format_byte_count(byte_count)} of each host is reserved "
-                    "for the quality gate's scoring of warm_start.path.",
-                )
+            error.add_reservation(self._planning.reserved_bytes)
             raise
         self._update_state(estimate=placement.result.estimate, link=hardware.link)
         self._host.events.append(PlanChosenEvent(), placement.describe_prediction())

@@ -34,6 +34,7 @@ from shardembed.export.baseline_scoring import SCORING_PROCESS_BYTES, ShareResul
 from shardembed.export.history import OutputState
 from shardembed.export.index import ExportIndex, PartInfo
 from shardembed.export.inspection import has_model
+from shardembed.export.keys.transfer import compute_rebuild_bytes
 from shardembed.export.lineage.publication_decision import (
     Candidate,
     PublicationDecision,
@@ -210,6 +211,13 @@ class ModelPublisher:
         return TrainingProgress(
             adam_step_offsets=results[0].adam_step_offsets, clock_offset=results[0].clock_offset
         )
+
+    def get_reserved_bytes(self) -> int:
+        """Return the memory that the warm start needs on each host: for keys, then for scoring."""
+        if self._warm_start is None:
+            return 0
+        rebuild_bytes = compute_rebuild_bytes(self._host.job, self._warm_start)
+        return max(rebuild_bytes, self.get_scoring_bytes())
 
     def get_scoring_bytes(self) -> int:
         """Return the memory that `score_warm_start` needs on each host beside the shards."""

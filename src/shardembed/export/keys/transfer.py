@@ -1,5 +1,6 @@
 """Carries the keys of dynamic tables from a warm start into a job's key table."""
 
+import itertools
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
@@ -9,10 +10,21 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shardembed.config.job import Job, TableConfig
-from shardembed.config.tables import KEY_TABLE_NAME, TableLayout, list_bucket_ranges
+from shardembed.config.tables import (
+    KEY_TABLE_NAME,
+    TableLayout,
+    build_table_layouts,
+    list_bucket_ranges,
+)
 from shardembed.export.index import ExportIndex
 from shardembed.export.reader import TableReader
-from shardembed.export.rows import Region, RowChunk, list_region_rows, select_rows
+from shardembed.export.rows import (
+    Region,
+    RowChunk,
+    get_table_region,
+    list_region_rows,
+    select_rows,
+)
 from shardembed.numerics.key_directory.buckets import (
     COUNTER_START,
     ENTRY_START,
@@ -22,10 +34,11 @@ from shardembed.numerics.key_directory.buckets import (
     Buckets,
 )
 from shardembed.numerics.key_directory.warm_start import list_source_buckets, load_buckets
-from shardembed.system.threads import map_lazily
+from shardembed.system.threads import MAX_LAZY_THREAD_COUNT, map_lazily
 
-# Bounds the temporary arrays of one thread to about 30 MB.
 BLOCK_BUCKET_COUNT = 2048
+# The temporary arrays of the thread that rebuilds a block.
+BLOCK_BYTES_PER_BUCKET = 16 * 2**10
 
 
 class TableMatch(NamedTuple):
@@ -64,6 +77,41 @@ def has_same_seeded_values(layout: TableLayout, stored: TableLayout) -> bool:
     return all(getattr(layout, name) == getattr(stored, name) for name in fields)
 
 
+def match_tables(job: Job, index: ExportIndex) -> tuple[list[TableMatch], dict[int, TableMatch]]:
+    """Return the continued tables, and the rebuilt ones by table index. See `KeyTransfer`."""
+    continued, changed, layouts = [], {}, build_table_layouts(job, 0)
+    stored_ranges = list_bucket_ranges(index.job)
+    stored_indices = {index.job.tables[each].name: each for each in stored_ranges}
+    for table_index, buckets in list_bucket_ranges(job).items():
+        table = job.tables[table_index]
+        if (stored_index := stored_indices.get(table.name)) is None:
+            continue
+        stored = index.job.tables[stored_index]
+        is_same = (table.row_count, table.ttl_steps) == (stored.row_count, stored.ttl_steps)
+        # An expired key stays until its bucket's sweep, as in an uninterrupted job.
+        table = replace(table, ttl_steps=0) if is_same else table
+        match = TableMatch(table, buckets, stored_ranges[stored_index])
+        if is_same and has_same_seeded_values(layouts[table_index], index.tables[stored_index]):
+            continued.append(match)
+        else:
+            changed[table_index] = match
+    return continued, changed
+
+
+def compute_rebuild_bytes(job: Job, index: ExportIndex) -> int:
+    """Return the memory that each host needs beside its shards to load the keys of `index`."""
+    if not (matches := match_tables(job, index)[1].values()):
+        return 0
+    stored_count = sum(len(match.stored_buckets) for match in matches)
+    bucket_count = sum(len(match.buckets) for match in matches)
+    block_count = min(max(stored_count, bucket_count), MAX_LAZY_THREAD_COUNT * BLOCK_BUCKET_COUNT)
+    return (
+        stored_count * (4 * index.tables[len(index.job.tables)].width + 8 * WAY_COUNT)
+        + bucket_count * 4 * build_table_layouts(job, 0)[len(job.tables)].width
+        + block_count * BLOCK_BYTES_PER_BUCKET
+    )
+
+
 class KeyTransfer:
     """A table is *continued* if its capacity, TTL and seeded values are unchanged.
 
@@ -79,25 +127,9 @@ class KeyTransfer:
         readers: dict[str, TableReader],
     ) -> None:
         self._layouts, self._key_index, self._readers = layouts, len(job.tables), readers
-        self._continued: list[TableMatch] = []
-        self._changed: dict[int, TableMatch] = {}
+        self._continued, self._changed = match_tables(job, index)
         self._rebuilt: dict[int, RebuiltTable] = {}
         self._lock = threading.Lock()
-        stored_ranges = list_bucket_ranges(index.job)
-        stored_indices = {index.job.tables[each].name: each for each in stored_ranges}
-        for table_index, buckets in list_bucket_ranges(job).items():
-            table = job.tables[table_index]
-            if (stored_index := stored_indices.get(table.name)) is None:
-                continue
-            stored = index.job.tables[stored_index]
-            is_same = (table.row_count, table.ttl_steps) == (stored.row_count, stored.ttl_steps)
-            # An expired key stays until its bucket's sweep, as in an uninterrupted job.
-            table = replace(table, ttl_steps=0) if is_same else table
-            match = TableMatch(table, buckets, stored_ranges[stored_index])
-            if is_same and has_same_seeded_values(layouts[table_index], index.tables[stored_index]):
-                self._continued.append(match)
-            else:
-                self._changed[table_index] = match
         self._continued_map = build_range_map(self._continued)
         self._counter_map = build_range_map(
             [each for each in self._continued if each.table.admission_threshold > 1]
@@ -153,6 +185,34 @@ class KeyTransfer:
                 block = row_ids[start : start + BLOCK_BUCKET_COUNT]
                 words = self._rebuilt[table_index].buckets[block - match.buckets.start]
                 yield self._build_chunk(block, words)
+
+    def load_selected_buckets(self, rows: NDArray[np.int64], words: Buckets) -> None:
+        """Write `rows` of the key table to `words`. The memory does not depend on the capacity."""
+        region = get_table_region(self._key_index, self._layouts[self._key_index])
+        ranges = list(self._readers[KEY_TABLE_NAME].iterate_block_ranges())
+        for bounds in ranges if self._continued else ():
+            if chunk := self._continue_buckets(region, bounds):
+                is_selected = np.isin(chunk.row_ids, rows)
+                words[chunk.row_ids[is_selected]] = chunk.weights[is_selected].view(np.uint32)
+        targets, source_rows = [], []
+        for match, row in itertools.product(self._changed.values(), np.unique(rows).tolist()):
+            if row in match.buckets:
+                bucket = row - match.buckets.start
+                counts = (len(match.buckets), len(match.stored_buckets))
+                stored = list_source_buckets(range(bucket, bucket + 1), *counts)
+                targets.append((match, row, match.stored_buckets[stored.start : stored.stop]))
+                source_rows += targets[-1][-1]
+        if not targets:
+            return
+        source_ids = np.unique(source_rows)
+        source = np.empty((len(source_ids), self._readers[KEY_TABLE_NAME].layout.width), np.uint32)
+        for row_ids, block in map_lazily(self._read_buckets, ranges):
+            is_selected = np.isin(row_ids, source_ids)
+            source[source_ids.searchsorted(row_ids[is_selected])] = block[is_selected]
+        for match, row, stored in targets:
+            arrays = (source[source_ids.searchsorted(stored)], words[row : row + 1])
+            position = (len(match.stored_buckets), row - match.buckets.start)
+            load_buckets(*arrays, self.clock_offset, match.table, *position)
 
     def _read_buckets(self, bounds: tuple[int, int]) -> tuple[NDArray[np.int64], Buckets]:
         reader = self._readers[KEY_TABLE_NAME]
