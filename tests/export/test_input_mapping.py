@@ -31,3 +31,23 @@ def test_added_inputs_keep_the_predictions_and_are_trained(tmp_path, name, scale
     for _ in range(2):
         trainer.run_step(batch)
     assert (trainer.tables[city_index].read_rows(np.arange(9)) != initial_rows).any()
+
+
+@pytest.mark.parametrize("dense", [{"name": "adagrad"}, {"name": "ftrl", "l1": 1e-3}])
+def test_resized_layer_keeps_its_optimizer_state(tmp_path, dense):
+    """An added input that is always zero must then change no later step."""
+    options = {"model": {"name": "mlp"}, "optimizer": {"dense": dense | {"lr": 0.01}}}
+    write_sharded_export(tmp_path / "model", create_job(tmp_path / "old", **options))
+    options |= {"warm_start": {"path": str(tmp_path / "model")}}
+    jobs = [create_job(tmp_path / f"{n}", dense_feature_count=n, **options) for n in (2, 3)]
+    samples, name = (
+        draw_samples(jobs[1], 32, np.random.default_rng(0)),
+        jobs[1].data.dense_features[2],
+    )
+    samples = samples.drop_columns(name).append_column(name, [np.zeros(32, np.float32)])
+    logits = []
+    for job in jobs:
+        trainer, batch = ReferenceTrainer(job), decode_table(job, samples)
+        trainer.run_step(batch)
+        logits.append(trainer.predict_logits(batch))
+    np.testing.assert_allclose(*logits, atol=1e-5)

@@ -391,8 +391,13 @@ class WarmStart:
             stored = self._stored_tensors[tensor.name]
             is_loaded[tensor.row_start : tensor.row_stop] = True
             tensor.write(values, mapping.map_values(stored.read(stored_values), is_weight=True))
-            if stored_state is not None and state.shape == values.shape:  # Adagrad
-                tensor.write(state, mapping.map_values(stored.read(stored_state), is_weight=False))
+            if stored_state is None:
+                continue
+            for start in range(0, state.shape[1], layout.width):  # FTRL has two values per weight.
+                columns = slice(start, start + layout.width)
+                mapped = mapping.map_values(stored.read(stored_state[:, columns]), is_weight=False)
+                tensor.write(slot := state[:, columns].copy(), mapped)
+                state[:, columns] = slot
         row_ids = np.arange(layout.row_count)
         is_loaded &= select_rows(region, layout, row_ids)
         if is_loaded.any():
