@@ -25,7 +25,8 @@ model's input. It matters in shuffle buffers and sample messages if `max_length`
 | Is the mask true for an element whose IDs are all null? | Yes. It then does not depend on the keys that a dynamic table has admitted. `get_sequence` and `get_dense_sequence` have each column's mask |
 | Are lengths compared before or after truncation? | Before. Lists of 60 and 59 elements are both cut to 50, and may be shifted by one |
 | Is a null list beside lists of 3 elements a list of 3 nulls? | No, it is an error. Text does not distinguish it from an empty list, which may come from a failed join |
-| Is a text cell `null` a null list, or a list of one null? | One null, as in any sequence, since `7` beside `null` must be one element. A row with a marker in every column cannot be decided, and has length 1 |
+| Is a text cell `null` a null list, or a list of one null? | The other lists decide, before the transforms: `null` or an empty cell beside `7` is one element, and otherwise has none. At first a marker was always one element, so a database's missing history, `\N` in every column, had length 1 in CSV and 0 in Parquet. A history of one element whose fields are all null must be written `[null]` |
+| What do the input checks count for a list of numbers? | The samples with at least one number, as for a list of IDs. The fingerprint that recognizes a retry covers the numbers and lengths |
 | Does a transform's `default` fill an empty list? | Not in a group: the list would get one element, and the others none |
 | Does `data.dense_transform` apply? | Yes, so a candidate's price and the history's prices have one scale |
 

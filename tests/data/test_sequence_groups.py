@@ -1,5 +1,7 @@
 """Decoding and validation of `[[data.sequences]]`. The expected values are NumPy's."""
 
+from types import SimpleNamespace
+
 import deltalake
 import numpy as np
 import pyarrow as pa
@@ -12,14 +14,20 @@ from shardembed.config.loader import load_job
 from shardembed.data.batch import concatenate_batches, find_placeholders
 from shardembed.data.decode import SampleDecoder, decode_table
 from shardembed.data.dense_vectors import load_expanded_job
+from shardembed.data.invalid_rows import SkippedRows
 from shardembed.data.listing import list_dataset
 from shardembed.data.page_decoder import MIN_ROW_COUNT, PageDecoder
 from shardembed.data.reader import iterate_batches
 from shardembed.data.sequence_groups import split_sequence_values
 from shardembed.errors import InvalidInputError, InvalidJobError
+from shardembed.export.input_baselines import add_export_baselines
+from shardembed.export.input_checks import find_input_change
+from shardembed.export.requests import RequestDecoder
 from shardembed.models.skipped_samples import remove_samples
+from shardembed.reference.input_validation import decode_all_rows
 from tests.support.jobs import write_job_file
 from tests.support.sequence_groups import (
+    FIELDS,
     ID_NAMES,
     MAX_LENGTH,
     NUMBER_NAMES,
@@ -77,6 +85,106 @@ def test_each_format_has_the_same_samples(tmp_path, kind):
     assert batch.ids[: -len(rows)].tolist() == ids[~np.isnan(ids)].tolist()
 
 
+def write_text_samples(path, rows, separator, null_element, null_list):
+    def format_cell(values):
+        texts = [null_element if x is None else repr(x) for x in values]
+        return separator.join(texts) if values else null_list
+
+    pa.csv.write_csv(table := build_parallel_table(rows, format_cell), path)
+    return table
+
+
+@pytest.mark.parametrize("has_transforms", [False, True])
+@pytest.mark.parametrize(
+    ("separator", "null_element", "null_list"),
+    [("|", "\\N", "\\N"), ("|", "", ""), ("\t", "", "NULL"), (" ", "nan", ""), (",", "", "[]")],
+)
+def test_null_cell_has_the_length_of_its_group(
+    tmp_path, separator, null_element, null_list, has_transforms
+):
+    # Without brackets, text has no notation for one element whose fields are all null.
+    rows = [x for x in draw_rows(600) if x["history"] != [dict.fromkeys(FIELDS)]]
+    rows.append(rows[0] | {"history": [dict.fromkeys(FIELDS)] * 2})
+    assert any(len(x["history"] or ()) == 1 and None in x["history"][0].values() for x in rows)
+    table = write_text_samples(tmp_path / "x.csv", rows, separator, null_element, null_list)
+    transforms = [{"name": name, "default": 3} for name in NAMES[1:3] if has_transforms]
+    job = create_group_job(tmp_path, train="x.csv", list_separator=separator, transforms=transforms)
+    expected = decode_table(job, pa.Table.from_pylist(rows))
+    default = 3 if has_transforms else np.nan
+    check_numbers(job, expected, rows, lambda x: np.where(np.isnan(x), [default, np.nan], x))
+    batch = read_samples(job)
+    np.testing.assert_equal(batch.sequence_values, expected.sequence_values)
+    np.testing.assert_equal(
+        (batch.bags, batch.sequence_masks[:2]), (expected.bags, expected[6][:2])
+    )
+    decoder = RequestDecoder(job)
+    for index, row in enumerate(table.to_pylist()[:200]):
+        (batch,) = decoder.decode_request({name: [cell or None] for name, cell in row.items()})
+        np.testing.assert_equal(batch.sequence_values[0], expected.sequence_values[index])
+
+
+@pytest.mark.parametrize(
+    ("table", "cells", "length", "id_count"),
+    [
+        ({}, ("NA", "\\N"), 0, 0),
+        ({}, ("[null]", "\\N"), 1, 0),
+        ({}, (None, 2.5), 1, 0),
+        ({}, (7, None), 1, 1),
+        ({"hash": True}, ("NA", "\\N"), 1, 1),
+        ({"hash": True, "verbatim_ids": True}, ("None", "None"), 1, 1),
+        ({"hash": True, "verbatim_ids": True}, ("", "2.5"), 1, 0),
+    ],
+)
+def test_null_cell_follows_the_rules_of_its_table(tmp_path, table, cells, length, id_count):
+    path = write_table_job(tmp_path, [GROUP], data={"list_separator": "|"})
+    job = load_job(path, [f"tables.a.{key}=true" for key in table])
+    (batch,) = RequestDecoder(job).decode_request({"item": cells[:1], "price": cells[1:]})
+    assert (batch.sequence_values[0, 0], len(batch.ids)) == (length, id_count)
+
+
+@pytest.mark.parametrize("cells", [("1|2", "\\N"), ("1", "[]")])
+def test_null_cell_beside_other_lengths_is_invalid(tmp_path, cells):
+    job = load_job(write_table_job(tmp_path, [GROUP], data={"list_separator": "|"}))
+    with pytest.raises(InvalidInputError, match=r"'item' has [12], 'price' has 0"):
+        list(RequestDecoder(job).decode_request({"item": cells[:1], "price": cells[1:]}))
+
+
+def test_cross_of_a_null_cell_is_empty(tmp_path):
+    data = {"list_separator": "|", "transforms": [{"name": "item", "cross": ["item", "user"]}]}
+    job = load_job(write_table_job(tmp_path, [GROUP], data=data), ["tables.a.hash=true"])
+    request = {"item": ["\\N", "1|2"], "price": ["\\N", "3|4"], "user": ["5", "6"]}
+    (batch,) = RequestDecoder(job).decode_request(request)
+    assert batch.sequence_values.tolist() == [[0, 0, 0], [2, 3, 4]]
+
+
+def test_statistics_cover_the_numbers(tmp_path):
+    def compute_statistics(rows):
+        pq.write_table(build_parallel_table(rows), tmp_path / "x.parquet", row_group_size=70)
+        job = create_group_job(tmp_path, train="x.parquet")
+        return decode_all_rows(job, list_dataset(job, "train"), SkippedRows())[1]
+
+    rows = draw_rows(200)
+    statistics = compute_statistics(rows)
+    assert {x.name: x.non_null_count for x in statistics.features if x.table is None} == {
+        name: (~np.isnan(pad_field(rows, name))).any(axis=1).sum() for name in NUMBER_NAMES
+    }
+    assert compute_statistics(rows[::-1]).sample_sketch == statistics.sample_sketch
+    for row in rows:
+        row["history"] = [each | {"price": None} for each in row["history"] or ()]
+    changed = compute_statistics(rows)
+    assert changed.sample_sketch != statistics.sample_sketch
+    job = create_group_job(tmp_path, overrides=["export.max_coverage_drop=0.5"])
+    index = SimpleNamespace(job=job, provenance=SimpleNamespace(input_statistics=statistics))
+    assert find_input_change(job.export, add_export_baselines(job, statistics, index)) is None
+    finding = find_input_change(job.export, add_export_baselines(job, changed, index))
+    assert "non-null share of dense feature 'history.price' fell" in finding
+
+
+def test_names_may_have_ranges(tmp_path):
+    job = load_job(write_table_job(tmp_path, [GROUP | {"dense_features": ["x{0..2}"]}]))
+    assert job.data.dense_sequence_names == ["x0", "x1", "x2"]
+
+
 def test_page_decoder_reads_the_other_features(tmp_path, monkeypatch):
     rows, results, decode = draw_rows(MIN_ROW_COUNT), [], PageDecoder.decode_row_group
     monkeypatch.setattr(
@@ -97,6 +205,14 @@ def test_transforms_keep_the_lengths(tmp_path):
     batch = decode_table(job, pa.Table.from_pylist(rows))
     check_numbers(job, batch, rows, lambda x: (np.nan_to_num(x, nan=3) - 1) / 2)
     assert np.diff(batch.offsets)[: len(rows)].tolist() == batch.sequence_values[:, 0].tolist()
+
+
+@pytest.mark.parametrize("history", [None, []])
+def test_default_adds_no_element_to_an_untyped_request(tmp_path, history):
+    job = create_group_job(tmp_path, transforms=[{"name": name, "default": 3} for name in NAMES])
+    (batch,) = RequestDecoder(job).decode_request({"user": [1], "history": [history]})
+    assert not batch.sequence_values.any()
+    assert batch.ids.tolist() == [1]
 
 
 def test_dense_transform_applies(tmp_path):

@@ -87,14 +87,13 @@ def test_scores_equal_those_of_pytorch(tmp_path, model_name, execution, features
     request = table.to_pydict()
     loaded_model = shardembed.load_model(tmp_path / "model", code_directory=tmp_path)
     lists = {"user": [1], **dict.fromkeys([*ID_NAMES, *NUMBER_NAMES], ([1, 2],))}
-    for model in (loaded_model, ServingModel(tmp_path / "serving")):
+    serving_model = ServingModel(tmp_path / "serving")
+    for model, error_type in ((loaded_model, InvalidInputError), (serving_model, ValueError)):
         np.testing.assert_allclose(model.predict(table), expected, atol=1e-5)
         for index in range(0, len(table), 3):
             row = {name: values[index : index + 1] for name, values in request.items()}
             np.testing.assert_allclose(model.predict(row), expected[index : index + 1], atol=1e-5)
-        with pytest.raises(
-            (InvalidInputError, ValueError), match=r"'history.dwell' has 2, '\S+price' has 1"
-        ):
+        with pytest.raises(error_type, match=r"'history.dwell' has 2, '\S+price' has 1"):
             model.predict(lists | {"history.price": [[0.5]]})
     if model_name == "UnpaddedModel":
         command = [sys.executable, "-c", SCORING_SCRIPT, tmp_path / "serving"]

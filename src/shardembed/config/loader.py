@@ -146,10 +146,16 @@ def expand_column_names(document: Document) -> None:
         names = expand_names(table.get("feature_names", default_names))
         feature_count += len(names) if isinstance(names, list) else 1
         check_name_count(feature_count, "feature_names, over all tables,")
-    for section in (document.get("data"), defaults, *document["tables"]):
+    data = document.get("data")
+    for section in (data, defaults, *document["tables"]):
         for key in ("label", "dense_features", "column_names", "feature_names"):
             if isinstance(section, dict) and key in section:
                 section[key] = expand_names(section[key])
+    groups = data.get("sequences") if isinstance(data, dict) else None
+    for group in groups if isinstance(groups, list) else ():
+        for key in ("features", "dense_features"):
+            if isinstance(group, dict) and key in group:
+                group[key] = expand_names(group[key])
 
 
 def expand_date_range(path: Any) -> list[Any]:

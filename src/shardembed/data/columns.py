@@ -2,8 +2,10 @@
 
 from collections.abc import Callable
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from numpy.typing import NDArray
 from pyarrow import types
 
 from shardembed.config.null_markers import NULL_TEXTS
@@ -169,6 +171,12 @@ def convert_elements(values: pa.Array, convert: Callable[[pa.Array], pa.Array]) 
         index = pc.index(pc.greater(pc.cumulative_sum(lengths), error.index), True).as_py()
         raise InvalidValueError(index, str(error)) from None
     return pa.LargeListArray.from_arrays(compute_list_offsets(values), elements)
+
+
+def count_list_elements(values: pa.Array) -> NDArray[np.int64]:
+    """Return the length of each list. A scalar counts as 1, and null as 0."""
+    counts = pc.list_value_length(values) if is_any_list(values.type) else values.is_valid()
+    return counts.cast(pa.int64()).fill_null(0).to_numpy()
 
 
 def compute_list_offsets(lists: pa.Array) -> pa.Array:

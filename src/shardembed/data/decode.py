@@ -8,7 +8,6 @@ from typing import NamedTuple, TypeVar
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from shardembed.config.job import MAX_BAG_LENGTH, Feature, Job
@@ -21,7 +20,7 @@ from shardembed.data.batch import (
     create_empty_batch,
     trim_masks,
 )
-from shardembed.data.columns import InvalidValueError, format_value
+from shardembed.data.columns import InvalidValueError, count_list_elements, format_value
 from shardembed.data.ids import (
     compute_padding_key,
     convert_ids,
@@ -36,6 +35,7 @@ from shardembed.data.kernels.bags import Bags
 from shardembed.data.kernels.keys import apply_signed_log1p
 from shardembed.data.key_columns import build_key_job, extract_keys
 from shardembed.data.list_text import split_text
+from shardembed.data.null_cells import NullCellResolver
 from shardembed.data.sequence_groups import (
     copy_last_numbers,
     get_common_lengths,
@@ -200,6 +200,7 @@ class SampleDecoder:
         self.nested_names = nested.select_nested_names(job.get_column_names(has_labels))
         self.transformer = ColumnTransformer(job, has_labels)
         data = job.data
+        self.null_cell_resolvers = [NullCellResolver(job, group) for group in data.sequences]
         self.request_decoder: SampleDecoder | None = None
         if has_labels and data.request_column:
             self.request_decoder = SampleDecoder(build_key_job(job, data.request_column), False)
@@ -221,6 +222,9 @@ class SampleDecoder:
         if rows.parse_error:
             raise InvalidInputError(rows.parse_error)
         rows = append_nested_columns(self.job, self.nested_names, rows)
+        for resolver in self.null_cell_resolvers:
+            batch = resolver.resolve_cells(rows.batch, partial(convert_column, rows))
+            rows = rows._replace(batch=batch)
         return self.decode_model_columns(append_transforms(self.transformer, rows))
 
     def decode_model_columns(self, rows: RawRows) -> SampleBatch:
@@ -275,7 +279,8 @@ class SampleDecoder:
             return len(schema) + len(plan.conversions) - 1
 
         def split_strings(values: pa.Array, feature: Feature) -> pa.Array:
-            return self.split_cells(columns.convert_text(values) if is_text else values, feature)
+            has_text = is_text and not columns.is_any_list(values.type)
+            return self.split_cells(columns.convert_text(values) if has_text else values, feature)
 
         def convert_bags(values: pa.Array, feature: Feature) -> pa.Array:
             table = self.job.tables[feature.table_index]
@@ -487,12 +492,6 @@ class SampleDecoder:
             value = format_value(elements[positions[invalid[0]]].as_py())
             problem = f"{value} is not a finite float32 number"
             raise rows.describe_error(int(samples[invalid[0]]), f"column {name!r}", problem)
-
-
-def count_list_elements(values: pa.Array) -> NDArray[np.int64]:
-    """Return the length of each list. A scalar counts as 1, and null as 0."""
-    counts = pc.list_value_length(values) if columns.is_any_list(values.type) else values.is_valid()
-    return counts.cast(pa.int64()).fill_null(0).to_numpy()
 
 
 def convert_column(

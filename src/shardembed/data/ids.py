@@ -63,12 +63,19 @@ def convert_ids(
         return parse_strings(values, pc.equal(pc.binary_length(values), 0), table.has_keys, True)
     text = columns.trim_text(columns.convert_text(values))
     is_verbatim = table.has_keys and bool(table.verbatim_ids)
-    markers = HASHED_NULL_MARKERS if table.has_keys and not na_is_null else columns.NULL_MARKERS
-    is_null = pc.equal(text, "") if is_verbatim else pc.is_in(text, markers)
+    is_null = find_null_texts(text, table, na_is_null)
     if uses_current_notations and not is_verbatim:
         text = normalize_zeros(text)
     list_pattern = CURRENT_LIST_PATTERN if uses_current_notations else LIST_PATTERN
     return parse_strings(text, is_null, table.has_keys, is_verbatim, list_pattern)
+
+
+def find_null_texts(text: pa.Array, table: TableConfig, na_is_null: bool) -> pa.BooleanArray:
+    """`text` must be trimmed."""
+    if table.has_keys and table.verbatim_ids:
+        return pc.equal(text, "")
+    has_na_id = table.has_keys and not na_is_null
+    return pc.is_in(text, HASHED_NULL_MARKERS if has_na_id else columns.NULL_MARKERS)
 
 
 def normalize_zeros(text: pa.Array) -> pa.Array:

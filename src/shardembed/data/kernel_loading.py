@@ -57,10 +57,9 @@ def load_statistics_kernels() -> None:
     load_kernel(count_bags, offsets, 0, 0, np.empty((0, 0), np.int64))
     load_kernel(sketch_bags, offsets, ids, 0, 0, np.empty((0, 0, 0), np.uint16), 0)
     matrix, salts, sketch = weights.reshape(0, 0), np.empty(0, np.uint64), create_sample_sketch()
-    arguments = (matrix, weights, matrix, offsets, ids, 0, 0)
-    load_kernel(
-        compute_sample_registers, *arguments, ColumnSalts(salts, salts, salts, ids, ids), sketch
-    )
+    arguments = (matrix, weights, matrix, matrix, offsets, ids, 0, 0)
+    column_salts = ColumnSalts(salts, salts, salts, salts, ids, ids)
+    load_kernel(compute_sample_registers, *arguments, column_salts, sketch)
     load_kernel(merge_sample_registers, sketch, sketch)
     load_kernel(hash_bags, offsets, ids, 0, 0, ids)
     load_kernel(slice_bags, offsets, ids, weights, 0, 0, 0)

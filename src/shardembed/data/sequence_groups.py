@@ -27,6 +27,15 @@ def split_sequence_values(
         start += group.value_count
 
 
+def count_non_null_lists(groups: Sequence[SequenceGroup], values: NDArray[np.float32]) -> list[int]:
+    """Return, for each dense feature of `groups`, how many samples have a non-null number."""
+    counts = []
+    for numbers, lengths in split_sequence_values(groups, values):
+        null_counts = np.isnan(numbers).sum(axis=1)
+        counts += (null_counts < lengths[:, None]).sum(axis=0).tolist()
+    return counts
+
+
 def get_common_lengths(lengths: Mapping[str, NDArray[np.int64]]) -> NDArray[np.int64]:
     """Raise InvalidValueError for the first row in which the columns' `lengths` differ."""
     matrix = np.stack(list(lengths.values()))

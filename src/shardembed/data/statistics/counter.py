@@ -8,6 +8,7 @@ from shardembed.data.batch import SampleBatch, find_placeholders, permute_batch,
 from shardembed.data.extents import Extents
 from shardembed.data.listing import Listing
 from shardembed.data.schedule import draw_permutation
+from shardembed.data.sequence_groups import count_non_null_lists
 from shardembed.data.statistics.counts import CountLayout, SampleCounts, Sketches
 from shardembed.data.statistics.kernels import count_bags, sketch_bags, sum_labels
 from shardembed.data.statistics.sample_sketches import build_column_salts, sketch_samples
@@ -25,7 +26,7 @@ class SampleCounter:
         self, job: Job, listing: Listing, extents: Extents, known_sketches: Sketches
     ) -> None:
         self._layout, self._known_sketches = CountLayout(job), known_sketches
-        self._salts = build_column_salts(job)
+        self._salts, self._groups = build_column_salts(job), job.data.sequences
         self._feature_count, row_counts = len(job.features), extents.row_counts
         # Per extent, the index of its row with which the second half of the input begins.
         self._middle_rows = listing.sample_count // 2 - (np.cumsum(row_counts) - row_counts)
@@ -65,7 +66,11 @@ class SampleCounter:
         sum_labels(batch.labels[start:stop], weights, label_sums)
         count_bags(batch.offsets, start, stop, feature_counts[: self._feature_count])
         null_counts = 0 if batch.dense_nulls is None else batch.dense_nulls[start:stop].sum(axis=0)
-        feature_counts[self._feature_count :, 0] = sample_count - null_counts
+        sequence_start = self._feature_count + batch.dense.shape[1]
+        feature_counts[self._feature_count : sequence_start, 0] = sample_count - null_counts
+        if batch.sequence_values is not None:
+            sequence_values = batch.sequence_values[start:stop]
+            feature_counts[sequence_start:, 0] = count_non_null_lists(self._groups, sequence_values)
         known, updates = self._known_sketches, NO_UPDATES
         if is_sketched:
             updates = sketch_bags(batch.offsets, batch.ids, start, stop, known.ids, half)

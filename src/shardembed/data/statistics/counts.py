@@ -45,12 +45,16 @@ class Sketches(NamedTuple):
     samples: SampleSketch
 
 
+def list_dense_names(job: Job) -> list[str]:
+    return [*job.data.dense_features, *job.data.dense_sequence_names]
+
+
 class CountLayout:
     def __init__(self, job: Job) -> None:
         feature_count = len(job.features)
         self.sketch_shape = (2, feature_count, choose_register_count(feature_count))
         self._label_stop = 2 + len(job.data.label_names) * SUMS_PER_LABEL * EXPONENT_COUNT
-        self.value_count = self._label_stop + 2 * (feature_count + len(job.data.dense_features))
+        self.value_count = self._label_stop + 2 * (feature_count + len(list_dense_names(job)))
 
     def split_values(self, values: NDArray[np.int64]) -> CountArrays:
         labels = values[2 : self._label_stop].reshape(-1, SUMS_PER_LABEL, EXPONENT_COUNT)
@@ -161,7 +165,7 @@ def create_statistics(job: Job, row_count: int) -> InputStatistics:
         InputSize(row_count, may_repeat_files=job.data.allow_repeated_files),
         job.warm_start is not None,
         tuple(LabelStatistics(name, ("0",) * SUMS_PER_LABEL) for name in job.data.label_names),
-        (*features, *(FeatureStatistics(name, None) for name in job.data.dense_features)),
+        (*features, *(FeatureStatistics(name, None) for name in list_dense_names(job))),
         create_sample_sketch().tobytes(),
     )
 

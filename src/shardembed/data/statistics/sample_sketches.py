@@ -26,6 +26,7 @@ EMPTY_HASH = np.uint64(2**64 - 1)
 MAX_SELECTION_COLUMN_COUNT = 16
 # The part of a compressed register that orders it: the high half of its hash as a float32.
 RANK_SHIFT = 16
+NO_SEQUENCE_VALUES = np.empty((0, 0), np.float32)
 
 
 class ColumnSalts(NamedTuple):
@@ -34,24 +35,30 @@ class ColumnSalts(NamedTuple):
     labels: NDArray[np.uint64]
     dense: NDArray[np.uint64]
     features: NDArray[np.uint64]
+    sequence_values: NDArray[np.uint64]
     # The indices of the columns in the selection hash.
     selected_dense: NDArray[np.int64]
     selected_features: NDArray[np.int64]
 
 
 def build_column_salts(job: Job) -> ColumnSalts:
-    labels, dense, features = (
+    value_names = []
+    for group in job.data.sequences:
+        indices = range(group.max_length)
+        value_names += [group.name, *(f"{x}[{i}]" for i in indices for x in group.dense_features)]
+    labels, dense, features, sequence_values = (
         np.array([xxhash.xxh3_64_intdigest(name.encode()) for name in names], np.uint64)
         for names in (
             job.data.label_names,
             job.data.dense_features,
             [feature.name for feature in job.features],
+            value_names,
         )
     )
     selected = (
         salts.argsort(kind="stable")[:MAX_SELECTION_COLUMN_COUNT] for salts in (dense, features)
     )
-    return ColumnSalts(labels, dense, features, *selected)
+    return ColumnSalts(labels, dense, features, sequence_values, *selected)
 
 
 def create_sample_sketch() -> SampleSketch:
@@ -87,6 +94,7 @@ def compute_sample_registers(
     labels: NDArray[np.float32],
     weights: NDArray[np.float32],
     dense: NDArray[np.float32],
+    sequence_values: NDArray[np.float32],
     offsets: NDArray[np.int32],
     keys: NDArray[np.int64],
     start: int,
@@ -122,6 +130,8 @@ def compute_sample_registers(
         fingerprint = hash_number(weights[sample], selection)
         for column in range(len(salts.dense)):
             fingerprint += hash_number(dense[sample, column], salts.dense[column])
+        for column, salt in enumerate(salts.sequence_values):
+            fingerprint += hash_number(sequence_values[sample, column], salt)
         for feature in range(len(salts.features)):
             bag, bag_hash = feature * sample_count + sample, salts.features[feature]
             for index in range(offsets[bag], offsets[bag + 1]):
@@ -144,7 +154,8 @@ def sketch_samples(
 
     Another thread may lower `known_sketch`.
     """
-    arrays = (batch.labels, batch.sample_weights, batch.dense, batch.offsets, batch.ids)
+    values = NO_SEQUENCE_VALUES if batch.sequence_values is None else batch.sequence_values
+    arrays = (batch.labels, batch.sample_weights, batch.dense, values, batch.offsets, batch.ids)
     return compute_sample_registers(*arrays, start, stop, salts, known_sketch)
 
 
