@@ -1,185 +1,202 @@
-"""Measure how long training pauses for each kind of fault, and how many steps it replays.
+"""Measure the training time that each fault of a schedule costs, and check every commit's digest.
 
-Example, as root: python -m benchmarks.multihost.recovery_time /tmp/recovery clicks/job.toml
-One run makes a commit. Each fault then hits a new run that has resumed from that commit.
-The hosts divide the cores of this process among themselves. See docs/fault-testing.md.
+Example, as root:
+    python -m benchmarks.multihost.recovery_time /data/run clicks/job.toml quiet agent destroy join
+
+The agents and etcd run in network namespaces, and divide the cores of this process.
+See docs/fault-testing.md.
 """
 
 import contextlib
 import json
 import os
 import random
-import shutil
+import secrets
 import signal
+import subprocess
+import sys
 import time
 from pathlib import Path
 from typing import Annotated
 
+import numpy as np
 import typer
 
-from shardembed.cluster.agent.state_directory import IDENTITY_FILE_NAME
+from benchmarks.multihost.fault_costs import Window, format_costs
 from shardembed.planner.cluster import parse_bandwidth
-from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME
 from tests.fault_injection.disks import PlainDisk
 from tests.fault_injection.record import check_generations, check_restored_steps
-from tests.fault_injection.scenarios import Scenarios
-from tests.fault_injection.testbed import create_testbed, send_signal
+from tests.fault_injection.testbed import REPOSITORY_DIRECTORY, create_testbed, send_signal
 
-FAULT_KINDS = (
-    "worker_crash",
-    "host_death",
-    "host_hang",
-    "host_partition",
-    "coordinator_death",
-    "coordinator_hang",
-    "coordinator_partition",
-)
-
-
-def inject_fault(scenarios, kind, host):
-    if kind == "worker_crash":
-        send_signal(scenarios.testbed.list_workers(host)[:1], signal.SIGKILL)
-    elif kind.endswith("hang"):
-        send_signal([host.process], signal.SIGSTOP)
-    else:  # A dead machine is unresponsive too: it does not close its connections.
-        host.drop_all_packets()
-    fault_time = scenarios.record_fault(kind, host)
-    if kind.endswith("hang"):
-        host.send_signal(signal.SIGSTOP)
-    elif kind.endswith("death"):
-        host.kill()
-    return fault_time
+FAULT_KINDS = {
+    "quiet": "no fault, for the rate that the others are compared with",
+    "worker": "SIGKILL to a worker",
+    "agent": "SIGKILL to all processes of a member, which restarts at once",
+    "coordinator": "the same for the coordinator",
+    "sigterm": "SIGTERM to a member, which restarts after its exit",
+    "suspend": "SIGSTOP to all processes of a member, for --suspension-seconds",
+    "destroy": "a member drops all packets and loses its disk. A spare is replaced later",
+    "join": "an agent with an empty disk starts",
+}
+# A commit after this step has all rows of trained_workload.py.
+WARM_UP_STEP_COUNT = 20
+# From the loss of a host until an empty machine replaces the spare.
+REPLACEMENT_SECONDS = 30
 
 
-def read_received_bytes(host):
-    rows = map(str.split, Path(f"/proc/{host.process.pid}/net/dev").read_text().splitlines())
-    return sum(int(row[1]) for row in rows if row[0].endswith(":") and row[0] != "lo:")
+class Cluster:
+    def __init__(self, testbed, environment, has_spare, suspension_seconds, rng):
+        self.testbed, self.record = testbed, testbed.record
+        self._environment, self._has_spare = environment, has_spare
+        self._suspension_seconds, self._rng = suspension_seconds, rng
 
+    def start_agent(self, host):
+        host.drop_packets_from([])
+        host.start(self.testbed.agent_arguments, self._environment)
 
-def wait_for_event(testbed, name, after):
-    return testbed.wait_until(lambda: testbed.record.list_events(name, after), name)[0]
+    def wait_for_progress(self, after_step=0):
+        """Return the next `progress` event of a generation that has passed `after_step`."""
+        now = time.time()
 
+        def find_progress():
+            events = self.record.list_events("progress", now)
+            pauses = self.record.list_events("training_paused")
+            first_steps = self.record.list_events("first_step_finished")
+            is_training = not pauses or pauses[-1]["time"] < first_steps[-1]["time"]
+            return events and is_training and events[-1]["step"] > after_step and events[-1]
 
-def start_training(testbed, has_commit=True):
-    """Return the seconds from the launch of the agents to the end of the first step."""
-    testbed.get_etcd_leader()
-    launch_time = time.time()
-    testbed.start_agents(testbed.hosts)
-    if has_commit:  # Each run has a new etcd.
-        testbed.resume_from_latest_commit(len(testbed.hosts))
-    return round(wait_for_event(testbed, "first_step_finished", 0)["time"] - launch_time, 2)
+        return self.testbed.wait_until(find_progress, f"a step after {after_step}")
 
+    def inject_fault(self, kind):
+        testbed = self.testbed
+        host = testbed.get_coordinator()
+        if kind != "coordinator":
+            host = self._rng.choice([each for each in testbed.get_members() if each is not host])
+        if kind == "worker":
+            send_signal(testbed.list_workers(host)[:1], signal.SIGKILL)
+        elif kind in ("agent", "coordinator"):
+            testbed.kill_nodes([host])
+            self.start_agent(host)
+        elif kind == "sigterm":
+            host.process.terminate()
+            host.process.wait()
+            self.start_agent(host)
+        elif kind == "suspend":
+            host.send_signal(signal.SIGSTOP)
+            time.sleep(self._suspension_seconds)
+            host.send_signal(signal.SIGCONT)
+        elif kind == "destroy":
+            host.drop_all_packets()
+            testbed.kill_nodes([host])
+            host.disk.unmount()
+            if self._has_spare:
+                testbed.sleep(REPLACEMENT_SECONDS)
+                self.start_agent(host)
+        elif kind == "join":
+            self.start_agent(next(host for host in testbed.hosts if not host.process))
 
-def link_state(source_directory, target_directory):
-    """Commit files are immutable, so hard links serve as copies."""
-    shutil.copytree(
-        source_directory / COMMIT_DIRECTORY_NAME,
-        target_directory / COMMIT_DIRECTORY_NAME,
-        copy_function=os.link,
-    )
-    shutil.copy(source_directory / IDENTITY_FILE_NAME, target_directory)
-
-
-def create_commit(testbed, training_seconds, saved_directory):
-    launch_seconds = start_training(testbed, has_commit=False)
-    testbed.sleep(training_seconds)
-    for host in testbed.hosts:
-        host.may_exit = True
-        host.process.terminate()
-    for host in testbed.hosts:
-        host.process.wait()
-        link_state(host.disk.state_directory, saved_directory / host.name)
-    testbed.record.read_new_events()
-    copy_bytes = sum(path.stat().st_size for path in saved_directory.glob("*/*/*.full"))
-    return {
-        "launch_seconds": launch_seconds,
-        "committed_step": testbed.record.get_committed_step(),
-        "commit_megabytes_per_host": copy_bytes // len(testbed.hosts) // 10**6,
-    }
-
-
-def measure_recovery(scenarios, kind):
-    testbed = scenarios.testbed
-    failed_host = testbed.get_coordinator()
-    if not kind.startswith("coordinator"):
-        failed_host = scenarios.rng.choice(
-            [host for host in testbed.hosts if host is not failed_host]
+    def run_schedule(self, kinds, interval_seconds, quiet_seconds, report_commits):
+        """Yield one window per fault. A job that is still replaying delays the next fault."""
+        self.testbed.wait_until(lambda: self.record.list_events("progress"), "the first step")
+        self.testbed.wait_until(
+            lambda: self.record.get_committed_step() > WARM_UP_STEP_COUNT, "a commit of all rows"
         )
-    survivors = [host for host in testbed.hosts if host is not failed_host]
-    fault_time = inject_fault(scenarios, kind, failed_host)
-    received_bytes = {host: read_received_bytes(host) for host in survivors}
-    start = wait_for_event(testbed, "training_started", fault_time)
-    max_bytes = max(read_received_bytes(host) - received_bytes[host] for host in survivors)
-    first_step = wait_for_event(testbed, "first_step_finished", start["time"])
-    pauses = testbed.record.list_events("training_paused", fault_time - 1)
-    planning = testbed.record.list_events("phase_started", fault_time - 1, phase="planning")
-    return {
-        "fault": kind,
-        "planning_started_seconds": round(planning[0]["time"] - fault_time, 2),
-        "training_started_seconds": round(start["time"] - fault_time, 2),
-        "first_step_seconds": round(first_step["time"] - fault_time, 2),
-        "replayed_step_count": max(pause["step"] for pause in pauses) - start["step"],
-        "max_received_megabytes": max_bytes // 10**6,
-        "load_average": round(os.getloadavg()[0]),
-    }
+        start = self.wait_for_progress()
+        for kind in kinds:
+            seconds = quiet_seconds if kind == "quiet" else interval_seconds
+            self.inject_fault(kind)
+            while time.time() < start["time"] + seconds:
+                self.testbed.sleep(0.5)
+                report_commits()
+            window = Window(kind, start, self.wait_for_progress(start["step"]))
+            start = window.stop
+            yield window
 
 
-def measure_recovery_times(
+class ReferenceProcess:
+    """Trains beside the cluster, up to the latest step that the cluster has reported."""
+
+    def __init__(self, process, record):
+        self._process, self._record, self._step = process, record, 0
+
+    def request_digests(self):
+        steps = {event["step"] for event in self._record.list_events("step_committed")}
+        for self._step in sorted(step for step in steps if step > self._step):
+            print(self._step, file=self._process.stdin, flush=True)
+
+    def check_digests(self):
+        self.request_digests()
+        digests = dict(map(str.split, self._process.communicate()[0].splitlines()))
+        for event in self._record.list_events("step_committed"):
+            expected = digests.get(str(event["step"]))
+            if event["step"] and event["model_digest"] != expected:
+                sys.exit(f"WRONG: the reference's digest is {expected}, but {event}")
+        return len(digests)
+
+
+def measure_fault_costs(
     directory: Annotated[Path, typer.Argument(help="A new directory for state and logs.")],
     job_path: Path,
+    faults: Annotated[
+        list[str], typer.Argument(help="; ".join(map(": ".join, FAULT_KINDS.items())))
+    ],
     host_count: int = 4,
-    worker_count: int = 4,
+    spare: bool = False,
+    worker_count: int = 2,
     link_bandwidth: str = "5gbit",
-    commit_seconds: Annotated[float, typer.Option(help="Training before the commit.")] = 30,
-    training_seconds: Annotated[float, typer.Option(help="Training before each fault.")] = 10,
-    repeat_count: int = 1,
-    fault: Annotated[list[str] | None, typer.Option(help=", ".join(FAULT_KINDS))] = None,
-    slow_host_seconds: Annotated[float, typer.Option(help="With one host 10x slower.")] = 60,
+    interval_seconds: float = 75,
+    quiet_seconds: float = 60,
+    suspension_seconds: float = 20,
+    checkout: Annotated[Path, typer.Option(help="The agents run its src/.")] = REPOSITORY_DIRECTORY,
+    reference: Annotated[bool, typer.Option(help="It needs the model's memory.")] = True,
+    reference_cores: Annotated[str | None, typer.Option(help="As for taskset -c.")] = None,
+    overrides: Annotated[list[str] | None, typer.Option("--set")] = None,
     seed: int = 0,
 ):
+    if "quiet" not in faults or not FAULT_KINDS.keys() >= set(faults):
+        raise typer.BadParameter(f"faults needs quiet, and any of {', '.join(FAULT_KINDS)}")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    directory, rng = directory.resolve(), random.Random(seed)
-    saved_directory = directory / "saved-state"
-    arguments = [
-        *(job_path.resolve(), "--workers", worker_count, "--min-hosts", host_count),
-        *("--set", "commit.interval_seconds=60", "--set", "training.epochs=10000"),
-    ]
-    bandwidth = 8 * parse_bandwidth(link_bandwidth)
-    cores = sorted(os.sched_getaffinity(0))
-    core_count = max(1, len(cores) // host_count)
-
-    @contextlib.contextmanager
-    def create_run(name):
-        with create_testbed(
-            directory / name, host_count, arguments, {}, bandwidth, PlainDisk
-        ) as testbed:
-            for index, host in enumerate(testbed.hosts):
-                host_cores = cores[index * core_count % len(cores) :][:core_count]
+    job_path, overrides = job_path.resolve(), overrides or []
+    arguments = [job_path, "--workers", worker_count, "--min-hosts", host_count]
+    arguments += ["--max-hosts", host_count, *(f"--set={each}" for each in overrides)]
+    environment = {
+        "PYTHONPATH": f"{checkout.resolve()}/src:{REPOSITORY_DIRECTORY}",
+        "SHARDEMBED_TOKEN": secrets.token_hex(16),
+    }
+    with contextlib.ExitStack() as stack:
+        settings = (host_count + spare, arguments, {}, 8 * parse_bandwidth(link_bandwidth))
+        testbed = stack.enter_context(create_testbed(directory.resolve(), *settings, PlainDisk))
+        record, checker = testbed.record, None
+        if reference:
+            command = ["taskset", "-c", reference_cores] if reference_cores else []
+            command += [sys.executable, "-m", "benchmarks.multihost.reference_digests", "--stdin"]
+            pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+            process = subprocess.Popen(
+                [*command, job_path, *overrides], env=os.environ | environment, **pipes
+            )
+            stack.callback(process.kill)
+            checker = ReferenceProcess(process, record)
+        cluster = Cluster(testbed, environment, spare, suspension_seconds, random.Random(seed))
+        cores = np.array_split(sorted(os.sched_getaffinity(0)), len(testbed.hosts))
+        for host, host_cores in zip(testbed.hosts, cores, strict=True):
+            if len(cores[-1]):
                 host.command_prefix = ["taskset", "-c", ",".join(map(str, host_cores))]
-                if (saved_directory / host.name).exists():
-                    link_state(saved_directory / host.name, host.disk.state_directory)
-            yield Scenarios(testbed, rng)
-        violations = [*check_restored_steps(testbed.record), *check_generations(testbed.record)]
-        assert not violations, violations
-
-    try:
-        with create_run("commit") as scenarios:
-            result = create_commit(scenarios.testbed, commit_seconds, saved_directory)
-            print(json.dumps(result), flush=True)
-        for index, kind in enumerate(list(fault or FAULT_KINDS) * repeat_count):
-            with create_run(f"{index}-{kind}") as scenarios:
-                resume_seconds = start_training(scenarios.testbed)
-                scenarios.testbed.sleep(training_seconds)
-                result = measure_recovery(scenarios, kind) | {"resume_seconds": resume_seconds}
-                print(json.dumps(result), flush=True)
-        if slow_host_seconds:
-            with create_run("slow_host") as scenarios:
-                start_training(scenarios.testbed)
-                scenarios.run_slow_host(scenarios.testbed.hosts[0], slow_host_seconds)
-            print(f"No recovery in {slow_host_seconds} s with one host 10 times slower.")
-    finally:
-        shutil.rmtree(saved_directory, ignore_errors=True)
+        testbed.get_etcd_leader()
+        for host in testbed.hosts:
+            cluster.start_agent(host)
+        report_commits = checker.request_digests if checker else lambda: None
+        windows = []
+        for window in cluster.run_schedule(faults, interval_seconds, quiet_seconds, report_commits):
+            windows.append(window)
+            (directory / "windows.json").write_text(json.dumps(windows))
+        testbed.kill_nodes(testbed.nodes)
+        record.read_new_events()
+        print(*format_costs(record, windows), sep="\n", flush=True)
+        if violations := [*check_restored_steps(record), *check_generations(record)]:
+            sys.exit(f"WRONG: {violations}")
+        if checker:
+            print(f"{checker.check_digests()} commits have the reference's digest")
 
 
 if __name__ == "__main__":
-    typer.run(measure_recovery_times)
+    typer.run(measure_fault_costs)
