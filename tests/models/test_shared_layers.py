@@ -3,6 +3,7 @@
 import copy
 import gc
 import weakref
+from pathlib import Path
 
 import numpy as np
 import pyarrow.parquet as pq
@@ -139,6 +140,24 @@ def test_workers_do_not_copy_a_module_level_constant(tmp_path):
     variables = type(runner.module).forward.__globals__
     assert variables["INSTANCES"] == [runner.module]
     assert runner.module.table.data_ptr() == variables["ADDRESS"]
+
+
+def get_private_bytes():
+    lines = Path("/proc/self/status").read_text().splitlines()
+    return next(1024 * int(line.split()[1]) for line in lines if line.startswith("RssAnon"))
+
+
+def test_instances_share_the_unwritten_pages_of_a_large_module_level_tensor(tmp_path):
+    constructor = "self.table = TABLE\nTABLE[0] = kwargs.get('first', 0)"
+    definitions = "TABLE = torch.arange(2**24, dtype=torch.float32)"
+    job = create_model_job(tmp_path, constructor, "extra = self.table[0]", definitions)
+    runners, byte_count = [DenseRunner(job)], get_private_bytes()
+    for first in range(1, 5):
+        runners.append(DenseRunner(replace(job, model=replace(job.model, kwargs={"first": first}))))
+    for first, runner in list(enumerate(runners))[1:]:
+        runner.state.restore_shared_layers()
+        assert runner.module.table[[0, 1, -1]].tolist() == [first, 1, 2**24 - 1]
+    assert get_private_bytes() - byte_count < 4 * 2**24
 
 
 def test_factory_that_fills_a_shared_buffer_changes_no_other_instance(tmp_path):

@@ -15,6 +15,7 @@ import torch
 from torch import Tensor, nn
 
 from shardembed.models.inspection import read_layer_attributes
+from shardembed.models.tensor_copies import TensorCopier
 
 Snapshot = Callable[[], None]  # A call restores the recorded state.
 # A shared object holds its `Component`, whose initial state must outlive all instances.
@@ -119,10 +120,10 @@ def is_plain_tensor(tensor: Tensor) -> bool:
 
 
 def take_snapshot(value: nn.Module | Tensor, restores_copy: bool = False) -> Snapshot:
-    """A tensor's memory is not copied. With `restores_copy`, each restore assigns a clone of it."""
+    """A tensor's memory is not copied. With `restores_copy`, each restore assigns a copy of it."""
     if isinstance(value, Tensor):
-        arguments = (value.data, value.requires_grad, restores_copy)
-        return functools.partial(restore_tensor, value, *arguments)
+        data = TensorCopier(value.data) if restores_copy else value.data
+        return functools.partial(restore_tensor, value, data, value.requires_grad)
     containers = [
         (each, each.copy())
         for each in (vars(value), *vars(value).values())
@@ -132,8 +133,8 @@ def take_snapshot(value: nn.Module | Tensor, restores_copy: bool = False) -> Sna
     return functools.partial(restore_layer, value, containers, getattr(value, "training", None))
 
 
-def restore_tensor(tensor: Tensor, data: Tensor, requires_grad: bool, is_copied: bool) -> None:
-    tensor.data = data.clone() if is_copied else data
+def restore_tensor(tensor: Tensor, data: Tensor | TensorCopier, requires_grad: bool) -> None:
+    tensor.data = data.create_copy() if isinstance(data, TensorCopier) else data
     tensor.requires_grad = requires_grad
 
 
