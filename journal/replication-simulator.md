@@ -100,7 +100,7 @@ The other 62 had four kinds. Each ended by one rule, and 50,000 or more new sche
 | Check | Count | Seeds | Cause | Rule |
 |---|---|---|---|---|
 | `tolerance` | 46 | 22582, 550188, 514018 | After a loss, a corrupt piece (38 schedules), a blocked disk, a broken link or lost replies failed the repair, and the commit was reported | [That commit fails](piece-repair.md#a-repair-that-fails), and the next one rewrites the rows |
-| `notice` | 5 | 26545, 625058, 296912 | A receiver that had failed was not tried again, and a hedge replaced only receivers, one at a time | Errors expire, and [a receiver abandons a slow copy](replication.md#slow-and-failed-hosts-during-a-notice). Three attempts per receiver were too many if all sources are slow (2013280), so there are three in all |
+| `notice` | 5 | 26545, 625058, 296912 | A receiver that had failed was not tried again, and a hedge replaced only receivers, one at a time | Errors expire, and [a receiver gives up a slow copy](replication.md#slow-and-failed-hosts-during-a-notice). Three attempts per receiver were too many if all sources are slow (2013280), so there were three in all |
 | `progress` | 8 | 502505 | etcd was emptied, and a leaving host had another run. Only a generation refused a disk, so a `stop` waited forever | A decommission refuses it too |
 | `other_run` | 3 | 625038, 648473 | The same, and a new coordinator did not learn the run before the others restarted | [Heartbeats carry the run](commit-histories.md#while-etcd-has-no-run) in both directions |
 
@@ -128,15 +128,14 @@ None was a `tolerance` failure. The fixes were tested only in the simulator.
 | `notice` | 4867661, 6031501 | Up to three hedges read one piece from the same slow source | Such a hedge can always be abandoned, and its receiver does not repeat it |
 | `release`, `notice` | 4159061, 7034031, 4046756, 4274449 | The oracle expected the reported head, where a restore selects a later one that etcd has lost or stored since | In the oracle |
 
-### Open cases
+### Slow sources
 
-Three `notice` failures remain. In each, several leaving hosts have slow links, and the
-[three attempts](replication.md#slow-and-failed-hosts-during-a-notice) take 6 s without finding a fast source.
+Three `notice` failures had several leaving hosts with slow links: 4510843 and 6052569 used up their three attempts, and in 4298319
+a fast host returned after them. [A suspended copy now keeps its bytes](replication.md#slow-and-failed-hosts-during-a-notice), so the
+attempts need no limit. `--slow-notices` generates only such schedules, of which 16 in 3,000 failed before.
 
-| Seeds | Then |
-|---|---|
-| 4510843, 6052569 | The copy from a slow source ends later than the check allows |
-| 4298319 | A paused host with a fast link returns, and the running copy stays with its slow source. Moving it would discard 20 s of bytes for a source whose rate is unknown |
+The oracle is unchanged, but the model is closer to the product: a receiver runs 8 copies at once instead of one, and a fast source
+gets the part of its link that slow ones leave idle. With equal shares, seed 8381 of `--slow-notices` failed on a link that was 70% idle.
 
 ## Wrong guesses
 

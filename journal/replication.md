@@ -38,22 +38,26 @@ sequence that a request has told it to retain. A piece counts only if it was lis
 
 The [simulator](replication-simulator.md) found notices that ended before copies which faster hosts could have made. A
 hedge replaced only receivers, one at a time, and never one that had failed. Now no choice of a host is final while
-urgent copies run: a slow copy is abandoned, and an error expires after the time after which a copy is hedged.
+urgent copies run: a slow copy is suspended, and an error expires after the time after which a copy is hedged.
 
 | Question | Options | Choice |
 |---|---|---|
-| Who detects a slow copy | The coordinator, by a timeout: it sees no bytes, so it would also cancel one receiver that needs N transfer times at its full rate. A second request beside the first: halves the rate if the receiver is the limit. The receiver | The receiver. It abandons a request once its link has been idle for 1 s plus three times what the unfinished pieces would cost again |
-| Which end is slow | Neither can tell | The next plan avoids both. After three abandonments by one receiver, it is the slow one, and its marks on sources are dropped |
-| The limit | Three attempts per receiver: with two slow sources and three receivers, nine attempts took 18 s. Three in all | Three consecutive ones in all |
-| The link's rate before any generation has measured it | Abandon nothing, or assume one | 100 Mbit/s |
-| All three attempts have failed | Wait for the end of the generation, or retry | Retry every half host timeout, unless the last commit needs the links for its repair |
+| Who detects a slow copy | The coordinator, by a timeout: it sees no bytes, so it would also cancel one receiver that needs N transfer times at its full rate. A second request beside the first: halves the rate if the receiver is the limit. The receiver | The receiver, once it is 1 s behind a quarter of the predicted rate. Earlier fast pieces give no credit |
+| The unfinished pieces | Discard them, which needs a limit on the attempts. Keep them | Keep them for 30 s. A later request resumes them, and the plan prefers them |
+| Which end is slow | Neither can tell | The next plan avoids both. Another receiver lacks the unfinished pieces, so it changes at most three times in a row |
+| Finding a fast source | One substitute per attempt: 7 slow sources take 9 s. All pieces of all sources: up to 2.5 times the bytes on a slow receiver. One piece of each untried source | The last. One attempt tests 8 sources |
+| All sources were slow | Stay. Try them again | Again after 2 s, with exponential backoff, since a paused host may have resumed |
+| A further source connects | Stay. Plan again | Plan again, which costs no received byte |
+| The link's rate before any generation has measured it | Suspend nothing, or assume one | 100 Mbit/s |
+| All three attempts of a commit have failed | Wait for the end of the generation, or retry | Retry every half host timeout, unless the last commit needs the links for its repair |
 
-Abandoning for another source alone left 1 of the 3 known seeds failing, which has three slow receivers. Keeping a slow
-receiver's marks moved it from three stripes to a full copy of 1.7 times the bytes. Suspending the last commit only in
-the first attempt let one lost reply return the links to it.
+The first version discarded the unfinished pieces and therefore stopped after three attempts, even with a slow source. Of 3,000
+schedules with `--slow-notices`, 16 failed with it. Changing only the source left a schedule with three slow receivers failing.
+Counting the slow copies per source moved a receiver from three stripes to a full copy of 1.7 times the bytes. Without the preference for
+unfinished pieces, three receivers of three slow sources took turns and finished nothing in 39 s. Suspending the last commit
+only in the first attempt let one lost reply return the links to it.
 
-The price is up to three lost seconds and their bytes if every choice is slow. After those, a copy
-stays with its source, even a slow one: only a further attempt could show that, at the cost of more received bytes.
+The price is paid by a receiver that is itself slow: each retry takes a second of its link for pieces that it will not finish.
 
 ## Resignation
 

@@ -28,8 +28,9 @@ Priorities. Only the first unsatisfied goal uses the links, with requests from `
 
 Assumptions about an agent
     - A piece's name always has the same contents. A copy is listed only once it is durable.
-    - A `CopyRequest` cancels the previous one. After it, the agent deletes no piece of a commit
-      up to `request.sequence` until a later commit is confirmed, or until it restarts.
+    - A `CopyRequest` cancels the previous one, and resumes the urgent copies that it repeats.
+      After it, the agent deletes no piece of a commit up to `request.sequence` until a later
+      commit is confirmed, or until it restarts.
     - Otherwise, a confirmed head makes it delete every piece that the manifest does not place on
       its disk. So `PublishHead` and `request.sequence` together decide every deletion.
     - After its signal, it refuses a request without `includes_leaving`.
@@ -75,6 +76,7 @@ from shardembed.replication.events import (
 from shardembed.replication.planning import PieceLocations
 from shardembed.replication.replies import (
     discard_manifest_errors,
+    discard_slow_sources,
     invalidate_inventory,
     record_copy_result,
     record_inventory,
@@ -143,7 +145,8 @@ def record_cluster(state: ReplicationState, cluster: ClusterObserved) -> None:
         state.repaired_addresses = ()
     if cluster.hosts == previous.hosts:
         return
-    state.abandonment_count = 0
+    state.suspension_count, state.first_suspension_time = 0, math.inf
+    discard_slow_sources(state)
     for address, host in cluster.hosts_by_address.items():
         if (record := state.records.get(address)) and record.agent_id != host.agent_id:
             state.records[address] = HostRecord(host.agent_id)

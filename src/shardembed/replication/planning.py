@@ -1,7 +1,8 @@
 """Chooses the next requests for one goal, from the inventories and the errors so far."""
 
 import heapq
-from collections import Counter, defaultdict
+import math
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
 from typing import NamedTuple
 
@@ -12,9 +13,9 @@ from shardembed.checkpoint.format.ancestry import is_conflicting
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, Inventory, StoredFile
 from shardembed.checkpoint.redundancy.copy_planning import CopyPlanner, get_piece_key
 from shardembed.checkpoint.redundancy.piece_copier import CopyRequest, PieceCopy
-from shardembed.replication.state import MAX_ABANDONMENT_COUNT, Goal, ReplicationState
+from shardembed.replication.state import MAX_RECEIVER_CHANGE_COUNT, Goal, ReplicationState
 
-# Assumed until a generation has measured the links. A lower rate abandons fewer sources.
+# Assumed until a generation has measured the links. A lower rate suspends fewer copies.
 DEFAULT_LINK_BYTES_PER_SECOND = 12.5e6
 
 
@@ -60,9 +61,12 @@ class PieceLocations:
     def __init__(self, state: ReplicationState, goal: Goal) -> None:
         hosts, records = state.cluster.hosts_by_address, state.records
         addresses, avoided = set(goal.addresses), select_avoided_addresses(state, goal)
-        self._slow_counts = Counter(
-            a for record in records.values() for each in record.abandoned_sources for a in each
-        )
+        self._slow_sources: set[str] = set()
+        self._partial_bytes: defaultdict[str, dict[str, int]] = defaultdict(dict)
+        for address, record in records.items() if goal.is_urgent else ():
+            self._slow_sources |= record.slow_sources
+            for name, size in record.partial_bytes.items():
+                self._partial_bytes[name][address] = size
         self.inventories = {
             address: inventory
             for address, inventory in list_inventories(state).items()
@@ -93,7 +97,8 @@ class PieceLocations:
     ) -> CopyPlanner:
         sources = self.listings.keys() - (self.holders if holders is None else holders)
         domains = {address: each.failure_domain for address, each in self.inventories.items()}
-        return CopyPlanner(self.listings, sources, receivers, domains, self._slow_counts)
+        history = self._slow_sources, self._partial_bytes
+        return CopyPlanner(self.listings, sources, receivers, domains, *history)
 
     def are_readable(self, files: Sequence[StoredFile], holders: Collection[str]) -> bool:
         return self.create_planner((), holders).protect_files(files, tolerates_loss=False)
@@ -124,11 +129,13 @@ def get_sequence(goal: Goal) -> int:
     return goal.head.sequence if goal.head else 0
 
 
-def plan_copies(state: ReplicationState, goal: Goal, files: Sequence[StoredFile]) -> CopyPlan:
+def plan_copies(
+    state: ReplicationState, goal: Goal, files: Sequence[StoredFile], now: float
+) -> CopyPlan:
     """Return the next round of requests for `goal`. Plan again after their replies.
 
     Each reply adds a piece, or removes a piece, a source or a receiver, so the rounds end.
-    Abandoned requests and expired errors are limited in number.
+    Expired errors are limited in number, and a suspended request loses no bytes.
     """
     locations = PieceLocations(state, goal)
     planner = locations.create_planner(select_receivers(state, goal, locations))
@@ -148,10 +155,10 @@ def plan_copies(state: ReplicationState, goal: Goal, files: Sequence[StoredFile]
         is_feasible &= all(a in locations.listings for a, host in hosts.items() if host.is_leaving)
     else:
         is_feasible = planner.protect_files(files, goal.kind == "tolerant")
-    requests = build_copy_requests(state, goal, locations, planner)
+    requests = build_copy_requests(state, goal, locations, planner, now)
     for address, request in list(requests.items()):
         sources = {copy.source_address for copy in request.copies}
-        is_known_slow = any(sources & each for each in state.records[address].abandoned_sources)
+        is_known_slow = bool(sources & state.records[address].slow_sources)
         if is_known_slow and repeats_running_copies(state, goal, request):
             del requests[address]  # It would only take a part of that source's link.
             is_feasible = False  # Until the running copies end.
@@ -183,7 +190,13 @@ def select_receivers(state: ReplicationState, goal: Goal, locations: PieceLocati
     idle = [address for address in locations.receivers if not is_busy(state, goal, address)]
     counts = {a: state.records[a].slow_request_count + hosts[a].is_slow for a in idle}
     min_count = min(counts.values(), default=0)
-    return [address for address in idle if counts[address] == min_count or not goal.is_urgent]
+    if goal.is_urgent and state.suspension_count <= MAX_RECEIVER_CHANGE_COUNT:
+        return [address for address in idle if counts[address] == min_count]
+    return [
+        a
+        for a in idle
+        if counts[a] == min_count or state.records[a].partial_bytes or not goal.is_urgent
+    ]
 
 
 def plan_repair(
@@ -229,7 +242,7 @@ def build_check_requests(goal: Goal, pieces: Iterable[PieceCopy]) -> dict[str, C
 
 
 def build_copy_requests(
-    state: ReplicationState, goal: Goal, locations: PieceLocations, planner: CopyPlanner
+    state: ReplicationState, goal: Goal, locations: PieceLocations, planner: CopyPlanner, now: float
 ) -> dict[str, CopyRequest]:
     """If pieces must be rebuilt, only that is requested, and the next plan copies them.
 
@@ -251,37 +264,40 @@ def build_copy_requests(
                 includes_leaving=goal.kind == "repaired",
             )
     if goal.is_urgent:
-        requests |= allow_abandonment(
-            state, goal, locations, planner, {a: requests[a] for a in copies}
-        )
+        urgent_requests = {address: requests[address] for address in copies}
+        requests |= allow_suspension(state, goal, locations, planner, urgent_requests, now)
     return requests
 
 
-def allow_abandonment(
+def allow_suspension(
     state: ReplicationState,
     goal: Goal,
     locations: PieceLocations,
     planner: CopyPlanner,
     requests: dict[str, CopyRequest],
+    now: float,
 ) -> dict[str, CopyRequest]:
-    """Let receivers give up slow copies that another source or another receiver could replace.
+    """Let receivers suspend slow copies that another source or another receiver could replace.
 
-    The requests of a round are expected to end together, when its busiest link is done.
+    The requests of a round are expected to end together, when its busiest link is done. Sources
+    that were slow too are tried again with exponential backoff.
     """
     records, results = state.records, {}
     link_rate = state.cluster.link_bytes_per_second or DEFAULT_LINK_BYTES_PER_SECOND
     seconds = max(1, planner.max_link_bytes) / link_rate
+    retry_seconds = max(state.cluster.timeout_seconds / 2, now - state.first_suspension_time)
     counts = {address: records[address].slow_request_count for address in locations.receivers}
     best_receivers = heapq.nsmallest(2, counts, key=counts.__getitem__)
     for address, request in requests.items():
-        has_substitute = repeats_running_copies(state, goal, request)
-        if state.abandonment_count >= MAX_ABANDONMENT_COUNT and not has_substitute:
-            continue
-        has_substitute |= any(a != address and counts[a] <= counts[address] for a in best_receivers)
+        has_receiver = repeats_running_copies(state, goal, request) or (
+            state.suspension_count < MAX_RECEIVER_CHANGE_COUNT
+            and any(a != address and counts[a] <= counts[address] for a in best_receivers)
+        )
         names = frozenset(copy.name for copy in request.copies)
         results[address] = replace(
             request,
-            replaceable_names=names if has_substitute else names & planner.replaceable_names,
             expected_bytes_per_second=sum(copy.size for copy in request.copies) / seconds,
+            replaceable_names=names if has_receiver else names & planner.untried_names,
+            retry_seconds=retry_seconds if names & planner.replaceable_names else math.inf,
         )
     return results

@@ -3,7 +3,7 @@
 from shardembed.checkpoint.redundancy.piece_copier import CopyRequest, CopyResult, PieceCopy
 from shardembed.replication.events import CopyFinished, InventoryReceived
 from shardembed.replication.state import (
-    MAX_ABANDONMENT_COUNT,
+    MAX_RECEIVER_CHANGE_COUNT,
     HostRecord,
     ReplicationState,
     RunningRequest,
@@ -21,6 +21,11 @@ def discard_manifest_errors(state: ReplicationState) -> None:
         for head, reply in state.manifests.items()
         if not (reply and reply.error_message)
     }
+
+
+def discard_slow_sources(state: ReplicationState) -> None:
+    for record in state.records.values():
+        record.slow_sources = frozenset()
 
 
 def has_disk_work(request: CopyRequest) -> bool:
@@ -71,9 +76,11 @@ def record_copy_result(state: ReplicationState, event: CopyFinished, now: float)
     invalidate_inventory(record)
     if result.is_canceled:  # By a delayed request. The next plan repeats what is missing.
         return
-    if result.slow_sources:
-        record_abandonment(state, event, running, now)
+    if result.slow_copies:
+        record_suspension(state, event, running, now)
         return
+    if running.request.copies:
+        record.partial_bytes = {}
     if result.error_message or result.source_errors:
         record.failed_request_count, record.failure_time = record.failed_request_count + 1, now
     for piece in result.unreadable_copies:
@@ -94,17 +101,20 @@ def record_copy_result(state: ReplicationState, event: CopyFinished, now: float)
         record_success(state, event, running, now)
 
 
-def record_abandonment(
+def record_suspension(
     state: ReplicationState, event: CopyFinished, running: RunningRequest, now: float
 ) -> None:
     """Either end of the copies may be the slow one, so the next plan avoids both."""
     record, state.has_new_copies = state.records[event.address], True
-    if running.start_time >= state.abandonment_time:
-        state.abandonment_count, state.abandonment_time = state.abandonment_count + 1, now
-    record.abandoned_sources += (event.result.slow_sources,)
-    if len(record.abandoned_sources) == MAX_ABANDONMENT_COUNT:  # The receiver is the slow end.
-        record.abandoned_sources = ()
-    record.slow_request_count += not running.is_overdue
+    if running.start_time >= state.last_suspension_time:
+        state.suspension_count, state.last_suspension_time = state.suspension_count + 1, now
+        if now - running.start_time > running.request.retry_seconds:  # A source may have recovered.
+            discard_slow_sources(state)
+    state.first_suspension_time = min(state.first_suspension_time, now)
+    record.slow_sources |= {copy.source_address for copy, _ in event.result.slow_copies}
+    record.partial_bytes = record.partial_bytes | {c.name: n for c, n in event.result.slow_copies}
+    if state.suspension_count <= MAX_RECEIVER_CHANGE_COUNT:
+        record.slow_request_count += not running.is_overdue
     if copy_round := state.copy_round:  # It can hedge for the other receivers.
         addresses = copy_round.measured_addresses - {event.address}
         state.copy_round = copy_round._replace(measured_addresses=addresses)

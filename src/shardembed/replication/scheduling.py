@@ -4,7 +4,7 @@ A host runs one request. A round for another goal cancels it, and the host keeps
 pieces, so a goal of lower priority continues later from where it was interrupted.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 
 from shardembed.checkpoint.format.ancestry import is_conflicting, is_head_of_run, select_latest_head
 from shardembed.checkpoint.format.records import (
@@ -27,6 +27,7 @@ from shardembed.replication.planning import (
     is_retained,
     list_addresses,
     list_inventories,
+    list_piece_keys,
     plan_copies,
     select_avoided_addresses,
 )
@@ -109,10 +110,13 @@ def advance_goal(state: ReplicationState, goal: Goal, now: float) -> bool | None
             state.commands.append(RecordLocations(goal.head, located_files))
             state.has_new_copies = False
         return True
+    if goal.is_urgent and stop_outdated_requests(state, goal, files):
+        collect_inventories(state, now)
+        return None
     requests = list_running_requests(state, goal)
     if any(not request.is_overdue for request in requests):
         return None
-    plan = plan_copies(state, goal, files)
+    plan = plan_copies(state, goal, files, now)
     if plan.requests:
         start_round(state, goal, plan, now)
         return None
@@ -130,9 +134,33 @@ def list_running_requests(state: ReplicationState, goal: Goal) -> list[RunningRe
     ]
 
 
+def list_source_addresses(state: ReplicationState) -> frozenset[str]:
+    return frozenset(a for a in list_inventories(state) if not state.records[a].source_error)
+
+
+def stop_outdated_requests(
+    state: ReplicationState, goal: Goal, files: Sequence[StoredFile]
+) -> bool:
+    """Stop the copies whose plan lacked a source of `files`. Return whether there were any."""
+    addresses, has_stopped = list_source_addresses(state), False
+    for address, record in state.records.items():
+        running = record.running
+        if not (running and running.goal == goal and running.request.copies):
+            continue
+        inventories = (state.records[a].inventory for a in addresses - running.source_addresses)
+        if any(each and each.files.items() & list_piece_keys(files) for each in inventories):
+            stop_request(state, address)
+            invalidate_inventory(record)
+            sizes = {copy.name: 0 for copy in running.request.copies}  # Keeps their receiver.
+            record.partial_bytes = sizes | record.partial_bytes
+            has_stopped = True
+    return has_stopped
+
+
 def start_round(state: ReplicationState, goal: Goal, plan: CopyPlan, now: float) -> None:
+    source_addresses = list_source_addresses(state)
     for address, request in plan.requests.items():
-        running = RunningRequest(state.create_request_id(), goal, request, now)
+        running = RunningRequest(state.create_request_id(), goal, request, now, source_addresses)
         state.records[address].running = running
         state.commands.append(CopyPieces(running.request_id, address, request))
     for address, record in state.records.items():

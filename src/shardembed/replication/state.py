@@ -15,8 +15,9 @@ from shardembed.replication.events import (
     RepairRequested,
 )
 
-# Consecutive abandoned requests, of a second or more each. Then all choices may be equally slow.
-MAX_ABANDONMENT_COUNT = 3
+# Consecutive suspended requests that move their copies to another receiver, which discards the
+# unfinished pieces. Then all receivers may be equally slow.
+MAX_RECEIVER_CHANGE_COUNT = 3
 
 
 class Goal(NamedTuple):
@@ -46,6 +47,7 @@ class RunningRequest(NamedTuple):
     goal: Goal
     request: CopyRequest
     start_time: float
+    source_addresses: frozenset[str]  # The locations that its plan could read.
     is_overdue: bool = False  # It continues, but other receivers repeat its copies.
 
 
@@ -81,8 +83,9 @@ class HostRecord:
     receiver_error: str | None = None  # Why it gets no more copies.
     source_error: str | None = None  # Why no piece is read from it.
     is_source_only: bool = False  # Whether it is leaving, or has failed to confirm a retention.
-    slow_request_count: int = 0  # Overdue or abandoned ones, since it last finished one in time.
-    abandoned_sources: tuple[frozenset[str], ...] = ()  # One entry per abandoned request.
+    slow_request_count: int = 0  # Overdue or suspended ones, since it last finished one in time.
+    slow_sources: frozenset[str] = frozenset()  # Of its suspended requests.
+    partial_bytes: dict[str, int] = field(default_factory=dict)  # Of those. Never modified.
     failed_request_count: int = 0
     failure_time: float = 0.0  # Of its latest error, or of that error's expiry.
     refusal_request_id: int | None = None  # Of the fence of the attempt that refused the disk.
@@ -133,8 +136,9 @@ class ReplicationState:
     scope: tuple[object, ...] = ()  # Inventories, errors and checksums expire when it changes.
     failure_count: int = 0
     # Since the hosts last changed. Concurrent requests count once.
-    abandonment_count: int = 0
-    abandonment_time: float = -math.inf
+    suspension_count: int = 0
+    first_suspension_time: float = math.inf
+    last_suspension_time: float = -math.inf
     retry_time: float = math.inf
     decommission_time: float = 0.0  # Of the start of the running attempt, or else of its end.
     copied_bytes: int = 0  # From leaving hosts, since the last `LogDecommission`.

@@ -5,10 +5,12 @@ import math
 
 from shardembed.checkpoint.format import ancestry, names
 from shardembed.checkpoint.format.records import Inventory, get_next_sequence
+from shardembed.checkpoint.redundancy import piece_copier
 from shardembed.checkpoint.redundancy.piece_copier import STALL_SECONDS, CopyResult
 from shardembed.checkpoint.redundancy.retention import get_head_name
 from shardembed.errors import PeerError
 from shardembed.replication.runs import KnownRun
+from tests.replication.simulator.event_loop import Future
 from tests.replication.simulator.network import (
     BYTES_PER_SECOND,
     POLL_SECONDS,
@@ -53,12 +55,13 @@ class Agent:
         self.signal_time, self.keeps_disk = None, True
         self.silence_time = self.block_time = 0.0
         self.fault_end_times = {}
-        self.send_count = self.receive_count = 0
+        self.send_count, self.sources = 0, []  # Of its running transfers.
         self.run = self.confirmed_head = None
         self._reported_step = -1  # Of `run`, from the coordinator.
         self.corrupt_names, self._referenced_names, self._deletions = set(), set(), []
         self._generation = self._view_sequence = self._retained_sequence = -1
         self.deletion_end_time, self._request_count = 0.0, 0
+        self._partial_pieces = {}  # By copy: the received bytes, and when they are discarded.
 
     @property
     def is_leaving(self):
@@ -197,36 +200,8 @@ class Agent:
             cluster.reach_fault_point("copy")
         for rebuild in request.rebuilds:
             yield from self._rebuild_piece(rebuild, is_canceled)
-        start_time, finished_bytes, slow_sources = self._loop.now, 0, set()
-
-        def is_slow(remaining_bytes):
-            seconds, partial_bytes = self._loop.now - start_time, copy.size - remaining_bytes
-            if copy.name in request.replaceable_names and request.is_worth_abandoning(
-                seconds, finished_bytes, partial_bytes
-            ):
-                slow_sources.add(copy.source_address)
-            return bool(slow_sources)
-
-        for copy in request.copies:
-            if copy.source_address in result.source_errors:
-                continue
-            source = cluster.agents.get(copy.source_address)
-            has_arrived = source and (
-                yield from cluster.network.transfer_bytes(
-                    source, self, copy.size, is_canceled, is_slow=is_slow
-                )
-            )
-            if slow_sources:
-                return CopyResult(slow_sources=frozenset(slow_sources))
-            finished_bytes += copy.size
-            yield from self.wait_for_disk(is_canceled=is_canceled)
-            if not has_arrived:
-                result.source_errors[copy.source_address] = f"no route to {copy.source_address}"
-            elif copy.name not in source.disk.files or copy.name in source.disk.corruption_times:
-                result.unreadable_copies.append(copy)
-            else:
-                disk.write_file(copy.name, copy.size, source.disk.heads.get(copy.name))
-                self.corrupt_names.discard(copy.name)
+        if slow_copies := (yield from self._download_pieces(request, result, is_canceled)):
+            return CopyResult(slow_copies=slow_copies)
         if request.checks:
             yield sum(piece.size for piece in request.checks) / DISK_BYTES_PER_SECOND
             if is_canceled():
@@ -242,6 +217,69 @@ class Agent:
         if request.copies:
             cluster.reach_fault_point("copied")
         return result
+
+    def _download_pieces(self, request, result, is_canceled):
+        """Return the running copies if they are slow."""
+        loop, pending, outcome = self._loop, list(request.copies), Future()
+        start_time, running, sizes = loop.now, {}, []
+        timeout = piece_copier.RESUME_TIMEOUT_SECONDS if request.expected_bytes_per_second else 0
+
+        def is_stopped():
+            return outcome.is_done or is_canceled()
+
+        def download_piece(copy):
+            source = self._cluster.agents.get(copy.source_address)
+            earlier_bytes, expiry_time = self._partial_pieces.pop(copy, (0, 0))
+            running[copy] = earlier_bytes if loop.now < expiry_time else 0
+
+            def count_bytes(byte_count):
+                running[copy] += byte_count
+                sizes.append(byte_count)
+                self._partial_pieces[copy] = running[copy], loop.now + timeout
+
+            count_bytes(0)
+            has_arrived = source and (
+                yield from self._cluster.network.transfer_bytes(
+                    source, self, copy.size - running[copy], is_stopped, count_bytes=count_bytes
+                )
+            )
+            yield from self.wait_for_disk(is_canceled=is_stopped)
+            self._partial_pieces.pop(copy, None)
+            del running[copy]
+            if not has_arrived:
+                result.source_errors[copy.source_address] = f"no route to {copy.source_address}"
+            elif copy.name not in source.disk.files or copy.name in source.disk.corruption_times:
+                result.unreadable_copies.append(copy)
+            else:
+                self.disk.write_file(copy.name, copy.size, source.disk.heads.get(copy.name))
+                self.corrupt_names.discard(copy.name)
+
+        def run_thread():
+            try:
+                while pending and not outcome.is_done:
+                    if (copy := pending.pop(0)).source_address not in result.source_errors:
+                        yield from download_piece(copy)
+            except OSError as error:
+                outcome.set_result(error)
+            if not running:
+                outcome.set_result()
+
+        def check_rate():
+            monitor = piece_copier.RateMonitor(request)
+            while request.expected_bytes_per_second and not outcome.is_done:
+                yield piece_copier.POLL_SECONDS
+                progress = running, loop.now - start_time, sum(sizes)
+                if self.is_reachable and monitor.is_suspension_due(*progress):
+                    outcome.set_result(tuple((copy, int(size)) for copy, size in running.items()))
+
+        if not pending:
+            return None
+        for _ in pending[: piece_copier.THREAD_COUNT]:
+            loop.start_task(run_thread())
+        loop.start_task(check_rate())
+        if isinstance((yield outcome), OSError):
+            raise outcome.result
+        return outcome.result
 
     def _rebuild_piece(self, rebuild, is_canceled):
         file, piece = rebuild.file, rebuild.build_copy(self.address)

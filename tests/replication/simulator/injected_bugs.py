@@ -31,6 +31,9 @@ class Bug(NamedTuple):
 UNREPAIRED_COMMIT = Bug(
     "tolerance", 22582, DegradedFiles.repair_segments, "if file.name not in repaired]", "if False]"
 )
+NO_SOURCE_RETRY = Bug(
+    "notice", 0, planning.allow_suspension, "names & planner.replaceable_names", "False"
+)
 BUGS = {
     # The four entries under "Lost data" in the README of release 0.4.1.
     "slow-outbound-link-delays-copies": Bug(
@@ -70,7 +73,7 @@ BUGS = {
         "if True:",
     ),
     "corrupt-piece-on-remaining-host": Bug(
-        "release", 1723, decommission.list_goals, 'Goal("verified", head), ', ""
+        "release", 3103, decommission.list_goals, 'Goal("verified", head), ', ""
     ),
     "corrupt-stripe-during-repair": Bug(
         "progress", 41, planning.PieceLocations.__init__, "sizes.pop(piece.name, None)", "pass"
@@ -86,7 +89,7 @@ BUGS = {
         "",
     ),
     "early-hand-over-ignores-replacement": Bug(
-        "notice", 114161, scheduling.can_hedge, "MAX_RUNNING_ROUND_COUNT", "0"
+        "notice", 114161, scheduling.can_hedge, "MAX_RUNNING_ROUND_COUNT", "0", NO_SOURCE_RETRY
     ),
     # This one has no file in journal/.
     "restore-prefers-head-of-etcd-backup": Bug(

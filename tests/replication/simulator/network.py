@@ -8,9 +8,22 @@ from tests.replication.simulator.event_loop import Future
 
 LATENCY_SECONDS = 0.005
 POLL_SECONDS = 1.0
+COPY_SLICE_SECONDS = 0.25
 BYTES_PER_SECOND = 10**6
 SLOW_BYTES_PER_SECOND = BYTES_PER_SECOND // 20
 MAX_MESSAGE_DELAY_SECONDS = 3
+
+
+def compute_rate(source, receiver):
+    """The transfers of `receiver` divide its link, and the part that a slow source leaves idle."""
+    capacity, count = receiver.get_inbound_rate(), len(receiver.sources)
+    if receiver.send_count:  # Its requests and acknowledgments wait in its outbound queue.
+        capacity = min(capacity, receiver.get_outbound_rate())
+    for limit in sorted(each.get_outbound_rate() / each.send_count for each in receiver.sources):
+        if limit * count >= capacity or count == 1:
+            break
+        capacity, count = capacity - limit, count - 1
+    return min(source.get_outbound_rate() / source.send_count, capacity / count)
 
 
 class Network:
@@ -47,18 +60,17 @@ class Network:
             yield from agent.wait_for_recovery("pause")
 
     def transfer_bytes(
-        self, source, receiver, byte_count, is_canceled=bool, is_suspended=bool, is_slow=None
+        self, source, receiver, byte_count, is_canceled=bool, is_suspended=bool, count_bytes=None
     ):
         """Return whether all bytes have arrived. Concurrent transfers share a link equally.
 
-        `is_slow(remaining_bytes)` also cancels it.
+        `count_bytes` gets the bytes as they arrive.
         """
-        loop, progress_time = self._loop, self._loop.now
+        loop, slice_seconds = self._loop, COPY_SLICE_SECONDS if count_bytes else POLL_SECONDS
+        start_time = progress_time = loop.now
         while source.is_running and receiver.is_running and not is_canceled():
             if byte_count < 1:
                 return True
-            if is_slow and is_slow(byte_count):
-                break
             if source.has_fault("pause") or receiver.has_fault(("broken_link", source.address)):
                 if loop.now - progress_time > READ_TIMEOUT_SECONDS:
                     break
@@ -68,19 +80,18 @@ class Network:
                 yield POLL_SECONDS
                 continue
             source.send_count += 1
-            receiver.receive_count += 1
-            rate = min(
-                source.get_outbound_rate() / source.send_count,
-                receiver.get_inbound_rate() / receiver.receive_count,
-            )
-            if receiver.send_count:  # Its requests and acknowledgments wait in its outbound queue.
-                rate = min(rate, receiver.get_outbound_rate())
-            seconds = min(POLL_SECONDS, byte_count / rate)
+            receiver.sources.append(source)
             try:
+                if count_bytes and loop.now == start_time:
+                    yield 0  # The other copies of its request begin too.
+                rate = compute_rate(source, receiver)
+                seconds = min(slice_seconds, byte_count / rate)
                 yield seconds
             finally:
                 source.send_count -= 1
-                receiver.receive_count -= 1
+                receiver.sources.remove(source)
             byte_count -= seconds * rate
+            if count_bytes:
+                count_bytes(seconds * rate)
             progress_time = self.transfer_time = loop.now
         return False

@@ -29,6 +29,10 @@ FAULT_WEIGHTS = {
     "set_url_of_other_run": 1,
     "stop_job": 1,
 }
+SOURCE_FAULTS = (
+    *("pause_hosts", "crash_hosts", "break_links", "slow_links", "slow_outbound_links"),
+    *("lose_replies", "corrupt_pieces", "add_host"),
+)
 # A random time would rarely be within the milliseconds that follow these points.
 FAULT_POINTS = ("commit", "publication", "report", "copy", "copied", "decommissioned", "generation")
 
@@ -104,6 +108,23 @@ def generate_schedule(seed):
     return Schedule(
         seed, member_count, spare_count, rack_count, deletion_seconds, has_legacy_heads, faults
     )
+
+
+def generate_slow_notice(seed):
+    """Several leaving hosts have slow links, which `generate_schedule` gives one in 100,000."""
+    generator, schedule = random.Random(seed), generate_schedule(seed)
+    hosts = range(schedule.member_count + schedule.spare_count)
+    leaving = tuple(sorted(generator.sample(hosts, len(hosts) - generator.choice([1, 1, 2]))))
+    slow_hosts = tuple(sorted(generator.sample(leaving, generator.randint(1, len(leaving)))))
+    slow_kind = generator.choice(["slow_links", "slow_outbound_links"])
+    faults = [
+        generate_fault(generator, slow_kind, slow_hosts, (60, 120)),
+        generate_fault(generator, "revoke_hosts", leaving, (30, 120, 120)),
+    ]
+    for kind in generator.choices(SOURCE_FAULTS, k=generator.choice([0, 1, 1, 2])):
+        fault = generate_fault(generator, kind, (generator.choice(hosts),))
+        faults.insert(generator.randint(0, len(faults)), fault)
+    return schedule._replace(faults=tuple(faults))
 
 
 def iterate_simpler_schedules(schedule):

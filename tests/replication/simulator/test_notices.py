@@ -2,7 +2,12 @@
 
 import pytest
 
-from tests.replication.simulator.schedules import Fault, Schedule, generate_schedule
+from tests.replication.simulator.schedules import (
+    Fault,
+    Schedule,
+    generate_schedule,
+    generate_slow_notice,
+)
 from tests.replication.simulator.simulation import run_schedule
 
 
@@ -16,6 +21,8 @@ SCHEDULES = {
     "slow sender replies only to the fourth attempt": generate_schedule(4465376),
     "generation ends between the attempts": generate_schedule(4336706),
     "etcd loses a head that the hosts protect": generate_schedule(4046756),
+    "fast source returns during a slow copy": generate_schedule(4298319),
+    "two receivers share two slow sources": generate_schedule(6052569),
     "recovered receiver": Schedule(
         26545,
         6,
@@ -81,3 +88,14 @@ SCHEDULES = {
 @pytest.mark.parametrize("name", SCHEDULES)
 def test_commit_is_protected_in_time(name):
     assert run_schedule(SCHEDULES[name])[:2] == ("recovered", None)
+
+
+def test_five_slow_sources_do_not_delay_the_copies():
+    """The only remaining host also has a corrupt piece, which exceeds the promised losses."""
+    assert run_schedule(generate_schedule(4510843)).error_message is None
+
+
+def test_notices_with_slow_sources_violate_no_promise():
+    results = [run_schedule(generate_slow_notice(seed)) for seed in range(300)]
+    assert [seed for seed, result in enumerate(results) if result.error_message] == []
+    assert sum(result.outcome == "recovered" for result in results) > 270

@@ -1,7 +1,6 @@
 """Chooses the pieces to copy, so that a commit needs no leaving host or regains its redundancy."""
 
 import functools
-import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from itertools import chain
@@ -34,7 +33,8 @@ class CopyPlanner:
     `listings` has the size of each intact piece by address and name. The addresses that are not in
     `leaving_addresses` remain, and `receivers` are those of them that can store more. The hosts in
     `rebuilds` must first compute lost pieces. `domains` has the hosts' failure domains.
-    `slow_counts` has the number of slow copies from each source, and the lowest is preferred.
+    `slow_sources` are used only if the others lack a file. `partial_bytes` has, by piece name and
+    receiver, the bytes that a suspended copy has received.
     """
 
     def __init__(
@@ -43,9 +43,10 @@ class CopyPlanner:
         leaving_addresses: Collection[str],
         receivers: Sequence[str],
         domains: Domains | None = None,
-        slow_counts: Mapping[str, int] | None = None,
+        slow_sources: Collection[str] = (),
+        partial_bytes: Mapping[str, Mapping[str, int]] | None = None,
     ) -> None:
-        self._slow_counts = Counter(slow_counts)
+        self._slow_sources, self._partial_bytes = frozenset(slow_sources), partial_bytes or {}
         self._remaining_addresses = {*listings, *receivers} - {*leaving_addresses, SHARED_ADDRESS}
         self._domains = domains or {}
         self._leaving_addresses = set(leaving_addresses)
@@ -59,8 +60,10 @@ class CopyPlanner:
         self._shared_plans: dict[tuple[object, ...], list[PieceAddition]] = {}
         self.copies: defaultdict[str, list[PieceCopy]] = defaultdict(list)
         self.rebuilds: defaultdict[str, list[StripeRebuild]] = defaultdict(list)
-        # Of the copies whose files are also readable from other sources.
+        # Of the copies whose files are also readable from other sources, and of those among them
+        # for which one of these sources has not been slow.
         self.replaceable_names: set[str] = set()
+        self.untried_names: set[str] = set()
 
     @functools.cached_property
     def policy(self) -> LossPolicy:
@@ -197,13 +200,14 @@ class CopyPlanner:
         sources = self._list_sources(file)
         receivers = [address for address in self._receivers if address not in lost_addresses]
         stripes = [i for i in range(1, len(holders)) if sources[i] and i not in present]
-        slow_counts = [min((self._slow_counts[a] for a in each), default=0) for each in sources]
+        are_slow = [each <= self._slow_sources for each in sources]
+        partial = [self._find_partial_copy(piece.name, receivers) for piece in file.pieces]
+        costs = [get_piece_size(file, index) - size for index, (size, _) in enumerate(partial)]
         # A stripe that is lost together with the full copy helps after the most losses.
-        stripes.sort(key=lambda index: (slow_counts[index], len(holders[index] - holders[0])))
+        stripes.sort(key=lambda i: (are_slow[i], -partial[i][0], len(holders[i] - holders[0])))
         indices = stripes[:missing_count]
-        stripe_slow_count = slow_counts[indices[-1]] if len(indices) == missing_count else math.inf
-        copy_cost = slow_counts[0], file.data_stripe_count  # The sizes are in stripes.
-        if sources[0] and copy_cost <= (stripe_slow_count, missing_count):
+        stripe_cost = any(are_slow[i] for i in indices), sum(costs[i] for i in indices)
+        if sources[0] and (len(indices) < missing_count or (are_slow[0], costs[0]) <= stripe_cost):
             indices = [0]
         if not receivers or count_missing_stripes(file, {*present, *indices}):
             return False
@@ -212,16 +216,40 @@ class CopyPlanner:
             loads = self._received_bytes.copy()
             for piece_index, addresses in enumerate(holders):
                 loads.update(dict.fromkeys(addresses, get_piece_size(file, piece_index)))
-            holders[index].add(receiver := min(receivers, key=loads.__getitem__))
+            receiver = partial[index][1] or min(receivers, key=loads.__getitem__)
+            holders[index].add(receiver)
             source = self._add_copy(get_piece_key(file, index), receiver)
             if not count_missing_stripes(file, list_remaining_pieces(sources, [source])):
                 self.replaceable_names.add(file.pieces[index].name)
+                if any(sources[i] - self._slow_sources - {source} for i in (0, *stripes)):
+                    self.untried_names.add(file.pieces[index].name)
+        if not self._slow_sources.isdisjoint(chain(*sources)):
+            self._add_probes(file, [i for i in (*stripes, 0) if i not in indices], receiver)
         return True
 
-    def _add_copy(self, key: tuple[str, int], receiver: str) -> str:
+    def _find_partial_copy(self, name: str, receivers: Collection[str]) -> tuple[int, str]:
+        """Return the most bytes of `name` that one of `receivers` has, and that receiver."""
+        sizes = self._partial_bytes.get(name, {})
+        return max(((size, a) for a, size in sizes.items() if a in receivers), default=(0, ""))
+
+    def _add_probes(self, file: StoredFile, indices: Sequence[int], receiver: str) -> None:
+        """Also copy one of the pieces `indices` from each source that has not been tried.
+
+        One request then finds every slow source, however many there are.
+        """
+        for key in (get_piece_key(file, index) for index in indices):
+            sources = set(self._sources[key]) - self._slow_sources
+            if source := min((each for each in sources if not self._sent_bytes[each]), default=""):
+                self._add_copy(key, receiver, source)
+                self.replaceable_names.add(key[0])
+                self.untried_names.add(key[0])
+
+    def _add_copy(self, key: tuple[str, int], receiver: str, source: str = "") -> str:
         """Return the source."""
         name, size = key
-        source = min(self._sources[key], key=lambda a: (self._slow_counts[a], self._sent_bytes[a]))
+        source = source or min(
+            self._sources[key], key=lambda a: (a in self._slow_sources, self._sent_bytes[a])
+        )
         self._sent_bytes[source] += size
         self._received_bytes[receiver] += size
         self.copies[receiver].append(PieceCopy(name, size, source))

@@ -4,18 +4,21 @@ Readers locate pieces by name, so such a copy counts without a new manifest. A l
 rebuilt under its name too. See journal/piece-repair.md.
 """
 
+import math
+import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from concurrent.futures import wait
 
 from msgspec import Struct
 
-from shardembed.checkpoint.errors import CommitWriteError, CorruptFileError
-from shardembed.checkpoint.files import BLOCK_BYTES, Bytes, FileStore, FileWriter, verify_file
+from shardembed.checkpoint.errors import CorruptFileError
+from shardembed.checkpoint.files import BLOCK_BYTES, Bytes, FileStore, verify_file
 from shardembed.checkpoint.format.names import HEAD_LABEL, parse_file_name
 from shardembed.checkpoint.format.records import CommitHead, Count, StoredFile
 from shardembed.checkpoint.redundancy.locations import Locations
 from shardembed.checkpoint.redundancy.maintenance import FileMaintainer
+from shardembed.checkpoint.redundancy.piece_download import PieceDownload
 from shardembed.checkpoint.redundancy.rebuild import rebuild_piece
 from shardembed.checkpoint.redundancy.remote import READ_TIMEOUT_SECONDS
 from shardembed.checkpoint.redundancy.retention import select_job_files, write_head
@@ -32,8 +35,11 @@ THREAD_COUNT = 8
 REBUILD_THREAD_COUNT = 2
 # A source that does not answer must fail its read first, so that the result names it.
 STALL_SECONDS = READ_TIMEOUT_SECONDS + 5.0
-# For how long a link may be idle before its slow sources are abandoned.
+# For how long a link may be idle before its slow copies are suspended.
 MIN_IDLE_SECONDS = 1.0
+MIN_RATE_FRACTION = 0.25
+# For how long the unfinished pieces of an urgent request are kept for a later one.
+RESUME_TIMEOUT_SECONDS = 30.0
 POLL_SECONDS = 0.25
 
 
@@ -69,17 +75,11 @@ class CopyRequest(Struct, frozen=True):
     # Pieces of the receiver, whose checksums it verifies.
     checks: list[PieceCopy] = []
     includes_leaving: bool = False  # Whether a receiver that is leaving accepts the request.
-    # The copies for which other sources have a substitute, and the predicted rate of all `copies`.
-    replaceable_names: frozenset[str] = frozenset()
+    # The predicted rate of `copies`, if they are urgent.
     expected_bytes_per_second: float = 0.0
-
-    def is_worth_abandoning(self, seconds: float, finished_bytes: int, partial_bytes: int) -> bool:
-        """Return whether slow sources have cost three times what `partial_bytes` would cost again.
-
-        `seconds` have passed since the start, and `finished_bytes` are in complete pieces.
-        """
-        missed_bytes = (seconds - MIN_IDLE_SECONDS) * self.expected_bytes_per_second
-        return missed_bytes - finished_bytes - partial_bytes > 3 * partial_bytes
+    # The copies that have an untried substitute, and the time after which the others have one too.
+    replaceable_names: frozenset[str] = frozenset()
+    retry_seconds: float = math.inf
 
 
 class CopyResult(Struct, frozen=True):
@@ -91,28 +91,51 @@ class CopyResult(Struct, frozen=True):
     error_message: str | None = None
     is_leaving: bool = False  # Whether that is the cause of the error.
     is_canceled: bool = False  # Whether another request has replaced this one.
-    # The sources of the unfinished copies, if the receiver has abandoned the request for its rate.
-    slow_sources: frozenset[str] = frozenset()
+    # The running copies and their received bytes, if the request was suspended for its rate.
+    slow_copies: tuple[tuple[PieceCopy, Count], ...] = ()
+
+
+class RateMonitor:
+    """Detects that a request receives less than MIN_RATE_FRACTION of its predicted rate."""
+
+    def __init__(self, request: CopyRequest) -> None:
+        self._request = request
+        self._min_rate = MIN_RATE_FRACTION * request.expected_bytes_per_second
+        self._max_lead_bytes = 0.0  # Ahead of `_min_rate`. Earlier fast copies hide no slow one.
+
+    def is_suspension_due(
+        self, running: Collection[PieceCopy], seconds: float, byte_count: int, margin_bytes: int = 0
+    ) -> bool:
+        """`byte_count` bytes, and up to `margin_bytes` more, have arrived within `seconds`."""
+        lead_bytes = byte_count - seconds * self._min_rate
+        self._max_lead_bytes = max(self._max_lead_bytes, lead_bytes)
+        missed_bytes = self._max_lead_bytes - lead_bytes - margin_bytes
+        is_due = seconds > self._request.retry_seconds
+        return missed_bytes > MIN_IDLE_SECONDS * self._min_rate and any(
+            is_due or copy.name in self._request.replaceable_names for copy in running
+        )
 
 
 class CopyProgress:
     """The bytes that one request has received."""
 
     def __init__(self, request: CopyRequest) -> None:
-        self._request, self._start_time = request, time.monotonic()
-        self.finished: list[PieceCopy] = []
-        self.partial_bytes: dict[PieceCopy, int] = {}
+        self._monitor, self._start_time = RateMonitor(request), time.monotonic()
+        self.running: set[PieceCopy] = set()
+        # Each download, and the bytes that earlier requests have received for it.
+        self.downloads: dict[PieceCopy, tuple[PieceDownload, int]] = {}
 
-    def select_slow_sources(self) -> frozenset[str]:
-        """Return those of the running copies if the request should be abandoned, or else none."""
-        request, running = self._request, self.partial_bytes.copy()
-        # Each thread may have received almost a block that it has not counted yet.
-        partial_bytes = sum(min(copy.size, n + BLOCK_BYTES) for copy, n in running.items())
-        finished_bytes = sum(copy.size for copy in self.finished.copy())
-        seconds = time.monotonic() - self._start_time
-        is_slow = any(copy.name in request.replaceable_names for copy in running)
-        is_slow = is_slow and request.is_worth_abandoning(seconds, finished_bytes, partial_bytes)
-        return frozenset(copy.source_address for copy in running if is_slow)
+    def select_slow_copies(self) -> tuple[tuple[PieceCopy, int], ...]:
+        """Return `CopyResult.slow_copies`."""
+        downloads, seconds = self.downloads.copy(), time.monotonic() - self._start_time
+        sizes = {
+            c: downloads[c][0].byte_count if c in downloads else 0 for c in self.running.copy()
+        }
+        byte_count = sum(each.byte_count - earlier for each, earlier in downloads.values())
+        # Each download may have received almost a block that it has not counted yet.
+        margin_bytes = sum(min(copy.size - size, BLOCK_BYTES) for copy, size in sizes.items())
+        is_due = self._monitor.is_suspension_due(sizes, seconds, byte_count, margin_bytes)
+        return tuple(sizes.items()) if is_due else ()
 
 
 class PieceCopier:
@@ -130,6 +153,8 @@ class PieceCopier:
         self._maintainer = maintainer
         self._report_activity = report_activity
         self._cancellation = Cancellation()
+        self._downloads: dict[PieceCopy, PieceDownload] = {}
+        self._download_lock = threading.Lock()
         self._activity_time = 0.0
         self._is_closed = False
 
@@ -162,9 +187,9 @@ class PieceCopier:
         task = start_thread("piece-copy", self._copy_pieces, request, progress, cancellation)
         try:
             while wait([task], POLL_SECONDS).not_done:
-                if slow_sources := progress.select_slow_sources():
+                if slow_copies := progress.select_slow_copies():
                     cancellation.cancel()
-                    return CopyResult(slow_sources=slow_sources)
+                    return CopyResult(slow_copies=slow_copies)
                 if time.monotonic() - self._activity_time > STALL_SECONDS:
                     raise PeerError(f"no byte was copied for {STALL_SECONDS:g} s")
             return task.result()
@@ -192,18 +217,21 @@ class PieceCopier:
         def copy_piece(copy: PieceCopy) -> None:
             if (address := copy.source_address) in result.source_errors:
                 return
-            progress.partial_bytes[copy] = 0
+            progress.running.add(copy)
             if address not in sources:
                 sources[address] = self._locations.find_source(address)
                 self._record_activity()
+            download = self._start_download(copy, sources[address], request, cancellation)
+            progress.downloads[copy] = download, download.byte_count
             try:
-                if not self._copy_piece(copy, sources[address], progress, cancellation):
+                if cancellation.get_result(download.result):
+                    self._maintainer.clear_corruption(copy.name)
+                else:
                     result.unreadable_copies.append(copy)
             except PeerError as error:
                 result.source_errors[address] = f"{self._locations.address}: {address}: {error}"
                 self._record_activity()
-            progress.finished.append(copy)
-            progress.partial_bytes.pop(copy)
+            progress.running.discard(copy)
 
         def check_piece(piece: PieceCopy) -> None:
             if not self._check_piece(piece, cancellation):
@@ -230,32 +258,24 @@ class PieceCopier:
         self._maintainer.clear_corruption(piece.name)
         return True
 
-    def _copy_piece(
-        self, copy: PieceCopy, source: FileStore, progress: CopyProgress, cancellation: Cancellation
-    ) -> bool:
-        """Return whether the source is intact. The name appears only with verified contents."""
-
-        def write_contents(file: FileWriter) -> None:
-            def append_block(block: Bytes) -> None:
-                cancellation.raise_if_canceled()
-                try:
-                    file.append(block)
-                except OSError as error:
-                    raise CommitWriteError(f"cannot write {copy.name}: {error}") from error
-                progress.partial_bytes[copy] += len(block)
-                self._record_activity()
-
-            try:
-                append_block(verify_file(source, copy.name, copy.size, append_block))
-            except OSError as error:
-                raise CorruptFileError(str(error)) from error
-
-        try:
-            self._locations.directory.publish_contents(copy.name, write_contents)
-        except CorruptFileError:
-            return False
-        self._maintainer.clear_corruption(copy.name)
-        return True
+    def _start_download(
+        self, copy: PieceCopy, source: FileStore, request: CopyRequest, cancellation: Cancellation
+    ) -> PieceDownload:
+        """Resume the download of an earlier request, if there is one."""
+        with self._download_lock:
+            cancellation.raise_if_canceled()
+            self._downloads = {c: d for c, d in self._downloads.items() if not d.result.done()}
+            if not (copy in self._downloads and self._downloads[copy].resume(cancellation)):
+                self._downloads[copy] = PieceDownload(
+                    copy.name,
+                    copy.size,
+                    source,
+                    self._locations.directory,
+                    cancellation,
+                    RESUME_TIMEOUT_SECONDS if request.expected_bytes_per_second else 0,
+                    self._record_activity,
+                )
+            return self._downloads[copy]
 
     def _rebuild_stripe(self, rebuild: StripeRebuild, cancellation: Cancellation) -> None:
         def report_progress() -> None:

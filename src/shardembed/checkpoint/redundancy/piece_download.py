@@ -1,0 +1,74 @@
+"""The copy of one piece, which a later request can resume. See journal/replication.md."""
+
+import threading
+from collections.abc import Callable
+
+from shardembed.checkpoint.directory import CommitDirectory
+from shardembed.checkpoint.errors import CommitWriteError, CorruptFileError
+from shardembed.checkpoint.files import Bytes, FileStore, FileWriter, verify_file
+from shardembed.system.cancellation import Cancellation
+from shardembed.system.threads import start_thread
+
+
+class PieceDownload:
+    """Runs in its own thread. `result` is whether the source's piece was intact.
+
+    Once its request is canceled, it waits `resume_timeout` seconds for `resume`, and then deletes
+    its temporary file. The piece's name appears only with verified contents.
+    """
+
+    def __init__(
+        self,
+        name: str,
+        size: int,
+        source: FileStore,
+        directory: CommitDirectory,
+        cancellation: Cancellation,
+        resume_timeout: float,
+        report_activity: Callable[[], object],
+    ) -> None:
+        self.byte_count = 0
+        self._name, self._size, self._source = name, size, source
+        self._cancellation, self._resume_timeout = cancellation, resume_timeout
+        self._report_activity = report_activity
+        self._condition, self._has_expired = threading.Condition(), False
+        self.result = start_thread("piece-download", self._copy_piece, directory)
+
+    def resume(self, cancellation: Cancellation) -> bool:
+        """Continue for the request of `cancellation`. Return False if the download has ended."""
+        with self._condition:
+            if self._has_expired or self.result.done():
+                return False
+            self._cancellation = cancellation
+            self._condition.notify()
+            return True
+
+    def _wait_for_request(self) -> None:
+        with self._condition:
+            if not self._condition.wait_for(
+                lambda: not self._cancellation.canceled.is_set(), self._resume_timeout
+            ):
+                self._has_expired = True
+                self._cancellation.raise_if_canceled()
+
+    def _copy_piece(self, directory: CommitDirectory) -> bool:
+        try:
+            directory.publish_contents(self._name, self._write_contents)
+        except CorruptFileError:
+            return False
+        return True
+
+    def _write_contents(self, file: FileWriter) -> None:
+        def append_block(block: Bytes) -> None:
+            self._wait_for_request()
+            try:
+                file.append(block)
+            except OSError as error:
+                raise CommitWriteError(f"cannot write {self._name}: {error}") from error
+            self.byte_count += len(block)
+            self._report_activity()
+
+        try:
+            append_block(verify_file(self._source, self._name, self._size, append_block))
+        except OSError as error:
+            raise CorruptFileError(str(error)) from error
