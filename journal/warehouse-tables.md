@@ -54,6 +54,14 @@ night in its partition and filter, since nothing distinguishes them from compact
 The same 8 files of `marketplace`, five alternating runs on a busy machine, in microseconds of CPU per sample: plain 6.5
 (6.2 to 7.6), Delta 6.4 (5.9 to 8.2), Iceberg 6.9 (5.9 to 8.2). The spread exceeds the differences.
 
+## ORC
+
+Arrow reads ORC into the same record batches as Parquet, so ORC shares the general decoder, and a stripe is a row group.
+Arrow exposes no row counts of stripes. The options were to parse the footer's Protocol Buffers, which needs a second
+decompressor, or to decode one narrow column per stripe during the listing. Only the second was built. Arrow decodes whole
+stripes, so memory grows with the stripe, unlike with Parquet. A transactional Hive table is refused, since its deletes
+are separate files.
+
 ## Wrong guesses
 
 - pyiceberg's `MappedField` has a length, so a mapping without children is false. Every imported column was null.
