@@ -1,4 +1,5 @@
 import itertools
+import math
 from concurrent.futures import Future
 from types import SimpleNamespace
 
@@ -7,12 +8,14 @@ import pytest
 from shardembed.cluster.agent import commit_scheduler
 from shardembed.cluster.agent.commit_scheduler import CommitScheduler
 from shardembed.cluster.common.commit_interval import (
+    EMPTY_COMMIT_BYTES,
+    CommitCost,
     CommitHistory,
     DurationStatistics,
     estimate_commit_cost,
     estimate_seconds_between_faults,
     merge_histories,
-    smooth_commit_cost,
+    predict_commit_cost,
 )
 from shardembed.config.job import CommitConfig
 from shardembed.config.progress import TrainingProgress
@@ -33,8 +36,9 @@ class SimulatedHost:
         commit_step_count=8,
         history=CommitHistory(),  # noqa: B008
         needs_commit=False,
+        changed_bytes=0,
     ):
-        self.time, self.snapshot_steps = 0.0, []
+        self.time, self.snapshot_steps, self.paces, self.changed_bytes = 0.0, [], [], changed_bytes
         self.needs_commit, self.is_commit_running = needs_commit, False
         self.is_local_snapshot_running, self.confirmed_head = False, None
         self.is_commit_requested = False
@@ -44,7 +48,7 @@ class SimulatedHost:
         recorder.get_recent_times = lambda: SimpleNamespace(step_seconds=1.0)
         self.recorder = recorder
         config, events = CommitConfig(interval_seconds=interval_seconds), EventLog(directory)
-        hooks = CommitScheduler(
+        hooks = self.hooks = CommitScheduler(
             config, self, recorder, events, 0, step_count, lambda *_: None, lambda each: each
         )
         hooks.begin_training(history)
@@ -65,6 +69,18 @@ class SimulatedHost:
     def get_dirty_bytes(self):
         return 0
 
+    def get_uncommitted_bytes(self):
+        return self.changed_bytes
+
+    def get_snapshot_bytes(self):
+        return self.changed_bytes
+
+    def get_paced_seconds(self):
+        return 0
+
+    def set_pace(self, pace):
+        self.paces.append(pace)
+
     def take_snapshot(self, progress, context):
         self.snapshot_steps.append(progress.step)
         self.needs_commit = False
@@ -83,8 +99,8 @@ def test_cost_of_a_commit_is_logged(tmp_path, monkeypatch):
     assert (event["longest_busy_step_seconds"], event["cost_seconds"]) == (2, 8)
 
 
-@pytest.mark.parametrize(("cost_seconds", "expected_seconds"), [(0, 10), (2, 50), (100, 600)])
-def test_automatic_interval_is_the_shortest_that_costs_4_percent(
+@pytest.mark.parametrize(("cost_seconds", "expected_seconds"), [(0, 6), (2, 40), (100, 600)])
+def test_automatic_interval_is_the_shortest_that_costs_5_percent(
     tmp_path, monkeypatch, cost_seconds, expected_seconds
 ):
     steps = SimulatedHost(tmp_path, monkeypatch, "auto", 3000, cost_seconds).snapshot_steps
@@ -93,7 +109,7 @@ def test_automatic_interval_is_the_shortest_that_costs_4_percent(
 
 def test_automatic_interval_is_short_after_repeated_faults_and_grows_again(tmp_path, monkeypatch):
     def list_intervals(*fault_times):
-        history = CommitHistory(costs=(8.0,), interval_seconds=200, fault_times=fault_times)
+        history = CommitHistory(0, 0, (CommitCost(0, 8.0),), 200, fault_times)
         steps = SimulatedHost(tmp_path, monkeypatch, "auto", 6000, 8, history).snapshot_steps
         return [steps[0], *(stop - start + 8 for start, stop in itertools.pairwise(steps[:-1]))]
 
@@ -102,17 +118,17 @@ def test_automatic_interval_is_short_after_repeated_faults_and_grows_again(tmp_p
         list_intervals(0),
         list_intervals(-180, -120, -60, 0),
     )
-    assert set(quiet) == {200}
+    assert set(quiet) == {160}
     assert single[0] == 74  # sqrt(8 s * (74 s + 600 s))
     assert repeated[0] == 27  # sqrt(8 s * (27 s + 180 s + 600 s / 4) / 4)
-    assert repeated[8] < single[8] < single[-1] == repeated[-1] == 200
+    assert repeated[8] < single[8] < single[-1] == repeated[-1] == 160
 
 
 def test_next_generation_keeps_the_cost_of_the_last_commit_and_the_interval(tmp_path, monkeypatch):
     host = SimulatedHost(tmp_path, monkeypatch, "auto", 400, 8)
     assert host.snapshot_steps == [10, 42, 194, 400]
     history = merge_histories([CommitHistory(), host.recorder.commit_history], 2, 400, 0.0)
-    assert SimulatedHost(tmp_path, monkeypatch, "auto", 400, 8, history).snapshot_steps[0] == 200
+    assert SimulatedHost(tmp_path, monkeypatch, "auto", 400, 8, history).snapshot_steps[0] == 160
 
 
 @pytest.mark.parametrize(("step", "fault_times"), [(100, (5,)), (99, (5,)), (98, (5, 9))])
@@ -131,10 +147,10 @@ def test_estimate_approaches_the_time_between_repeated_faults():
 def test_repair_saves_new_steps_within_30_seconds(
     tmp_path, monkeypatch, cost_seconds, expected_step
 ):
-    history = CommitHistory(costs=(cost_seconds,))
+    history = CommitHistory(costs=(CommitCost(0, cost_seconds),))
     host = SimulatedHost(tmp_path, monkeypatch, 600, 100, 8, history, needs_commit=True)
     assert host.snapshot_steps == [expected_step, 100]
-    assert host.recorder.commit_history.costs == (cost_seconds,)
+    assert host.recorder.commit_history.costs == history.costs
 
 
 @pytest.mark.parametrize(
@@ -158,8 +174,43 @@ def test_cost_within_one_step_is_not_taken_for_a_stall():
     assert estimate_commit_cost(busy, idle, blocked_seconds=0.05) == pytest.approx(1.2)
 
 
+def test_cost_is_predicted_in_proportion_to_the_changed_bytes():
+    costs = CommitCost(10**9 - EMPTY_COMMIT_BYTES, 3), CommitCost(10**9 - EMPTY_COMMIT_BYTES, 1)
+    changed_bytes = 10**8 - EMPTY_COMMIT_BYTES
+    assert predict_commit_cost(CommitHistory(costs=costs), changed_bytes) == pytest.approx(0.2)
+
+
+def test_large_first_commit_does_not_delay_a_small_second_one(tmp_path, monkeypatch):
+    history = CommitHistory(costs=(CommitCost(2 * 10**9, 5.6),), interval_seconds=10)
+    host = SimulatedHost(tmp_path, monkeypatch, "auto", 100, 1, history, changed_bytes=2 * 10**8)
+    assert host.snapshot_steps[0] == 13  # 0.6 s is 5% of 12.05 s.
+
+
 @pytest.mark.parametrize(
-    ("costs", "expected_seconds"), [([], 0), ([2], 2), ([3, 3, 0], 2), ([90, 1, 2, 3], 2)]
+    ("interval_seconds", "step_count", "history", "expected_seconds"),
+    [
+        ("auto", 1000, CommitHistory(costs=(CommitCost(10**9, 1.5),)), 10),  # 15% of each step.
+        ("auto", 1000, CommitHistory(link_bytes_per_second=125e6), 10 / 0.15),
+        ("auto", 50, CommitHistory(link_bytes_per_second=125e6), 20),  # Half of the steps left.
+        (30, 1000, CommitHistory(link_bytes_per_second=125e6), 15),  # Half of the interval.
+        ("auto", 400, CommitHistory(link_bytes_per_second=125e6, recovery_times=(0,)), 0),
+    ],
 )
-def test_commit_cost_is_the_mean_of_the_last_three(costs, expected_seconds):
-    assert smooth_commit_cost(costs) == expected_seconds
+def test_periodic_commit_is_paced_unless_a_fault_is_recent(
+    tmp_path, monkeypatch, interval_seconds, step_count, history, expected_seconds
+):
+    arguments = interval_seconds, step_count, 8, history
+    host = SimulatedHost(tmp_path, monkeypatch, *arguments, changed_bytes=10**9)
+    rates = [pace.send_bytes_per_second for pace in host.paces]
+    assert 10**9 / next(filter(math.isfinite, rates), math.inf) == pytest.approx(expected_seconds)
+    assert rates[-1] == math.inf  # The last commit.
+
+
+def test_stop_request_ends_the_pace(tmp_path, monkeypatch):
+    host = SimulatedHost(tmp_path, monkeypatch, "auto", 100, changed_bytes=10**9)
+    host.recorder.progress = progress = TrainingProgress(step=50)
+    host.hooks.take_snapshot(progress)
+    assert host.paces[-1].send_bytes_per_second < math.inf
+    host.hooks.requires_stop = True
+    host.hooks.get_commit_flags()
+    assert host.paces[-1].send_bytes_per_second == math.inf

@@ -57,6 +57,11 @@ class SimulatedHost:
     def get_dirty_bytes(self):
         return 0
 
+    get_uncommitted_bytes = get_snapshot_bytes = get_paced_seconds = get_dirty_bytes
+
+    def set_pace(self, pace):
+        pass
+
     def take_snapshot(self, progress, *arguments):
         self.commit_times.append(self.time)
         return Future()

@@ -27,6 +27,7 @@ from shardembed.checkpoint.local_snapshots import (
     SnapshotFileWriter,
     get_model_id,
 )
+from shardembed.checkpoint.pacing import CommitPacer
 from shardembed.checkpoint.redundancy.maintenance import FileMaintainer
 from shardembed.checkpoint.redundancy.writer import RedundantWriter
 from shardembed.checkpoint.segment_sweep import SegmentSweep
@@ -53,7 +54,7 @@ class HostCommitter:
         view: HostView,
         host_index: int,
         job_tag: str,
-        create_writer: Callable[[FileName], RedundantWriter],
+        create_writer: Callable[[FileName, CommitPacer], RedundantWriter],
         maintainer: FileMaintainer,
         cancellation: Cancellation,
         local_snapshots: LocalSnapshotStore,
@@ -61,6 +62,8 @@ class HostCommitter:
     ) -> None:
         self.tracker = tracker
         self.view = view
+        self.pacer = CommitPacer(cancellation)
+        self.snapshot_bytes = 0  # Of the rows that the latest commit or local snapshot writes.
         self.is_commit_running = self.is_local_snapshot_running = False
         self._local_snapshots = local_snapshots
         self._local_segments = list(local_segments)
@@ -89,6 +92,11 @@ class HostCommitter:
         """The request for the running commit, or else for the next one."""
         return self._requests.get(get_next_sequence(self.view.head))
 
+    def get_uncommitted_bytes(self) -> int:
+        """Return the size of the rows that have changed since the latest commit's snapshot."""
+        dirty_bytes, live_bytes = self.tracker.get_live_bytes()
+        return dirty_bytes + sum(live_bytes.get(each.name, 0) for each in self._local_segments)
+
     def get_step_delay(self) -> float:
         """Return how long a step waits: during a requested commit, and until the next request."""
         if request := self.request:
@@ -104,6 +112,7 @@ class HostCommitter:
         if request.generation != self._generation:
             raise PeerError(f"{request} is not of the generation {self._generation}")
         self._requests[request.sequence] = request
+        self.pacer.remove_limits()
         self._cancellation.wait_until(lambda: self._early_segment.sequence >= request.sequence)
         if (part := self._early_segment).sequence != request.sequence:
             raise PeerError(f"commit {part.sequence} has followed commit {request.sequence}")
@@ -131,15 +140,14 @@ class HostCommitter:
         self._wait_until_idle()
         self.is_commit_running = True
         self._maintainer.check_sizes()
-        dirty_bytes, live_bytes = self.tracker.get_live_bytes()
+        changed_bytes, (_, live_bytes) = self.get_uncommitted_bytes(), self.tracker.get_live_bytes()
         local_names = live_bytes.keys() & {segment.name for segment in self._local_segments}
-        changed_bytes = dirty_bytes + sum(live_bytes[name] for name in local_names)
         is_deferred = get_next_sequence(self.view.head) - 1 in self._requests
         uncached_names = self._select_uncached_segments(live_bytes, changed_bytes)
         usages = self._get_usages(live_bytes, uncached_names)
         retired = local_names | select_retired_segments(usages, changed_bytes, is_deferred)
         sweep, self._local_segments = self._begin_sweep(retired), []
-        writer = self._writer = self._create_writer(sweep.name)
+        writer = self._writer = self._create_writer(sweep.name, self.pacer)
 
         def publish_segment(segment: Segment | None) -> None:
             self._early_segment = EarlySegment(sweep.name.sequence, segment)
@@ -260,6 +268,7 @@ class HostCommitter:
         return snapshot
 
     def _wait_until_idle(self) -> None:
+        self.pacer.remove_limits()
         self._cancellation.wait_until(
             lambda: not (self.is_commit_running or self.is_local_snapshot_running)
         )
@@ -267,7 +276,9 @@ class HostCommitter:
     def _begin_sweep(self, retired_names: Collection[str]) -> SegmentSweep:
         sequence = get_next_sequence(self.view.head)
         name = FileName(self._job_tag, sequence, self._generation, f"h{self._host_index}")
-        return SegmentSweep(self.tracker, retired_names, name, self._host_index)
+        sweep = SegmentSweep(self.tracker, retired_names, name, self._host_index, self.pacer)
+        self.snapshot_bytes = sweep.row_bytes
+        return sweep
 
     def _get_local_usages(self, live_bytes: dict[str, int]) -> list[SegmentUsage]:
         sizes = self._local_snapshots.list_files()

@@ -47,6 +47,7 @@ from shardembed.checkpoint.local_snapshots import (
     get_model_id,
 )
 from shardembed.checkpoint.object_store import open_store
+from shardembed.checkpoint.pacing import CommitPace, CommitPacer
 from shardembed.checkpoint.redundancy.file_reader import FileReader
 from shardembed.checkpoint.redundancy.locations import Locations
 from shardembed.checkpoint.redundancy.maintenance import FileMaintainer
@@ -212,6 +213,24 @@ class HostCheckpointer:
     def get_dirty_bytes(self) -> int:
         """Return the size of the rows that changed since the last commit or local snapshot."""
         return self._get_committer().tracker.get_live_bytes()[0]
+
+    def get_uncommitted_bytes(self) -> int:
+        committer = self._committer
+        return committer.get_uncommitted_bytes() if committer else 0
+
+    def get_snapshot_bytes(self) -> int:
+        """Return the size of the rows that the latest commit or local snapshot writes."""
+        return self._get_committer().snapshot_bytes
+
+    def get_paced_seconds(self) -> float:
+        """Return for how long the pace has delayed the stripes of this generation."""
+        committer = self._committer
+        return committer.pacer.send_wait_seconds if committer else 0.0
+
+    def set_pace(self, pace: CommitPace) -> None:
+        """It has no effect while the coordinator waits for a commit, or redundancy is degraded."""
+        committer = self._get_committer()
+        committer.pacer.pace = CommitPace() if committer.request or self.needs_commit else pace
 
     def get_inventory(self) -> Inventory:
         sizes, head, read_error = {}, None, None
@@ -491,6 +510,7 @@ class HostCheckpointer:
         group: RedundancyGroup,
         cancellation: Cancellation,
         is_striped: bool = True,
+        pacer: CommitPacer | None = None,
     ) -> RedundantWriter:
         is_striped &= self.is_striped
         return RedundantWriter(
@@ -501,6 +521,7 @@ class HostCheckpointer:
             cancellation,
             self._count_activity,
             self.suspension,
+            pacer or CommitPacer(cancellation),
         )
 
     def _begin_restore(self, generation: int) -> HostView:
@@ -604,7 +625,7 @@ class HostCheckpointer:
             view,
             host_index,
             self.job_tag,
-            lambda name: self.create_writer(name, group, cancellation),
+            lambda name, pacer: self.create_writer(name, group, cancellation, pacer=pacer),
             self.maintainer,
             cancellation,
             self.local_snapshots,

@@ -6,6 +6,7 @@ from shardembed.checkpoint.files import compute_checksum
 from shardembed.checkpoint.format.chunks import ChunkEntry, encode_index
 from shardembed.checkpoint.format.names import FileName
 from shardembed.checkpoint.format.records import Segment, SlotMapInfo, StoredFile
+from shardembed.checkpoint.pacing import CommitPacer
 from shardembed.checkpoint.redundancy.blocks import BlockStream
 from shardembed.checkpoint.relocation.slot_map import SlotSnapshot, compute_layout_checksum
 from shardembed.checkpoint.snapshot.tracker import RowTracker
@@ -15,9 +16,15 @@ class SegmentSweep:
     """Freezes the dirty rows and those of `retired_names`. No row may be written meanwhile."""
 
     def __init__(
-        self, tracker: RowTracker, retired_names: Collection[str], name: FileName, host_index: int
+        self,
+        tracker: RowTracker,
+        retired_names: Collection[str],
+        name: FileName,
+        host_index: int,
+        pacer: CommitPacer,
     ) -> None:
         self._tracker, self._host_index, self.name = tracker, host_index, name
+        self._pacer = pacer
         # `live_bytes` is of the segments that are kept.
         dirty_bytes, self.live_bytes = tracker.get_live_bytes()
         self.row_bytes = dirty_bytes + sum(map(self.live_bytes.pop, retired_names))
@@ -32,8 +39,13 @@ class SegmentSweep:
         self._slot_map: SlotMapInfo | None = None
 
     def write_contents(self, stream: BlockStream) -> None:
-        self._entries.extend(self._tracker.sweep_snapshot(stream))
-        self._tracker.end_snapshot()
+        tracker, swept_bytes = self._tracker, 0
+        for entry in tracker.sweep_snapshot(stream):
+            self._entries.append(entry)
+            self._pacer.packing_ratio = tracker.swept_bytes / stream.byte_count
+            self._pacer.wait_for_cpu(tracker.swept_bytes - swept_bytes, tracker.is_sweep_urgent)
+            swept_bytes = tracker.swept_bytes
+        tracker.end_snapshot()
         if slots := self._slots:
             content, layout_checksum = slots.encode_map(), compute_layout_checksum(slots.layout)
             self._slot_map = SlotMapInfo(

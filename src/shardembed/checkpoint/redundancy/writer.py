@@ -1,13 +1,13 @@
 """Writing a file with its redundancy.
 
-One thread writes the full copy at the speed of the disk, which ends the snapshot early. Another
-reads that copy back and sends its stripes at the speed of the links (journal/commit-pacing.md).
+One thread writes the full copy, which ends the snapshot early. Another reads that copy back and
+sends its stripes, at the pace that the steps allow (journal/commit-pacing.md).
 While training is not running, the bytes pass between the two in memory instead.
 """
 
 import contextlib
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Self
 
@@ -19,6 +19,7 @@ from shardembed.checkpoint.errors import CommitWriteError, CorruptFileError
 from shardembed.checkpoint.files import BLOCK_BYTES, ByteArray, Bytes, FileStore, PieceWriter
 from shardembed.checkpoint.format.names import MANIFEST_LABEL, FileName
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, Piece, StoredFile
+from shardembed.checkpoint.pacing import CommitPacer
 from shardembed.checkpoint.redundancy.blocks import BlockStream
 from shardembed.checkpoint.redundancy.byte_queue import BoundedByteQueue
 from shardembed.checkpoint.redundancy.cached_copy import CachedCopy
@@ -72,7 +73,7 @@ class PieceSender:
         can_avoid_link: Callable[[str], bool] = lambda address: False,
         on_failure: Callable[[], None] = lambda: None,
     ) -> None:
-        self._piece = piece
+        self._piece, self.address = piece, piece.address
         self._can_avoid_link = can_avoid_link
         self._on_failure = on_failure
         self._cancellation = cancellation
@@ -146,8 +147,9 @@ class RedundantWriter:
         cancellation: Cancellation,
         report_sent_bytes: Callable[[int], object],
         suspension: CommitSuspension,
+        pacer: CommitPacer,
     ) -> None:
-        self._suspension = suspension
+        self._suspension, self._pacer = suspension, pacer
         self._locations = locations.route_calls() if name.label == MANIFEST_LABEL else locations
         self._group = group
         self._is_striped = is_striped
@@ -266,15 +268,27 @@ class RedundantWriter:
         with contextlib.ExitStack() as stack:
             senders = [stack.enter_context(self._create_sender(piece)) for piece in pieces]
             for block in self._read_blocks(get_block_bytes(stripe_count)):
-                parts = encode_block(block, stripe_count, len(pieces))
-                for sender, piece, part in zip(senders, pieces, parts, strict=True):
-                    sender.append(part.data)
-                    self._count_bytes(piece.address, len(part))
+                self._send_parts(
+                    encode_block(block, stripe_count, len(pieces)), senders, len(block)
+                )
             for sender in senders:
                 sender.begin_finish()
             for sender in senders:
                 sender.wait()
         return pieces
+
+    def _send_parts(
+        self, parts: Sequence[ByteArray], senders: Sequence[PieceSender], file_bytes: int
+    ) -> None:
+        """`parts` are the stripes of `file_bytes` bytes."""
+        offset, part_bytes = 0, len(parts[0])
+        while offset < part_bytes:
+            stop = min(offset + self._pacer.get_burst_bytes(part_bytes), part_bytes)
+            for sender, part in zip(senders, parts, strict=True):
+                sender.append(part[offset:stop].data)
+                self._count_bytes(sender.address, stop - offset)
+                self._pacer.wait_for_link(file_bytes * (stop - offset) / (part_bytes * len(parts)))
+            offset = stop
 
     def _read_blocks(self, block_bytes: int) -> Iterator[ByteArray]:
         """Yield the full copy as it is written, and finally check that it was read intact."""

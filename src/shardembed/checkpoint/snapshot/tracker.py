@@ -109,6 +109,7 @@ class RowTracker:
         # The sum of `hashes`, which describe the rows as of the last sweep or restore.
         self.digest = 0
         self.has_corrupt_row = False
+        self.swept_bytes = 0  # Of the rows of the latest snapshot, so far.
         row_counts = [local.shard.row_count for local in shards]
         row_offsets = list_row_offsets(row_counts, slots)
         ranges = [slice(start, start + n) for start, n in zip(row_offsets, row_counts, strict=True)]
@@ -140,6 +141,8 @@ class RowTracker:
         self._lock = threading.Lock()
         self._snapshot_version = NO_SNAPSHOT
         self._sweep_count = 0
+        self._is_update_waiting = False
+        self._free_byte_count = 0  # Of the buffer, when it is empty.
         self._resident_arrays: list[NDArray] = [self.arrays.versions, self.arrays.slots, hashes]
 
     def allocate_buffer(self, buffer_bytes: int, reusable: ByteArray | None) -> None:
@@ -169,6 +172,8 @@ class RowTracker:
         ]
         stacks = [np.arange(count, dtype=np.int32)[::-1] for count in (0, *counts)]
         self.arrays = self.arrays._replace(pools=pools, free_slots=np.concatenate(stacks))
+        self._pool_row_bytes = np.array(list(slot_counts), np.int64)
+        self._free_byte_count = self._count_free_bytes()
 
     def create_successor(
         self,
@@ -268,8 +273,17 @@ class RowTracker:
                 sweep_count = self._sweep_count
             if count == len(keys):
                 return
-            keys = keys[count:]
+            keys, self._is_update_waiting = keys[count:], True
+            self._cancellation.notify()
             self._cancellation.wait_until(lambda: self._sweep_count != sweep_count)  # noqa: B023
+
+    def is_sweep_urgent(self) -> bool:
+        """Return whether an update has waited for this snapshot, or its copies need new pages."""
+        used_bytes = self._free_byte_count - self._count_free_bytes()
+        return self._is_update_waiting or used_bytes > get_resident_bytes(self._buffer_bytes)
+
+    def _count_free_bytes(self) -> int:
+        return int(self.arrays.pools["free_count"] @ self._pool_row_bytes)
 
     def get_live_bytes(self) -> tuple[int, dict[str, int]]:
         """Return the size of the dirty rows, and of the current rows of each segment with any."""
@@ -283,8 +297,8 @@ class RowTracker:
     def begin_snapshot(self, retired_segments: Collection[str]) -> None:
         """Freeze the dirty rows and the current rows of `retired_segments`, without reading any."""
         with self._lock:
-            self._snapshot_version = self.dirty_version
-            self.dirty_version += 2
+            self._snapshot_version, self._is_update_waiting = self.dirty_version, False
+            self.dirty_version, self.swept_bytes = self.dirty_version + 2, 0
             is_pending = np.zeros(self.dirty_version + 1, np.bool_)
             is_pending[self._snapshot_version] = True
             is_pending[[self.segment_versions[name] for name in retired_segments]] = True
@@ -382,6 +396,7 @@ class RowTracker:
             )
             self.digest = (self.digest + int(change)) % DIGEST_MODULUS
             self._sweep_count += 1
+            self.swept_bytes += len(rows) * layout.get_row_bytes(hasher.seeded_weights.shape[1])
             self.has_corrupt_row |= corrupt_row_id >= 0
         self._cancellation.notify()
         if corrupt_row_id >= 0:

@@ -1,5 +1,6 @@
 """Connects the step pipeline of one generation to the commit protocol."""
 
+import math
 import time
 from collections.abc import Callable
 from concurrent.futures import Future
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 from shardembed.checkpoint.format.records import HostCommit
 from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.checkpoint.local_snapshots import LocalSnapshot, SnapshotContext
+from shardembed.checkpoint.pacing import CommitPace
 from shardembed.cluster.agent.snapshot_timer import (
     MIN_SNAPSHOT_INTERVAL_SECONDS,
     SMOOTHED_SNAPSHOT_COUNT,
@@ -19,14 +21,17 @@ from shardembed.cluster.agent.snapshot_timer import (
 from shardembed.cluster.common.commit_interval import (
     MIN_IDLE_STEP_COUNT,
     SMOOTHED_COMMIT_COUNT,
+    CommitCost,
     CommitHistory,
     DurationStatistics,
     choose_interval,
+    choose_paced_seconds,
     choose_repair_delay,
+    choose_sweep_rate,
     estimate_commit_cost,
     estimate_seconds_between_recoveries,
-    estimate_seconds_between_rollbacks,
-    smooth_commit_cost,
+    has_recent_fault,
+    predict_commit_cost,
 )
 from shardembed.cluster.common.messages import CommitPart
 from shardembed.cluster.common.step_recorder import StepRecorder
@@ -48,6 +53,10 @@ from shardembed.training.hooks import CommitFlags, StepReport
 AUTOMATIC_FINAL_FRACTION = 1 / 2
 FIXED_FINAL_FRACTION = 1 / 10
 DELAY_POLL_SECONDS = 0.01
+# A pace expires after this many steps' time without a step, such as during an evaluation.
+PACE_LEASE_STEP_COUNT = 3
+# Of a fixed interval, and of the time until the last step, for which a commit is paced at most.
+MAX_PACED_FRACTION = 1 / 2
 
 # Receives the index of the commit in this generation and a function that waits for its part.
 CommitSubmitter = Callable[[int, int, Callable[[], CommitPart]], None]
@@ -80,6 +89,8 @@ class CommitScheduler:
         self._is_local_snapshot_running = False  # On any host.
         self._local_snapshot_step = 0
         self._is_periodic = False
+        self._changed_bytes = 0  # Of the latest commit.
+        self._pace = CommitPace()  # Of the latest commit or local snapshot.
         self._reset_measurements()
         self._history = CommitHistory()
         self.requires_stop = False
@@ -91,16 +102,8 @@ class CommitScheduler:
         self._snapshot_time = time.monotonic()
 
     def get_interval_seconds(self) -> float:
-        if self._config.interval_steps:
-            return self._config.interval_steps * self._recorder.get_recent_times().step_seconds
-        if self._config.interval_seconds == "auto":
-            history = self._recorder.commit_history
-            return choose_interval(
-                smooth_commit_cost(history.costs),
-                estimate_seconds_between_rollbacks(history, time.time()),
-                history.interval_seconds,
-            )
-        return self._config.interval_seconds
+        """Return the expected time between the previous commit and the next."""
+        return self._choose_interval(self._estimate_changed_bytes())
 
     def get_commit_flags(self) -> CommitFlags:
         # One timer suffices, and the timers of other hosts could only shorten the interval.
@@ -108,6 +111,7 @@ class CommitScheduler:
         is_requested = self._is_commit_requested()
         checkpointer = self._checkpointer
         is_running = checkpointer.is_commit_running or checkpointer.is_local_snapshot_running
+        self._renew_pace()
         return CommitFlags(
             requests_commit=is_due or is_requested or self._is_repair_due(),
             is_commit_running=is_running,
@@ -152,6 +156,10 @@ class CommitScheduler:
                 self._events.append(event)
 
         future = self._checkpointer.take_local_snapshot(self._build_context(progress))
+        is_paced = self._config.local_snapshot_seconds == "auto"
+        is_paced = is_paced and not has_recent_fault(self._history, time.time())
+        self._pace = CommitPace(choose_sweep_rate(self._history) if is_paced else math.inf)
+        self._renew_pace()
         future.add_done_callback(log_snapshot)
 
     def start_commit(
@@ -163,8 +171,10 @@ class CommitScheduler:
         """With `context`, the commit's local files are a local snapshot until it is confirmed."""
         reach_fault_point("cluster.snapshot", step=progress.step, host_index=self._host_index)
         elapsed_seconds = time.monotonic() - self._snapshot_time
-        future: Future[HostCommit] = self._checkpointer.take_snapshot(progress, context)
-        traffic, start_time = self._traffic, time.monotonic()
+        checkpointer = self._checkpointer
+        changed_bytes = checkpointer.get_uncommitted_bytes()
+        future: Future[HostCommit] = checkpointer.take_snapshot(progress, context)
+        traffic, start_time = self._traffic, self._get_unpaced_time()
         if self._is_periodic and self._host_index == 0:
             self._log_cost()
         if is_periodic and self._local_meter is None:  # A high cost is measured again eventually.
@@ -175,12 +185,14 @@ class CommitScheduler:
         if is_periodic:
             self._history = replace(self._history, interval_seconds=elapsed_seconds)
         self._snapshot_time = time.monotonic()
-        self._is_periodic = is_periodic
+        self._is_periodic, self._changed_bytes = is_periodic, changed_bytes
+        self._pace = self._choose_pace() if is_periodic else CommitPace()
+        self._renew_pace()
         self._reset_measurements()
         self._submit_commit(
             self.commit_count,
             progress.step,
-            lambda: CommitPart(future.result(), traffic, time.monotonic() - start_time),
+            lambda: CommitPart(future.result(), traffic, self._get_unpaced_time() - start_time),
         )
         self.commit_count += 1
 
@@ -204,6 +216,41 @@ class CommitScheduler:
         )
         reach_fault_point("cluster.step", step=report.progress.step, host_index=self._host_index)
 
+    def _choose_interval(self, changed_bytes: int) -> float:
+        if self._config.interval_steps:
+            return self._config.interval_steps * self._recorder.get_recent_times().step_seconds
+        if self._config.interval_seconds == "auto":
+            return choose_interval(self._recorder.commit_history, changed_bytes, time.time())
+        return self._config.interval_seconds
+
+    def _estimate_changed_bytes(self) -> int:
+        """Return those of the next commit, which usually has as many as the previous one."""
+        costs = self._recorder.commit_history.costs
+        previous_bytes = costs[-1].changed_bytes if costs else 0
+        return max(self._checkpointer.get_uncommitted_bytes(), previous_bytes)
+
+    def _choose_pace(self) -> CommitPace:
+        max_seconds = self._estimate_remaining_seconds()
+        if self._config.interval_steps or self._config.interval_seconds != "auto":
+            max_seconds = min(max_seconds, self.get_interval_seconds())
+        seconds = choose_paced_seconds(self._history, self._changed_bytes, time.time())
+        seconds = min(seconds, MAX_PACED_FRACTION * max_seconds)
+        if not (seconds and (row_bytes := self._checkpointer.get_snapshot_bytes())):
+            return CommitPace()
+        send_rate = row_bytes / seconds
+        return CommitPace(max(choose_sweep_rate(self._history), send_rate), send_rate)
+
+    def _renew_pace(self) -> None:
+        step_seconds = self._recorder.get_recent_times().step_seconds
+        expiry_time = time.monotonic() + PACE_LEASE_STEP_COUNT * step_seconds
+        pace = self._pace._replace(step_seconds=step_seconds, expiry_time=expiry_time)
+        is_urgent = self.requires_stop or self._is_commit_requested()
+        self._checkpointer.set_pace(CommitPace() if is_urgent else pace)
+
+    def _get_unpaced_time(self) -> float:
+        """Return the time on a clock that stops while the pace delays a commit."""
+        return time.monotonic() - self._checkpointer.get_paced_seconds()
+
     def _estimate_cost(self) -> float:
         return estimate_commit_cost(self._busy, self._idle, self._blocked_seconds)
 
@@ -212,7 +259,8 @@ class CommitScheduler:
         costs = self._history.costs
         # A repair rewrites unchanged rows, so it predicts nothing about the next commit.
         if self._is_periodic and self._idle.count >= MIN_IDLE_STEP_COUNT:
-            costs = (*costs, self._estimate_cost())[-SMOOTHED_COMMIT_COUNT:]
+            cost = CommitCost(self._changed_bytes, self._estimate_cost())
+            costs = (*costs, cost)[-SMOOTHED_COMMIT_COUNT:]
         self._recorder.commit_history = replace(
             self._history, step=step, costs=costs, snapshot_costs=self._list_snapshot_costs()
         )
@@ -244,7 +292,7 @@ class CommitScheduler:
         )
         # A snapshot just before a commit would protect few steps. That commit protects none until
         # its local files are complete, which takes about as long as it costs.
-        remaining_seconds += smooth_commit_cost(history.costs)
+        remaining_seconds += self._predict_cost()
         remaining_seconds = min(remaining_seconds, self._estimate_remaining_seconds())
         is_measured = self._local_meter is None or self._local_meter.is_complete
         return (
@@ -258,9 +306,14 @@ class CommitScheduler:
         return is_counted or self._checkpointer.is_commit_requested
 
     def _is_repair_due(self) -> bool:
-        delay_seconds = choose_repair_delay(smooth_commit_cost(self._history.costs))
-        is_due = time.monotonic() - self._snapshot_time >= delay_seconds
-        return is_due and self._checkpointer.needs_commit
+        elapsed_seconds = time.monotonic() - self._snapshot_time
+        needs_commit = self._checkpointer.needs_commit
+        return needs_commit and elapsed_seconds >= choose_repair_delay(self._predict_cost())
+
+    def _predict_cost(self) -> float:
+        """Return that of the next commit, or 0 if none has been measured."""
+        history = self._recorder.commit_history
+        return predict_commit_cost(history, self._estimate_changed_bytes()) * bool(history.costs)
 
     def _log_cost(self) -> None:
         self._events.append(
@@ -279,7 +332,7 @@ class CommitScheduler:
     def _is_commit_due(self) -> bool:
         if self._config.interval_steps:
             return False
-        interval_seconds = self.get_interval_seconds()
+        interval_seconds = self._choose_interval(self._checkpointer.get_uncommitted_bytes())
         # A commit just before the last step would only delay the final one.
         is_automatic = self._config.interval_seconds == "auto"
         fraction = AUTOMATIC_FINAL_FRACTION if is_automatic else FIXED_FINAL_FRACTION

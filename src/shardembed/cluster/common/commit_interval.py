@@ -1,18 +1,26 @@
-"""The automatic commit interval. See journal/commit-interval.md."""
+"""The automatic interval and the pace of commits. See journal/commit-interval.md."""
 
 import math
-import statistics
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-MIN_INTERVAL_SECONDS = 10.0
+FIRST_INTERVAL_SECONDS = 10.0  # Until a commit has been measured.
+MIN_INTERVAL_SECONDS = 6.0
 MAX_INTERVAL_SECONDS = 600.0
-MIN_INTERVAL_AFTER_FAULT_SECONDS = 4.0
-# Below the limit of 5%, because the measured cost varies from commit to commit.
-TARGET_COST_FRACTION = 0.04
+MIN_INTERVAL_AFTER_FAULT_SECONDS = 3.0
+TARGET_COST_FRACTION = 0.05
+# The part of each step that a paced commit may take.
+PACED_COST_FRACTION = 0.15
+MAX_PACED_SECONDS = 150.0
+# Per byte of rows: the CPU time of a whole commit and that of its sweep, and the bytes on the link.
+CPU_SECONDS_PER_BYTE = 2e-9
+SWEEP_SECONDS_PER_BYTE = 0.6e-9
+LINK_BYTES_PER_BYTE = 1.25
+# A commit without changed rows is assumed to cost as much as these bytes.
+EMPTY_COMMIT_BYTES = 2**24
 # Limits the effect of an unrelated stall during a commit.
 MAX_GROWTH_FACTOR = 4.0
 # The assumed time between faults immediately after a single one. Each further fault weakens it.
@@ -23,11 +31,16 @@ RECOVERY_WEIGHT = 1 / 3
 # One step can bear a commit's whole cost. It counts unless it is this many idle steps long.
 MIN_STALL_FACTOR = 10.0
 MIN_IDLE_STEP_COUNT = 5
-SMOOTHED_COMMIT_COUNT = 3
+SMOOTHED_COMMIT_COUNT = 4
 MAX_FAULT_COUNT = 8
 # A commit that restores redundancy first lets training run, so that it also saves new steps.
 REPAIR_DELAY_COST_FACTOR = 3.0
 MAX_REPAIR_DELAY_SECONDS = 30.0
+
+
+class CommitCost(Struct, frozen=True, array_like=True):
+    changed_bytes: int  # Of one host's rows, without those that compaction rewrites.
+    seconds: float  # Of training time.
 
 
 class CommitHistory(Struct, frozen=True):
@@ -35,11 +48,14 @@ class CommitHistory(Struct, frozen=True):
 
     generation: int = 0
     step: int = 0  # The latest that the host has finished.
-    costs: tuple[float, ...] = ()  # In seconds, of the latest periodic commits, oldest first.
+    costs: tuple[CommitCost, ...] = ()  # Of the latest periodic commits, oldest first.
     interval_seconds: float = 0.0  # Before the latest periodic commit.
     fault_times: tuple[float, ...] = ()  # The Unix times of the rollbacks that lost steps.
     recovery_times: tuple[float, ...] = ()  # Those of all faults.
-    snapshot_costs: tuple[float, ...] = ()  # Like `costs`, of local snapshots.
+    snapshot_costs: tuple[float, ...] = ()  # In seconds, of the latest local snapshots.
+    # Of the generation's members. They predict the cost until one has been measured.
+    link_bytes_per_second: float = math.inf
+    worker_count: int = 1
 
 
 @dataclass
@@ -75,9 +91,30 @@ def estimate_commit_cost(
     return max(blocked_seconds, busy_seconds - busy.count * idle_seconds)
 
 
-def smooth_commit_cost(costs: Sequence[float]) -> float:
-    """Return the moving average of `costs`, which are in seconds and oldest first, or 0."""
-    return statistics.fmean(costs[-SMOOTHED_COMMIT_COUNT:] or [0.0])
+def predict_commit_cost(history: CommitHistory, changed_bytes: int) -> float:
+    """Return the seconds of training that a commit of `changed_bytes` per host will cost."""
+    if costs := history.costs:
+        measured_bytes = sum(each.changed_bytes + EMPTY_COMMIT_BYTES for each in costs)
+        seconds_per_byte = sum(each.seconds for each in costs) / measured_bytes
+        return seconds_per_byte * (changed_bytes + EMPTY_COMMIT_BYTES)
+    link_seconds_per_byte = LINK_BYTES_PER_BYTE / history.link_bytes_per_second
+    return changed_bytes * max(link_seconds_per_byte, CPU_SECONDS_PER_BYTE / history.worker_count)
+
+
+def choose_paced_seconds(history: CommitHistory, changed_bytes: int, now: float) -> float:
+    """Return the duration of a periodic commit, or 0 if a recent fault makes it urgent."""
+    if has_recent_fault(history, now):
+        return 0.0
+    return min(predict_commit_cost(history, changed_bytes) / PACED_COST_FRACTION, MAX_PACED_SECONDS)
+
+
+def choose_sweep_rate(history: CommitHistory) -> float:
+    """Return the bytes per second at which a sweep takes half of PACED_COST_FRACTION."""
+    return PACED_COST_FRACTION / 2 * history.worker_count / SWEEP_SECONDS_PER_BYTE
+
+
+def has_recent_fault(history: CommitHistory, now: float) -> bool:
+    return any(now - each < FAULT_PRIOR_SECONDS for each in history.recovery_times)
 
 
 def estimate_seconds_between_faults(fault_ages: Iterable[float]) -> float:
@@ -123,13 +160,15 @@ def choose_repair_delay(cost_seconds: float) -> float:
     return min(REPAIR_DELAY_COST_FACTOR * cost_seconds, MAX_REPAIR_DELAY_SECONDS)
 
 
-def choose_interval(
-    cost_seconds: float, seconds_between_faults: float, previous_interval_seconds: float
-) -> float:
-    """Return the time from the snapshot of a commit that cost `cost_seconds` to the next one."""
-    limit = MAX_GROWTH_FACTOR * max(previous_interval_seconds, MIN_INTERVAL_SECONDS)
+def choose_interval(history: CommitHistory, changed_bytes: int, now: float) -> float:
+    """Return the time after the previous snapshot at which a commit of `changed_bytes` is due."""
+    if not history.costs:
+        return FIRST_INTERVAL_SECONDS
+    cost_seconds = predict_commit_cost(history, changed_bytes)
+    limit = MAX_GROWTH_FACTOR * max(history.interval_seconds, FIRST_INTERVAL_SECONDS)
     seconds = max(cost_seconds / TARGET_COST_FRACTION, MIN_INTERVAL_SECONDS)
     seconds = min(seconds, limit, MAX_INTERVAL_SECONDS)
+    seconds_between_faults = estimate_seconds_between_rollbacks(history, now)
     if math.isinf(seconds_between_faults):
         return seconds
     # This minimizes the sum of the commits' cost and the expected replayed steps. It lacks the

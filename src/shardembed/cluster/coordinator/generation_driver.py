@@ -435,6 +435,11 @@ class GenerationDriver:
             self.request.is_recovery,
             self._is_from_local_snapshot,
         )
+        history = msgspec.structs.replace(
+            history,
+            link_bytes_per_second=placement.cluster.link.bytes_per_second,
+            worker_count=min(host.worker_count for host in placement.cluster.hosts),
+        )
         self._enter_phase("training")
         state = msgspec.structs.replace(self._state, confirmed_manifest=None)
         record = msgspec.msgpack.encode(TrainingRecord(state, placement, cluster_state))
