@@ -75,6 +75,8 @@ def test_relayed_plans_equal_the_reference(
             place_in_grid_row(replace(pooled, is_packed=False), (6, 0, 1)),  # With the last row.
             place_in_grid_row(hot, (0, 1, 2)),
             *(draw_plan(rng, layouts, host_count) for host_count in (2, 5, 6)),
+            replace(place_in_grid_row(pooled, (3, 4, 5)), excluded_relays=(1, 3, 6)),
+            replace(draw_plan(rng, layouts, 7), excluded_relays=(0, 5)),
         ]
         for plan in map(move_to_grid, plans):
             assert cluster.train(plan) == expected, plan

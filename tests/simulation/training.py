@@ -81,7 +81,7 @@ class SimulatedWorkers:
 
 
 class SimulatedMesh:
-    def __init__(self, steps, server, generation, host_index, addresses, routes, worker_count):
+    def __init__(self, steps, server, generation, host_index, addresses, routes, **_):
         self.steps, self.host_index, self.host_count = steps, host_index, len(addresses)
         self.generation_number = int(generation.partition("-")[0])
         self._is_link_measurement = generation.endswith("link")

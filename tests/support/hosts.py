@@ -153,7 +153,12 @@ class ThreadCluster:
         """Train from the initial values. Return the digest, the progress and the evaluation."""
         hosts, stores = range(plan.host_count), self.load_initial_values(plan)
         self.hooks = [RecordingHooks(store, choose_commit_flags) for store in stores]
-        with ExitStack() as stack, connect_meshes(len(hosts), list_routes(plan)) as meshes:
+        with (
+            ExitStack() as stack,
+            connect_meshes(
+                len(hosts), list_routes(plan), excluded_relays=plan.excluded_relays
+            ) as meshes,
+        ):
             trainers = [self.create_trainer(plan, host, meshes[host]) for host in hosts]
             for trainer in trainers:
                 stack.callback(trainer.close)

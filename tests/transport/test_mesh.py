@@ -33,6 +33,18 @@ def test_grid_connects_every_pair_through_few_peers(host_count):
     assert sum(len(grid.get_sources(host)) for host in hosts) == host_count * grid.width
 
 
+@pytest.mark.parametrize("host_count", [9, 14, 23, 481])
+def test_excluded_relays_forward_only_their_own_messages(host_count):
+    excluded = (0, 1, host_count // 2 + 1, host_count - 1)
+    grid, hosts = HostGrid(host_count, excluded), range(host_count)
+    for host in hosts:
+        relays = grid.get_relays(host)
+        assert sorted(h for relay in relays for h in grid.get_column_hosts(relay)) == list(hosts)
+        assert all(grid.get_sources(relay).count(host) == 1 for relay in relays)
+    assert sum(len(grid.get_sources(host)) for host in hosts) == host_count * grid.width
+    assert [grid.get_sources(host) for host in excluded] == [[host] for host in excluded]
+
+
 def test_peer_may_connect_before_the_local_mesh_exists(monkeypatch):
     monkeypatch.setattr(server_module, "GENERATION_WAIT_SECONDS", 0.01)
     with start_servers(2) as servers, ThreadPoolExecutor(1) as executor:

@@ -63,7 +63,7 @@ def run_plan(
     from shardembed.planner.cost.access_profile import AccessProfile
     from shardembed.planner.explanation import explain_tables, list_alternatives
     from shardembed.planner.search import InfeasiblePlanError, search_best_plan
-    from shardembed.planner.snapshot_buffer import limit_buffer, search_with_largest_buffer
+    from shardembed.planner.snapshot_buffer import limit_buffer, search_buffer_limits
     from shardembed.planner.statistics import collect_statistics, list_vector_rates
 
     if hosts > descriptions.MAX_HOST_COUNT:
@@ -96,9 +96,8 @@ def run_plan(
     host = msgspec.structs.replace(host, memory_bytes=host.memory_bytes - reserved_bytes)
     cluster = descriptions.ClusterDescription((host,) * hosts, link)
     try:
-        result = search_with_largest_buffer(
-            job,
-            hosts,
+        result = search_buffer_limits(
+            AccessProfile(job, layouts, statistics, cluster),
             lambda job: search_best_plan(AccessProfile(job, layouts, statistics, cluster)),
         )
     except InfeasiblePlanError as error:

@@ -1,15 +1,24 @@
 """The two-hop route: along a row of a square grid of hosts, then along a column."""
 
 import math
+from collections.abc import Collection
 
 
 class HostGrid:
-    """Host `h` is in row `h // width` and column `h % width`. The last row may be incomplete."""
+    """Host `h` is in row `h // width` and column `h % width`. The last row may be incomplete.
 
-    def __init__(self, host_count: int) -> None:
-        self.host_count = host_count
+    `excluded_relays` relay only their own messages. Each column needs another host in a full row.
+    """
+
+    def __init__(self, host_count: int, excluded_relays: Collection[int] = ()) -> None:
+        self.host_count, self.excluded_relays = host_count, frozenset(excluded_relays)
         self.width = math.isqrt(host_count - 1) + 1
         self._full_row_count = host_count // self.width
+
+    def get_substitutes(self, host_index: int) -> list[int]:
+        """Return the hosts that share the sources of `host_index` if it is excluded."""
+        hosts = self.get_column_hosts(host_index)[: self._full_row_count]
+        return [host for host in hosts if host not in self.excluded_relays]
 
     def get_column_hosts(self, host_index: int) -> range:
         """Return the destinations of the second hop from `host_index`, itself included."""
@@ -24,7 +33,14 @@ class HostGrid:
         if row * self.width + column >= self.host_count:
             # The hosts of an incomplete row use different full rows for its missing columns.
             row = source_column % self._full_row_count
-        return row * self.width + column
+        relay = row * self.width + column
+        if relay in self.excluded_relays and relay != source:
+            substitutes = self.get_substitutes(relay)
+            # Neighbors get the same one, which then pools their row blocks.
+            return substitutes[
+                (source_column * len(substitutes) // self.width + row) % len(substitutes)
+            ]
+        return relay
 
     def get_relays(self, source: int) -> list[int]:
         """Return the destination of the first hop from `source` for each column."""
@@ -32,6 +48,13 @@ class HostGrid:
 
     def get_sources(self, relay: int) -> list[int]:
         """Return the hosts whose first hop goes to `relay`, itself included."""
+        hosts = {relay, *self.excluded_relays.intersection(self.get_column_hosts(relay))}
+        sources = sorted(each for host in hosts for each in self._list_default_sources(host))
+        if not self.excluded_relays:
+            return sources
+        return [source for source in sources if self.get_relay(source, relay) == relay]
+
+    def _list_default_sources(self, relay: int) -> list[int]:
         row, column = divmod(relay, self.width)
         sources = list(range(row * self.width, min((row + 1) * self.width, self.host_count)))
         last_row_start = self._full_row_count * self.width

@@ -12,7 +12,6 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.config.host_grid import HostGrid
 from shardembed.exchange.owner_kernels import OWNED_SHARD
 from shardembed.exchange.relay_kernels import ShardGroups
 from shardembed.exchange.request_messages import LAST_ROW_FLAG
@@ -53,7 +52,7 @@ class RelayRouting:
         descriptors: NDArray[Any],
         first_channel: int,
     ) -> None:
-        grid, owners = HostGrid(plan.host_count), descriptors["channel"] - first_channel
+        grid, owners = plan.grid, descriptors["channel"] - first_channel
         # The hosts whose requests this one relays, which are also the relays of its own.
         self.column_hosts = grid.get_column_hosts(host_index)
         self.served_owners = grid.get_sources(host_index)

@@ -14,6 +14,7 @@ from shardembed.planner.cost.access_profile import (
 )
 from shardembed.planner.cost.estimate import CostModel, Estimate
 from shardembed.planner.cost.loads import build_shard_shapes, compute_shard_loads, get_shard_hosts
+from shardembed.planner.cost.relays import select_excluded_relays
 from shardembed.planner.key_table import build_key_table
 from shardembed.planner.options import divide_range
 from shardembed.storage.plan import MAX_ROUND_COUNT, Plan, TablePlan
@@ -70,6 +71,7 @@ def iterate_cost_models(
         get_shard_hosts(tables),
     )
     forced_routes = [get_plan_setting(job, table, "route") for table in job.tables]
+    excluded_relays = select_excluded_relays(profile)
     for is_packed in (True, False) if job.plan.packing == "auto" else (job.plan.packing,):
         loads = compute_shard_loads(profile, shapes, is_packed)
         for table_route, control_route in list_routes(profile):
@@ -91,6 +93,9 @@ def iterate_cost_models(
                 has_key_table=bool(key_tables),
             )
             yield CostModel(profile, plan, shard_hosts, shapes, loads)
+            if excluded_relays and any(table.route == "grid" for table in plan.embedding_tables):
+                plan = replace(plan, excluded_relays=excluded_relays)
+                yield CostModel(profile, plan, shard_hosts, shapes, loads)
 
 
 def choose_exchange_settings(

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from shardembed.planner.cost.access_profile import AccessProfile, BoolArray, IntArray
 from shardembed.planner.cost.loads import ShardShapes, compute_shard_loads, get_shard_hosts
+from shardembed.planner.cost.relays import select_excluded_relays
 from shardembed.planner.exchange_settings import PlanResult, choose_exchange_settings, estimate_plan
 from shardembed.planner.feasibility import find_disk_error
 from shardembed.planner.key_table import keep_key_shards
@@ -142,6 +143,8 @@ def retain_plan(
     plan = replace(previous, tables=(*tables, *hidden_tables), micro_batch_counts=counts)
     plan = keep_key_shards(plan, previous, indices)
     profile = profile.replace_cluster(micro_batch_counts=counts)
+    if plan.excluded_relays:  # A spare may have replaced one of them.
+        plan = replace(plan, excluded_relays=select_excluded_relays(profile))
     if not Placement(profile, tables, None, plan.relocation_pool_row_count).is_complete:
         return None
     estimate = estimate_plan(profile, plan)

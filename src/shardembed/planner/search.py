@@ -233,7 +233,8 @@ def derive_plan(
         return retained
     variants = profile.list_share_variants()
     if not previous.micro_batch_counts and profile.host_count <= previous.host_count:
-        variants = [profile.replace_cluster(micro_batch_counts=())]
+        counts = profile.divide_micro_batches(np.ones(profile.host_count))
+        variants = [profile.replace_cluster(micro_batch_counts=tuple(counts.tolist()))]
     return min(
         filter(None, (repair_plan(each, previous, previous_host_indices) for each in variants)),
         key=lambda result: result.estimate.step_seconds,

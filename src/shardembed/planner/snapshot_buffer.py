@@ -1,18 +1,25 @@
-"""Shrinks the snapshot buffer of a job that otherwise does not fit. See journal/launch-time.md."""
+"""Shrinks the snapshot buffer if the job then fits, or is faster. See journal/launch-time.md."""
 
 from collections.abc import Callable, Sequence
 
+import numpy as np
 from msgspec.structs import replace
 
 from shardembed.config.job import Job
 from shardembed.config.tables import TableLayout
 from shardembed.planner.cluster import ClusterDescription
 from shardembed.planner.cost.access_profile import MAX_ALL_PAIRS_HOST_COUNT, AccessProfile
+from shardembed.planner.exchange_settings import build_cost_model
 from shardembed.planner.search import InfeasiblePlanError, PlanResult, create_plan, derive_plan
 from shardembed.planner.statistics import Statistics
 from shardembed.storage.plan import Plan
 
 REDUCED_BUFFER_FRACTIONS = (1 / 8, 1 / 16)
+# Memory may have restricted a plan that uses this much of it on some host.
+MIN_LIMITING_MEMORY_FRACTION = 0.95
+MIN_BUFFER_GAIN = 0.015
+# The part of a link that commits get while steps run.
+COMMIT_LINK_FRACTION = 0.25
 
 
 def limit_buffer(job: Job, fraction: float | None) -> Job:
@@ -31,19 +38,55 @@ def list_buffer_limits(job: Job, first_limit: float | None) -> list[float | None
     return [first_limit, *(each for each in REDUCED_BUFFER_FRACTIONS if each < fraction)]
 
 
-def search_with_largest_buffer(
-    job: Job, host_count: int, search: Callable[[Job], PlanResult], first_limit: float | None = None
+def predict_buffer_wait(profile: AccessProfile, result: PlanResult) -> float:
+    """Return the seconds per step for which training waits for space in the snapshot buffer."""
+    model, estimate = build_cost_model(profile, result.plan), result.estimate
+    interval_step_count = estimate.commit_interval_seconds / estimate.step_seconds
+    step_bytes = np.array([host.commit_bytes for host in estimate.hosts])
+    send_seconds = interval_step_count * step_bytes / profile.link_rates
+    step_count = send_seconds.max() / COMMIT_LINK_FRACTION / estimate.step_seconds
+    fractions = profile.compute_changed_fractions(max(step_count, 1) * profile.batch_size)
+    changed_bytes = np.maximum(model.sum_table_fractions(fractions), 1)
+    buffer_bytes = np.array([host.snapshot_bytes for host in estimate.hosts])
+    # Once the buffer is full, the rest of the commit gets the whole link.
+    wait_seconds = send_seconds * np.maximum(1 - buffer_bytes / changed_bytes, 0)
+    return float(wait_seconds.max()) / interval_step_count
+
+
+def is_limited_by_memory(cluster: ClusterDescription, result: PlanResult) -> bool:
+    """The grid needs free memory for column blocks, which save 8% of the bytes on 1,000 hosts."""
+    hosts = zip(result.estimate.hosts, cluster.hosts, strict=True)
+    return any(table.route == "grid" for table in result.plan.embedding_tables) and any(
+        used.memory_bytes > MIN_LIMITING_MEMORY_FRACTION * host.memory_bytes for used, host in hosts
+    )
+
+
+def search_buffer_limits(
+    profile: AccessProfile,
+    search: Callable[[Job], PlanResult],
+    first_limit: float | None = None,
 ) -> PlanResult:
-    """Run `search` under `first_limit`, and under lower ones while the memory does not suffice."""
-    *limits, last_limit = list_buffer_limits(job, first_limit)
-    # The grid needs free memory for column blocks, which save 8% of the bytes on 1,000 hosts.
-    for limit in limits[:1] if host_count > MAX_ALL_PAIRS_HOST_COUNT else limits:
+    """Run `search` under `first_limit`, and under lower ones while memory restricts its result."""
+    limits, best = list_buffer_limits(profile.job, first_limit), None
+    if profile.host_count > MAX_ALL_PAIRS_HOST_COUNT:  # Each search takes seconds.
+        del limits[1:-1]
+
+    def predict_seconds(result: PlanResult) -> float:
+        return result.estimate.step_seconds + predict_buffer_wait(profile, result)
+
+    for limit in limits:
         try:
-            return set_buffer_limit(search(limit_buffer(job, limit)), limit)
+            result = set_buffer_limit(search(limit_buffer(profile.job, limit)), limit)
         except InfeasiblePlanError as error:
-            if error.resource != "memory":
+            if best is None and (error.resource != "memory" or limit == limits[-1]):
                 raise
-    return set_buffer_limit(search(limit_buffer(job, last_limit)), last_limit)
+            continue
+        if best is None or predict_seconds(result) < (1 - MIN_BUFFER_GAIN) * predict_seconds(best):
+            best = result
+        if not is_limited_by_memory(profile.cluster, result):
+            break
+    assert best
+    return best
 
 
 def create_fitting_plan(
@@ -57,14 +100,13 @@ def create_fitting_plan(
     """As `create_plan`. Moving the survivors' shards costs more than a smaller buffer does."""
     first_limit = previous.max_buffer_fraction if previous else None
     has_survivor = any(index is not None for index in previous_host_indices)
-    if previous and has_survivor and cluster.host_count < previous.host_count:
+    if previous and has_survivor and cluster.host_count <= previous.host_count:
         for limit in list_buffer_limits(job, first_limit):
             profile = AccessProfile(limit_buffer(job, limit), tuple(layouts), statistics, cluster)
             if repaired := derive_plan(profile, previous, previous_host_indices):
                 return set_buffer_limit(repaired, limit)
-    return search_with_largest_buffer(
-        job,
-        cluster.host_count,
+    return search_buffer_limits(
+        AccessProfile(job, tuple(layouts), statistics, cluster),
         lambda job: create_plan(job, layouts, statistics, cluster, previous, previous_host_indices),
         first_limit,
     )

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 from msgspec import Struct, field
 
+from shardembed.config.host_grid import HostGrid
 from shardembed.config.job import Route, Scheme
 
 # A round is sent in four bits, of which one value means no round.
@@ -74,10 +75,16 @@ class Plan(Struct, frozen=True, kw_only=True):
     # The spare slots of each host for each class of relocated rows. See storage/slots.py.
     # `name` is that of commit format 1.
     relocation_pool_row_count: int = field(default=0, name="guest_row_count")
-    # Set if the job does not fit with `commit.buffer_fraction`.
+    # Set if the job does not fit with `commit.buffer_fraction`, or is slower with it.
     max_buffer_fraction: float | None = None
     # Whether the last but one of `tables` is the key table: dedup, one column block, no replicas.
     has_key_table: bool = False
+    # The hosts whose work as relays of the grid goes to the others of their column.
+    excluded_relays: tuple[int, ...] = ()
+
+    @property
+    def grid(self) -> HostGrid:
+        return HostGrid(self.host_count, self.excluded_relays)
 
     @property
     def embedding_tables(self) -> tuple[TablePlan, ...]:

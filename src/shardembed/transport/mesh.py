@@ -32,11 +32,12 @@ class Mesh:
         routes: Collection[Route],
         tuning: MeshTuning = DEFAULT_TUNING,
         worker_count: int = 1,
+        excluded_relays: Collection[int] = (),
     ) -> None:
         self.host_index, self.host_count = host_index, len(addresses)
         self.addresses = list(addresses)
         self.stream_id = compute_stream_id(server.job_id, generation)
-        self.tuning, self.grid = tuning, HostGrid(self.host_count)
+        self.tuning, self.grid = tuning, HostGrid(self.host_count, excluded_relays)
         peers = set(range(self.host_count)) - {host_index}
         peers = self.grid.get_peers(host_index) if set(routes) == {"grid"} else peers
         self._lock = threading.Lock()

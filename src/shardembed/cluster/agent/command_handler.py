@@ -237,7 +237,9 @@ class CommandHandler:
             training_seconds=len(steps) * self._host.recorder.get_recent_times().step_seconds,
         )
 
-    def _connect_mesh(self, name: str, host_count: int, routes: set[Route]) -> Mesh:
+    def _connect_mesh(
+        self, name: str, host_count: int, routes: set[Route], excluded_relays: tuple[int, ...] = ()
+    ) -> Mesh:
         with self._abort_lock:
             self._cancellation.raise_if_canceled()
             self.mesh = mesh = Mesh(
@@ -247,6 +249,7 @@ class CommandHandler:
                 self.addresses[:host_count],
                 routes,
                 worker_count=self._host.settings.worker_count,
+                excluded_relays=excluded_relays,
             )
         mesh.connect(self._host.timeouts.progress_seconds)
         return mesh
@@ -264,7 +267,7 @@ class CommandHandler:
             self.mesh.close()
         release_heap_memory()  # The shards of `plan` may need it.
         start_time = time.monotonic()
-        self._connect_mesh("steps", plan.host_count, set(list_routes(plan)))
+        self._connect_mesh("steps", plan.host_count, set(list_routes(plan)), plan.excluded_relays)
         connect_time = time.monotonic()
         self._plan, live_progress = plan, command.live_progress
         if command.deletes_snapshots:

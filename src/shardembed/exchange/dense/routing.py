@@ -6,7 +6,6 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.config.host_grid import HostGrid
 from shardembed.config.tables import DENSE_ROW_WIDTH
 from shardembed.exchange.request_messages import Incoming, Outgoing
 from shardembed.exchange.routing import Routing
@@ -42,7 +41,7 @@ class DenseRouting:
         plan, host_index = routing.plan, routing.host_index
         self._host_count, self._host_index = plan.host_count, host_index
         self.relay = routing.relay if plan.control_route == "grid" else None
-        table, grid = plan.dense_table, HostGrid(plan.host_count)
+        table, grid = plan.dense_table, plan.grid
         bounds = np.minimum(table.position_boundaries, trained_row_count).tolist()
         self.blocks: list[DenseBlock] = []
         self._item_counts = np.zeros(plan.host_count, np.int64)  # By first hop.

@@ -22,7 +22,11 @@ from shardembed.planner.cluster import (
     KernelTimes,
     RowTimes,
 )
-from shardembed.planner.cost.micro_batches import divide_by_link_rates, divide_micro_batches
+from shardembed.planner.cost.micro_batches import (
+    MIN_CAPACITY_RATIO,
+    divide_by_link_rates,
+    divide_micro_batches,
+)
 from shardembed.planner.statistics import Statistics
 from shardembed.storage.plan import TablePlan
 
@@ -133,8 +137,18 @@ class AccessProfile:
     def host_micro_batch_counts(self) -> IntArray:
         if counts := self.cluster.micro_batch_counts:
             return np.array(counts)
-        capacities = self.cpu_capacities if counts is None else np.ones(self.host_count)
-        return divide_micro_batches(self.micro_batch_count, capacities)
+        if counts is None:
+            return self.divide_micro_batches(self.cpu_capacities)
+        return divide_micro_batches(self.micro_batch_count, np.ones(self.host_count))
+
+    def divide_micro_batches(self, capacities: FloatArray) -> IntArray:
+        """Among equal hosts of a large grid, the remainder evens out the samples of the columns."""
+        count, host_count = self.micro_batch_count, self.host_count
+        is_equal = capacities.max() < MIN_CAPACITY_RATIO * capacities.min()
+        if not (is_equal and MAX_ALL_PAIRS_HOST_COUNT < host_count < count and self.allows_grid):
+            return divide_micro_batches(count, capacities)
+        has_extra = np.arange(host_count) < count % host_count
+        return count // host_count + np.roll(has_extra, host_count % HostGrid(host_count).width)
 
     def replace_cluster(self, **changes: Any) -> "AccessProfile":
         cluster = replace(self.cluster, **changes)
@@ -148,7 +162,7 @@ class AccessProfile:
         cpus, links = (each / np.median(each) for each in (self.cpu_capacities, self.link_shares))
         variants = {}
         for capacities in (cpus, np.ones(self.host_count), links, np.minimum(cpus, links)):
-            counts = tuple(divide_micro_batches(self.micro_batch_count, capacities).tolist())
+            counts = tuple(self.divide_micro_batches(capacities).tolist())
             variants[counts] = self.replace_cluster(micro_batch_counts=counts)
         return list(variants.values())
 

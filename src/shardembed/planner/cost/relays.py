@@ -15,21 +15,51 @@ from shardembed.planner.cost.loads import (
 )
 from shardembed.storage.plan import TablePlan
 
+# Relative to the median host.
+MIN_EXCLUDED_LOAD_RATIO = 1.45
+
 
 @functools.lru_cache(maxsize=4)
-def list_relays(host_count: int) -> IntArray:
+def list_relays(host_count: int, excluded_relays: tuple[int, ...] = ()) -> IntArray:
     """Return the relay of each host for each column."""
-    grid = HostGrid(host_count)
+    grid = HostGrid(host_count, excluded_relays)
     relays = np.arange(host_count)[:, None] // grid.width * grid.width + np.arange(grid.width)
-    for host in range(host_count - host_count % grid.width, host_count):
-        relays[host] = grid.get_relays(host)
+    is_irregular = (relays >= host_count) | np.isin(relays, excluded_relays)
+    for host, column in np.argwhere(is_irregular).tolist():
+        relays[host, column] = grid.get_relay(host, column)
     return relays
 
 
-def sum_by_relay(values: FloatArray) -> FloatArray:
-    """Return for each host the sum of `values` over its sources, itself included."""
-    relays = list_relays(len(values))
-    return np.bincount(relays.ravel(), values.repeat(relays.shape[1])).astype(np.float64)
+def sum_by_relay(values: FloatArray, excluded_relays: tuple[int, ...] = ()) -> FloatArray:
+    """Return for each host the sum of `values` over its sources, itself included.
+
+    `values` has one entry per host, or one per host and column.
+    """
+    relays = list_relays(len(values), excluded_relays)
+    weights = np.broadcast_to(values.reshape(len(values), -1), relays.shape)
+    return np.bincount(relays.ravel(), weights.ravel()).astype(np.float64)
+
+
+def compute_relay_shares(profile: AccessProfile, excluded_relays: tuple[int, ...]) -> FloatArray:
+    """Return each host's part of the work of all relays."""
+    source_counts = sum_by_relay(np.ones(profile.host_count), excluded_relays)
+    return source_counts * sum_by_column(profile.sample_shares) / profile.host_count
+
+
+def select_excluded_relays(profile: AccessProfile) -> tuple[int, ...]:
+    """Return the hosts that have slow cores, or more samples than suits them."""
+    if not profile.allows_grid:
+        return ()
+    sample_shares = np.maximum(profile.sample_shares, np.median(profile.sample_shares))
+    loads = sample_shares / profile.cpu_capacities
+    min_load, excluded = MIN_EXCLUDED_LOAD_RATIO * np.median(loads), list[int]()
+    grid = HostGrid(profile.host_count)
+    for host in sorted(np.flatnonzero(loads > min_load).tolist(), key=lambda host: -loads[host]):
+        substitutes = HostGrid(profile.host_count, [*excluded, host]).get_substitutes(host)
+        # They must not become slower than that host was.
+        if len(substitutes) * MIN_EXCLUDED_LOAD_RATIO > len(grid.get_column_hosts(host)):
+            excluded.append(host)
+    return tuple(sorted(excluded))
 
 
 def sum_by_column(values: FloatArray) -> FloatArray:
@@ -49,28 +79,37 @@ def compute_forwarded_fraction(host_count: int) -> float:
     return float(pair_count) / (host_count * (host_count - 1))
 
 
-def compute_broadcast_bytes(owned_bytes: FloatArray) -> FloatArray:
+def compute_broadcast_bytes(
+    owned_bytes: FloatArray, excluded_relays: tuple[int, ...] = ()
+) -> FloatArray:
     """Return the bytes that each host sends so that all receive everybody's `owned_bytes` once."""
     host_count = len(owned_bytes)
     first_hop = owned_bytes * (HostGrid(host_count).width - 1)
-    return first_hop + sum_by_relay(owned_bytes) * (count_column_hosts(host_count) - 1)
+    return first_hop + sum_by_relay(owned_bytes, excluded_relays) * (
+        count_column_hosts(host_count) - 1
+    )
 
 
 def compute_reply_bytes(
-    owner_bytes: FloatArray, pooled_bytes: FloatArray, shares: FloatArray, relay_shares: FloatArray
+    owner_bytes: FloatArray,
+    pooled_bytes: FloatArray,
+    shares: FloatArray,
+    relay_shares: FloatArray,
+    excluded_relays: tuple[int, ...] = (),
 ) -> tuple[FloatArray, FloatArray]:
     """Return the bytes that each host sends and receives on both hops from owners to requesters.
 
     Each relay receives its element of `relay_shares` of its owners' `owner_bytes`. Each requester
     receives its element of `shares` of all `pooled_bytes`. Gradients and IDs take the reverse path.
+    `pooled_bytes` may have one entry per host and column.
     """
     column_sum = relay_shares[: HostGrid(len(shares)).width].sum()
-    relayed_bytes = sum_by_relay(pooled_bytes)
+    relayed_bytes = sum_by_relay(pooled_bytes, excluded_relays)
     return (
         owner_bytes * (column_sum - relay_shares)
         + relayed_bytes * (sum_by_column(shares) - shares),
-        (sum_by_relay(owner_bytes) - owner_bytes) * relay_shares
-        + (pooled_bytes.sum() - relayed_bytes) * shares,
+        (sum_by_relay(owner_bytes, excluded_relays) - owner_bytes) * relay_shares
+        + (sum_by_column(relayed_bytes) - relayed_bytes) * shares,
     )
 
 

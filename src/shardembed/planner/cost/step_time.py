@@ -10,6 +10,7 @@ import numpy as np
 from shardembed.planner.cluster import REFERENCE_WIDTH, ModelConstants
 from shardembed.planner.cost.access_profile import AccessProfile, FloatArray
 from shardembed.planner.cost.keys import compute_key_seconds
+from shardembed.planner.cost.relays import compute_relay_shares
 from shardembed.planner.cost.traffic import Phase, TrafficModel, get_message_seconds
 
 # The indices of `StepCosts.byte_seconds`. Phases that are not listed run ahead of their step.
@@ -144,9 +145,9 @@ class TimeModel(TrafficModel):
         )
         agent_operations += constants.mark_operations * self.sum_by_host(loads.updated_row_counts)
         # Relays do the work of an owner and that of a requester once more.
-        relay_shares = self.is_relayed / profile.host_count
+        relay_shares = compute_relay_shares(profile, self.plan.excluded_relays)
         relay_encode, relay_indexing = (
-            seconds @ relay_shares / profile.cpu_speeds
+            seconds @ self.is_relayed * relay_shares / profile.cpu_speeds
             for seconds in (
                 loads.reply_seconds + loads.gradient_seconds,
                 loads.requester_index_seconds,

@@ -171,14 +171,17 @@ class TrafficModel:
         # Relocated rows with several users are counted as if relays only forwarded them.
         shared = (self.loads.shared_row_bytes @ self.is_relayed) / 2 * shares
         shared *= get_hop_count(self.profile, "grid")
+        is_rerouted = np.isin(relays.list_relays(len(shares)), self.plan.excluded_relays)
         for name, field in RELAYED_PHASES.items():
-            owned, pooled = (
+            owned, pooled, unpooled = (
                 self.sum_by_host(getattr(loads, field) * self.is_relayed)
-                for loads in (self.owner_loads, self.requester_loads)
+                for loads in (self.owner_loads, self.requester_loads, self.loads)
             )
+            # The row of an excluded relay has several relays, which are assumed to pool nothing.
+            pooled = np.where(is_rerouted, unpooled[:, None], pooled[:, None])
             has_rounds = name != "ids"
             directions = relays.compute_reply_bytes(
-                owned, pooled, shares, relays.sum_by_column(shares)
+                owned, pooled, shares, relays.sum_by_column(shares), self.plan.excluded_relays
             )
             sent, received = np.add(directions, shared * has_rounds)
             if name != "replies":
@@ -243,9 +246,11 @@ class TrafficModel:
         has_samples = (profile.sample_shares > 0).astype(np.float64)
         if is_grid := route == "grid":
             parameters = parameters + FRAME_HEADER_BYTES
-            published = relays.compute_broadcast_bytes(parameters)
+            published = relays.compute_broadcast_bytes(parameters, self.plan.excluded_relays)
             is_active = np.minimum(relays.sum_by_column(has_samples), 1)
-            reduced = relays.compute_reply_bytes(gradients, gradients, has_samples, is_active)[::-1]
+            reduced = relays.compute_reply_bytes(
+                gradients, gradients, has_samples, is_active, self.plan.excluded_relays
+            )[::-1]
         else:
             published = parameters * (profile.host_count - 1)
             reduced = (
