@@ -22,7 +22,7 @@ from shardembed.planner.cluster import parse_bandwidth
 INTERVAL_SECONDS = 10
 WARMUP_SECONDS = 15
 PRINTED_EVENTS = ("plan_reviewed", "stop_requested", "straggler_found", "commit_cost")
-HOST_EVENTS = ("training_started", "step_committed")
+HOST_EVENTS = ("training_started", "training_paused", "step_committed")
 
 
 def read_events(state_directory: Path) -> list[dict[str, Any]]:
@@ -62,7 +62,7 @@ def print_report(events: list[dict[str, Any]], start_time: float, drop_time: flo
         is_first_host = event["event"] in HOST_EVENTS and event["host"] == "host-0"
         if is_first_host or event["event"] in PRINTED_EVENTS:
             fields = {k: v for k, v in event.items() if k not in ("time", "host", "job_id")}
-            print(f"{event['time'] - drop_time:6.1f} s {json.dumps(fields)}")
+            print(f"{event['time'] - drop_time:6.1f} s {event['host']} {json.dumps(fields)}")
     print(f"Before the drop: {quiet_rate:.0f} samples/s")
     for name, is_selected in (
         ("before", starts < drop_time - 1),

@@ -24,8 +24,8 @@ from shardembed.cluster.coordinator.observation import GenerationView, ProbeResu
 from shardembed.cluster.coordinator.probes import MAX_PROBE_TARGET_COUNT, probe_agents
 from shardembed.cluster.coordinator.rules.action import decide_action
 from shardembed.cluster.coordinator.rules.members import find_excluded
-from shardembed.cluster.coordinator.straggler_detection import Suspicion
-from shardembed.cluster.coordinator.straggler_tracker import StragglerTracker
+from shardembed.cluster.coordinator.straggler_detection import SlowdownMeasurement
+from shardembed.cluster.coordinator.straggler_tracker import ChangeConditions, StragglerTracker
 from shardembed.errors import InvalidJobError, PeerError
 from shardembed.metadata.embedded import EmbeddedStore
 from shardembed.metadata.store import MetadataUnavailableError
@@ -339,7 +339,9 @@ def test_penalty_ends_early_for_a_disk_that_only_stalled(slowdown, is_disk_fast,
     tracker, heartbeat = StragglerTracker(), build_heartbeat("b", is_disk_fast=is_disk_fast)
     for start_time, penalty_seconds in ((0, 30), (1000, 60)):
         tracker.remove_expired(start_time)
-        tracker.record_suspects([(heartbeat, Suspicion("disk", slowdown))], 20, start_time)
+        members = [build_heartbeat(name).member for name in "abcd"]
+        tracker.record_measurements(members, [SlowdownMeasurement(1, "disk", slowdown, 1.0)], 20)
+        tracker.penalize_hosts(members, ChangeConditions(), start_time)
         tracker.remove_recovered([heartbeat], start_time + penalty_seconds - 1)
         assert "b" in tracker.penalized
         tracker.remove_recovered([heartbeat], start_time + penalty_seconds + 1)

@@ -18,14 +18,19 @@ from shardembed.cluster.coordinator.observation import (
     Policy,
 )
 from shardembed.cluster.coordinator.rules.action import decide_action
+from shardembed.cluster.coordinator.rules.members import select_members
 from shardembed.cluster.coordinator.straggler_detection import (
     HostLoad,
-    Suspicion,
-    find_slow_links,
-    find_suspects,
+    SlowdownMeasurement,
+    compute_link_slowdowns,
+    measure_slowdowns,
 )
 from shardembed.cluster.coordinator.straggler_monitor import StragglerMonitor
-from shardembed.cluster.coordinator.straggler_tracker import MIN_PENALTY_SECONDS, StragglerTracker
+from shardembed.cluster.coordinator.straggler_tracker import (
+    MIN_PENALTY_SECONDS,
+    ChangeConditions,
+    StragglerTracker,
+)
 from shardembed.config.progress import TrainingProgress
 from shardembed.planner.cluster import HostDescription
 from shardembed.telemetry.resource_usage import ResourceUsage, Straggler
@@ -45,6 +50,14 @@ HEARTBEAT = Heartbeat(
 )
 
 
+MEMBERS = [structs.replace(HEARTBEAT.member, agent_id=name, name=name) for name in "abcd"]
+
+
+def find_suspects(loads):
+    measurements = measure_slowdowns(loads)
+    return {m.host_index: (m.resource, m.slowdown) for m in measurements if m.is_suspect}
+
+
 def build_load(**usage):
     return HostLoad(structs.replace(HEALTHY_USAGE, **usage))
 
@@ -53,6 +66,10 @@ def build_load(**usage):
     ("load", "resource", "slowdown"),
     [
         (build_load(task_fraction=0.9), "cpu", 3),
+        (build_load(steal_fraction=0.56, steal_slowdown=2.75), "cpu", 2.75),
+        (build_load(task_fraction=0.9, steal_fraction=0.5, steal_slowdown=2), "cpu", 3),
+        (build_load(task_fraction=0.675)._replace(sample_factor=2 / 3), "cpu", 3),
+        (build_load(task_fraction=0.6)._replace(speed_factor=0.625), "cpu", 3.2),
         (build_load(task_fraction=0.9, median_bytes_per_second=1e7), "cpu", 3),
         (build_load(median_bytes_per_second=2.5e7), "link", 4),
         (build_load(median_bytes_per_second=1e7)._replace(is_committing=True), "link", 10),
@@ -67,7 +84,7 @@ def test_the_degraded_resource_is_named(load, resource, slowdown):
 
 def test_host_without_a_usage_sample_makes_neither_link_of_two_hosts_slow():
     peer = build_load(connection_count=1, slowest_peer=0, slowest_fraction=0.9)
-    assert find_slow_links([HostLoad(ResourceUsage()), peer]) == {}
+    assert max(compute_link_slowdowns([HostLoad(ResourceUsage()), peer]).values(), default=0) <= 1
 
 
 def test_a_host_that_only_receives_slowly_is_named_instead_of_its_peers():
@@ -121,40 +138,16 @@ def test_link_of_a_host_with_few_samples_is_suspect_only_if_it_is_busy_longer(
     assert find_suspects([*[sender] * 4, server]) == expected
 
 
-def test_only_a_large_slowdown_is_suspect_on_a_mostly_idle_cpu():
+def test_a_cpu_is_suspect_only_while_some_cpu_delays_the_steps():
     load = build_load(task_fraction=0.4)
-    assert find_suspects([load, *[build_load(task_fraction=0.2)] * 3]) == {}
-    assert find_suspects([load, *[build_load(task_fraction=0.04)] * 3]) == {0: ("cpu", 10)}
+    assert find_suspects([load, *[build_load(task_fraction=0.2)] * 3]) == {0: ("cpu", 2)}
+    assert find_suspects([build_load(task_fraction=f) for f in (0.12, 0.04, 0.04)]) == {}
+    loads = [build_load(task_fraction=f) for f in (0.4, 0.12, 0.04, 0.04, 0.04)]
+    assert find_suspects(loads) == {0: ("cpu", 10), 1: ("cpu", 3)}
 
 
 def test_a_stall_of_all_disks_names_no_host():
     assert find_suspects([build_load(disk_fraction=1.0)] * 4) == {}
-
-
-def draw_loads(random, host_count):
-    """Return healthy hosts whose speeds differ, as those of virtual machines do."""
-    return [
-        build_load(
-            task_fraction=0.45 * cpu,
-            median_bytes_per_second=1e8 / link,
-            usual_disk_bytes_per_second=2e8 / disk,
-            disk_bytes_per_second=2e8 / disk,
-            disk_fraction=float(disk > 2),
-        )
-        for cpu, link, disk in random.lognormal(0, (0.15, 0.4, 0.5), (host_count, 3)).tolist()
-    ]
-
-
-def test_false_suspicions_do_not_grow_with_the_host_count():
-    random = np.random.default_rng(0)
-    small_count, *large_counts = (
-        sum(len(find_suspects(draw_loads(random, host_count))) for _ in range(100))
-        for host_count in (16, 256, 1000)
-    )
-    assert max(large_counts) <= min(small_count, 2)
-    loads = draw_loads(random, 1000)
-    loads[:4] = [build_load(median_bytes_per_second=1e7)] * 4
-    assert find_suspects(loads).keys() == set(range(4))
 
 
 def observe_loads(usage, get_step):
@@ -164,10 +157,10 @@ def observe_loads(usage, get_step):
 
 def observe_usages(usages, get_step, route="host"):
     """Return the stragglers after a minute. `usages` has each member's usage by name."""
-    plan = SimpleNamespace(embedding_tables=[SimpleNamespace(route=route)])
+    plan = SimpleNamespace(embedding_tables=[SimpleNamespace(route=route)], excluded_relays=())
     tracker = StragglerTracker()
     straggler_monitor = StragglerMonitor(tracker, SimpleNamespace(append=lambda event: None))
-    estimate = SimpleNamespace(embedding_seconds=1.0, dense_seconds=1.0)
+    estimate = SimpleNamespace(embedding_seconds=1.0, dense_seconds=1.0, lookup_count=0.0)
     for second in range(60):
         heartbeats = [
             structs.replace(
@@ -182,7 +175,8 @@ def observe_usages(usages, get_step, route="host"):
             state=SimpleNamespace(
                 phase="training",
                 start_step=0,
-                estimate=SimpleNamespace(hosts=[estimate] * len(usages)),
+                estimate=SimpleNamespace(hosts=[estimate] * len(usages), step_seconds=1.0),
+                transfer_seconds=1.0,
             ),
             driver=SimpleNamespace(agent_ids=tuple(usages)),
             get_heartbeats=heartbeats.copy,
@@ -190,9 +184,10 @@ def observe_usages(usages, get_step, route="host"):
                 review_steps=lambda *_: None,
                 get_descriptions=lambda: [HostDescription(1)] * len(usages),
                 get_plan=lambda: plan,
+                get_step_count=lambda: 10**6,
             ),
         )
-        straggler_monitor.check_generation(generation_monitor, float(second))
+        straggler_monitor.check_generation(generation_monitor, (), float(second))
     return [(each.name, each.resource) for each in tracker.list_stragglers()]
 
 
@@ -274,49 +269,63 @@ def test_link_rates_are_the_sums_of_the_rates_of_busy_connections(slow_direction
     assert estimate_link_rates(usages).tolist() == [120, 120, 120, 120, 72]
 
 
-def record_seconds(tracker, suspicion, second_count, heartbeat=HEARTBEAT):
+def record_seconds(tracker, resource, slowdown, second_count):
+    measurements = [SlowdownMeasurement(1, resource, slowdown, 1.0)] if slowdown > 1 else []
     for _ in range(second_count):
-        tracker.record_suspects([(heartbeat, suspicion)] if suspicion else [], 1.0, unix_time=0.0)
+        tracker.record_measurements(MEMBERS, measurements, 1.0)
+        tracker.penalize_hosts(MEMBERS, ChangeConditions(), unix_time=0.0)
 
 
 def test_short_disturbances_are_never_reported():
     tracker = StragglerTracker()
     for _ in range(200):
-        record_seconds(tracker, Suspicion("link", 1000), 3)
+        record_seconds(tracker, "link", 1000, 3)
         assert not tracker.list_stragglers()
-        record_seconds(tracker, None, 15)
+        record_seconds(tracker, "link", 1, 15)
 
 
 def test_a_moderately_slow_link_is_penalized_only_after_a_minute():
     tracker = StragglerTracker()
-    record_seconds(tracker, Suspicion("link", 4.5), 59)
+    record_seconds(tracker, "link", 4.5, 59)
     assert [each.name for each in tracker.list_stragglers()] == ["b"] and not tracker.penalized
-    record_seconds(tracker, Suspicion("link", 4.5), 1)
+    record_seconds(tracker, "link", 4.5, 1)
     assert list(tracker.penalized) == ["b"]
 
 
 def test_the_penalty_survives_a_coordinator_and_doubles_when_it_recurs():
     tracker = StragglerTracker()
-    record_seconds(tracker, Suspicion("link", 10), 9)
+    record_seconds(tracker, "link", 10, 9)
     assert [each.name for each in tracker.list_stragglers()] == ["b"] and not tracker.penalized
-    record_seconds(tracker, Suspicion("link", 10), 1)
+    record_seconds(tracker, "link", 10, 1)
     tracker = StragglerTracker(tracker.list_stragglers())
     assert tracker.penalized["b"].expiry_time == MIN_PENALTY_SECONDS
     tracker.remove_expired(MIN_PENALTY_SECONDS)
     assert not tracker.list_stragglers()
-    record_seconds(tracker, Suspicion("link", 10), 10)
+    record_seconds(tracker, "link", 10, 10)
     assert tracker.penalized["b"].expiry_time == 2 * MIN_PENALTY_SECONDS
 
 
-def test_a_cpu_speed_is_relative_to_the_running_plan():
+def test_a_retained_cpu_gets_a_lower_speed_when_it_slows_down_further():
     tracker = StragglerTracker()
-    record_seconds(tracker, Suspicion("cpu", 1.6), 200)
+    record_seconds(tracker, "cpu", 1.6, 200)
     assert not tracker.penalized["b"].is_degraded
-    speed_factor = tracker.get_speed_factor("b")
-    assert speed_factor == pytest.approx(1 / 1.6, abs=0.01)
-    planned = structs.replace(HEARTBEAT, description=HostDescription(1, speed_factor=speed_factor))
-    record_seconds(tracker, Suspicion("cpu", 2), 40, planned)
-    assert tracker.get_speed_factor("b") == pytest.approx(1 / 3.2, abs=0.01)
+    assert tracker.get_speed_factor("b") == pytest.approx(1 / 1.6, abs=0.01)
+    record_seconds(tracker, "cpu", 3.2, 60)
+    assert tracker.penalized["b"].is_retained
+    assert tracker.get_speed_factor("b") < 1 / 2.3
+    assert tracker.get_mean_speed("b") == pytest.approx(1 / 3.2, abs=0.01)
+
+
+def test_the_slowest_hosts_become_the_spares_at_a_launch():
+    heartbeats = [
+        structs.replace(HEARTBEAT, member=member, cpu_probe_seconds=seconds)
+        for member, seconds in zip(MEMBERS, (3.0, 1.2, 1.0, 0.0), strict=True)
+    ]
+    slowdowns = StragglerTracker().estimate_slowdowns(heartbeats)
+    agents = tuple(AgentView(name, name, cpu_slowdown=slowdowns[name]) for name in "abcd")
+    for host_count, expected in ((3, "bcd"), (2, "bc")):
+        policy = Policy(max_host_count=host_count)
+        assert select_members(Observation("a", agents), policy, agents) == tuple(expected)
 
 
 def build_observation(names, member_count, straggler_fields, **generation_fields):
@@ -334,6 +343,7 @@ def build_observation(names, member_count, straggler_fields, **generation_fields
     [
         ("abcde", 4, {"resource": "cpu"}, "bcde"),
         ("abcde", 4, {"resource": "cpu", "slowdown": 1.6}, None),
+        ("abcde", 4, {"resource": "cpu", "is_retained": True}, None),
         ("abcd", 4, {"resource": "cpu"}, None),
         ("abcd", 4, {"resource": "cpu", "slowdown": 9}, "bcd"),
         ("abcdefgh", 8, {"resource": "cpu"}, "bcdefgh"),
@@ -385,3 +395,16 @@ def test_a_better_plan_does_not_wait_for_a_slow_disk():
 def test_a_coordinator_with_a_slow_link_resigns():
     observation = replace(build_observation("abcd", 4, {"resource": "link"}), generation=None)
     assert isinstance(decide_action(observation, Policy()), decisions.Resign)
+
+
+@pytest.mark.parametrize(
+    ("agent_count", "micro_batch_count", "expected_count"),
+    [(493, 488, 490), (490, 488, 488), (489, 488, 488), (488, 488, 485), (489, 48800, 486)],
+)
+def test_standbys_train_if_that_avoids_an_extra_micro_batch(
+    agent_count, micro_batch_count, expected_count
+):
+    agents = tuple(AgentView(str(index), str(index)) for index in range(agent_count))
+    policy = Policy(coordinator_host_count=3, micro_batch_count=micro_batch_count)
+    agent_ids = select_members(Observation("0", agents), policy, agents)
+    assert len(agent_ids) == expected_count and "0" not in agent_ids

@@ -36,6 +36,9 @@ class ResourceUsage(Struct, frozen=True, array_like=True):
     peers: tuple[int, ...] = ()
     peer_bytes_per_second: tuple[int, ...] = ()  # To each of `peers`.
     peer_count: int = 0  # With the connections that are not sampled.
+    # The time for which the hypervisor withheld the cores, and the factor by which that slows them.
+    steal_fraction: float = 0.0
+    steal_slowdown: float = 1.0
 
 
 class Straggler(Struct, frozen=True, kw_only=True):
@@ -49,6 +52,12 @@ class Straggler(Struct, frozen=True, kw_only=True):
     expiry_time: float | None = None
     # The tables do not fit, or the commit is unreadable, without this host.
     is_required: bool = False
+    # Its replacement or removal would not repay the pause, so it only gets less work.
+    is_retained: bool = False
+
+    @property
+    def is_replaceable(self) -> bool:
+        return self.is_degraded and not (self.is_required or self.is_retained)
 
     @property
     def is_degraded(self) -> bool:

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import math
 import random
 import threading
 import time
@@ -9,9 +10,10 @@ from collections.abc import Callable
 
 import msgspec
 
+from shardembed.cluster.agent.cpu_meter import PROBE_INTERVAL_SECONDS, CpuProbe
 from shardembed.cluster.agent.generation_executor import GenerationExecutor
 from shardembed.cluster.agent.heartbeat_relay import HeartbeatRelay
-from shardembed.cluster.agent.host_checks import HostChecks
+from shardembed.cluster.agent.host_checks import HostChecks, PeriodicCheck
 from shardembed.cluster.agent.location_watcher import LocationWatcher
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.identity import JobIdentity, check_same_identity
@@ -57,6 +59,8 @@ class HeartbeatClient:
         head = host.checkpointer.get_inventory().head
         self._has_head = membership.has_head = head is not None
         self._checks: HostChecks | None = None
+        self._cpu_probe = CpuProbe(host.settings.worker_count)
+        self._cpu_check = PeriodicCheck(self._cpu_probe.measure_speed, PROBE_INTERVAL_SECONDS)
         watch_seconds = host.timeouts.get_watch_interval(host.settings.min_host_count)
         self.location_watcher = LocationWatcher(host.checkpointer, watch_seconds)
         self._is_closed = False
@@ -173,6 +177,7 @@ class HeartbeatClient:
             location=self.location_watcher.view,
             fingerprint=prepared.fingerprint if prepared else None,
             description=prepared.description if prepared else None,
+            cpu_probe_seconds=self._cpu_probe.seconds,
             is_leaving=self.is_leaving,
             leaving_seconds=host.clock.get_time() - self.leave_time if self.leave_time else 0.0,
             needs_release=self.needs_release,
@@ -305,9 +310,12 @@ class HeartbeatClient:
         self._membership.defers_to_minority = heartbeat_response.defers_to_minority
         if checkpointer.confirmed_head:
             self._membership.has_head = True
+        is_member = self.executor is not None and not self.executor.is_aborted
+        # The hosts of `train` share one machine, and none is a spare.
+        if not (is_member or self._host.settings.local_agent_count):
+            self._cpu_check.advance(self._host.clock.get_time(), math.inf)
         if prepared := self._host.prepared:
             self._checks = self._checks or HostChecks(self._host, prepared)
-            is_member = self.executor is not None and not self.executor.is_aborted
             self._checks.advance(heartbeat_response, is_member)
         if recipient := heartbeat_response.recipient:
             self.recipient_state = recipient

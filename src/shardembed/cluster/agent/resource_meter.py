@@ -4,8 +4,10 @@ import math
 import time
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import NDArray
 
+from shardembed.cluster.agent.cpu_meter import StealMeter
+from shardembed.cluster.agent.rate_average import RateAverage
 from shardembed.system.disk_meter import disk_meter
 from shardembed.telemetry.resource_usage import LINK_AVERAGE_SECONDS, ResourceUsage
 from shardembed.transport.mesh import Mesh
@@ -13,6 +15,7 @@ from shardembed.transport.streams import Stream
 
 SAMPLE_INTERVAL_SECONDS = 0.35
 HOST_AVERAGE_SECONDS = 1.0
+STEAL_AVERAGE_SECONDS = 3.0  # The kernel reports it in units of 10 ms.
 MAX_CONNECTION_COUNT = 16
 # With small messages, delayed acknowledgements make healthy connections look almost as slow as one
 # that waits for retransmissions. The rate of a connection therefore also falls with its loss.
@@ -24,22 +27,6 @@ MIN_USED_FRACTION, MIN_USED_BYTES = 1e-3, 10
 MIN_SEGMENT_FRACTION = 0.25
 # The agent's own traffic counts as a transfer above this rate, and this fraction of the steps'.
 MIN_TRANSFER_BYTES_PER_SECOND, MIN_TRANSFER_FRACTION = 2**20, 0.1
-
-
-class RateAverage:
-    """The exponential moving average of the rates at which some counters rise."""
-
-    def __init__(self, time_constant_seconds: float, counters: ArrayLike) -> None:
-        self._time_constant_seconds = time_constant_seconds
-        self._counters = np.array(counters, np.float64)
-        self._increases, self._seconds = np.zeros_like(self._counters), 0.0
-
-    def update_rates(self, counters: ArrayLike, elapsed_seconds: float) -> NDArray[np.float64]:
-        previous, self._counters = self._counters, np.array(counters, np.float64)
-        decay = math.exp(-elapsed_seconds / self._time_constant_seconds)
-        self._increases = decay * self._increases + np.maximum(self._counters - previous, 0)
-        self._seconds = decay * self._seconds + elapsed_seconds
-        return self._increases / self._seconds
 
 
 def find_used_connections(link_rates: NDArray[np.float64]) -> NDArray[np.bool_]:
@@ -64,6 +51,7 @@ class ResourceMeter:
         self._sample_time, self._usage = time.monotonic(), ResourceUsage()
         self._host_rates = RateAverage(HOST_AVERAGE_SECONDS, self._read_host_counters(0.0))
         self._link_rates = RateAverage(LINK_AVERAGE_SECONDS, list(send_counters.values()))
+        self._steal_meter = StealMeter(STEAL_AVERAGE_SECONDS)
 
     def measure_usage(self, task_seconds: float) -> ResourceUsage:
         """`task_seconds` is the time of all workers in the tasks of this generation."""
@@ -91,6 +79,7 @@ class ResourceMeter:
         *_, total_disk_seconds, total_written_bytes = host_counters
         step_bytes = link_rates[:, 1].mean() * self._peer_count
         min_transfer_bytes = max(MIN_TRANSFER_FRACTION * step_bytes, MIN_TRANSFER_BYTES_PER_SECOND)
+        steal_fraction, steal_slowdown = self._steal_meter.measure_steal(elapsed_seconds)
         self._usage = ResourceUsage(
             task_fraction=task_fraction,
             agent_cpu_fraction=agent_cpu_fraction,
@@ -107,6 +96,8 @@ class ResourceMeter:
             peers=tuple(peers),
             peer_bytes_per_second=peer_rates,
             peer_count=round(self._peer_count * is_used.mean()),
+            steal_fraction=steal_fraction,
+            steal_slowdown=steal_slowdown,
         )
         return self._usage
 

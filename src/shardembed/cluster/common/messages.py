@@ -81,6 +81,8 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     unreadable_files: tuple[FileKey, ...] = ()  # Those whose check fails.
     # Whether a disk that is penalized for a stall has passed its latest probe.
     is_disk_fast: bool = False
+    # The duration of a fixed computation, as last measured outside a generation. 0 if unknown.
+    cpu_probe_seconds: float = 0.0
     is_leaving: bool = False
     leaving_seconds: float = 0.0  # Since the signal.
     # False for a leaving agent that exits at once, because the job has nothing on its host.

@@ -126,6 +126,7 @@ class AgentRegistry:
     ) -> tuple[AgentView, ...]:
         contacts = self._contacts.values()
         newest = {c.heartbeat.member.disk_id: c for c in sorted(contacts, key=get_first_time)}
+        cpu_slowdowns = self.stragglers.estimate_slowdowns([c.heartbeat for c in contacts])
         views = []
         for contact in contacts:
             heartbeat, member = contact.heartbeat, contact.heartbeat.member
@@ -164,6 +165,7 @@ class AgentRegistry:
                 is_unreachable=member.agent_id in self.unreachable_ids,
                 has_failed_disk=member.agent_id in self.failed_disk_ids,
                 straggler=self.stragglers.penalized.get(member.agent_id),
+                cpu_slowdown=cpu_slowdowns[member.agent_id],
                 waiting_for=heartbeat.waiting_for,
                 location=heartbeat.location,
                 is_backing_off=bool(

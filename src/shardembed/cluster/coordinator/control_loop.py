@@ -15,7 +15,12 @@ import msgspec
 from shardembed.checkpoint.format.ancestry import is_head_of_run, select_latest_head
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.cluster.common.host import Host
-from shardembed.cluster.common.job_metadata import RETRY_SECONDS, FencedError, JobMetadata
+from shardembed.cluster.common.job_metadata import (
+    RETRY_SECONDS,
+    FencedError,
+    JobMetadata,
+    MemberRecord,
+)
 from shardembed.cluster.common.late_agents import keeps_stored_outcome, recall_failure
 from shardembed.cluster.common.membership import Membership
 from shardembed.cluster.common.messages import (
@@ -65,6 +70,7 @@ from shardembed.cluster.coordinator.rules.returning import (
     select_recently_silent_ids,
     select_silent_members,
 )
+from shardembed.cluster.coordinator.rules.stragglers import select_spares
 from shardembed.cluster.coordinator.silent_agents import SilentAgentTracker
 from shardembed.cluster.coordinator.state import (
     ControlEvent,
@@ -147,6 +153,7 @@ class Coordinator:
         self.is_delivering_outcome = self.has_read_store = False
         self._stragglers = self._state.registry.stragglers = StragglerTracker(stragglers)
         self._straggler_monitor = StragglerMonitor(self._stragglers, host.events)
+        self._spares: list[tuple[MemberRecord, float]] = []  # See `ChangeConditions`.
         self.status = build_job_status(host, (), None, None, None, "", stragglers, {})
         self._silent_agents = SilentAgentTracker(self._state.registry, receivers, now)
         self._responses = ResponseTable(
@@ -238,7 +245,7 @@ class Coordinator:
         if state.snapshot.state.head is None:
             self._planning.start_statistics()
         self._stragglers.remove_expired(time.time())
-        self._straggler_monitor.check_generation(state.monitor, self.tick_time)
+        self._straggler_monitor.check_generation(state.monitor, self._spares, self.tick_time)
         # Heartbeats that arrived after `tick_time` are still in the queue.
         observation = state.observe_cluster(host.member.agent_id, self.tick_time)
         policy = build_policy(host.job, host.settings, observation)
@@ -250,6 +257,10 @@ class Coordinator:
         self._join_run(connected)
         observation = self._apply_exclusions(observation, policy, connected)
         self._stragglers.remove_recovered(connected, time.time())
+        self._spares = [
+            (state.registry.get_heartbeat(agent.agent_id).member, agent.cpu_slowdown)
+            for agent in select_spares(observation, policy)
+        ]
         for agent in select_silent_members(observation, policy):
             state.registry.record_silence(agent.agent_id, policy.timeouts.probe_seconds)
         has_ready_agent = bool(state.ready_time or state.last_monitor)

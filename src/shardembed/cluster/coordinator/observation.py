@@ -62,15 +62,14 @@ class AgentView:
     location: LocationView = field(default_factory=LocationView)
     has_other_location: bool = False  # Than the run's `commit.url`.
     straggler: Straggler | None = None  # Set while it is penalized.
+    cpu_slowdown: float = 1.0  # See `StragglerTracker.estimate_slowdowns`.
     waiting_for: str = ""
     address: str = ""
     disk_blocked_seconds: float = 0.0
 
     @property
     def is_replaceable(self) -> bool:
-        return bool(
-            self.straggler and self.straggler.is_degraded and not self.straggler.is_required
-        )
+        return bool(self.straggler and self.straggler.is_replaceable)
 
     @property
     def delays_commits(self) -> bool:
@@ -181,6 +180,8 @@ class Policy:
     required_host_count: int = 1
     # The hosts that get no shards: the coordinator and its standbys.
     coordinator_host_count: int = 0
+    # Of a step. Set unless the user has chosen the standbys, which may then become members.
+    micro_batch_count: int | None = None
     # Set if no other agents than this many exist.
     fixed_agent_count: int | None = None
     has_shared_storage: bool = False
@@ -271,6 +272,9 @@ def build_policy(job: Job, settings: AgentSettings, observation: Observation) ->
         required_host_count=REDUNDANT_HOST_COUNT if is_redundant else 1,
         coordinator_host_count=settings.coordinator_host_count
         or min(agent_count // HOSTS_PER_COORDINATOR_HOST, MAX_COORDINATOR_HOST_COUNT),
+        micro_batch_count=None
+        if settings.coordinator_host_count
+        else math.ceil(job.training.batch_size / job.training.micro_batch_size),
         fixed_agent_count=settings.local_agent_count,
         has_shared_storage=bool(job.commit.url),
         timeouts=settings.timeouts.scale_to_cluster(max(len(observation.agents), agent_count)),

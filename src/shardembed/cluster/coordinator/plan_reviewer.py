@@ -87,6 +87,7 @@ class PlanReviewer:
         self._samples: list[Sample] = []
         self._quiet_window_time, self._has_commit = time.monotonic(), False
         self._has_searched = False
+        self._mean_speeds: Sequence[float] | float = 1.0
         self._task: Future[Proposal | None] | None = None
 
     def get_proposal(self) -> Proposal | None:
@@ -113,9 +114,15 @@ class PlanReviewer:
         self._host.events.append(event, describe_imbalance(totals))
 
     def add_heartbeats(
-        self, heartbeats: Sequence[Heartbeat], speed_factors: Sequence[float], now: float
+        self,
+        heartbeats: Sequence[Heartbeat],
+        speed_factors: Sequence[float],
+        now: float,
+        mean_speeds: Sequence[float] = (),
     ) -> None:
         """Call this when steps have finished. `speed_factors` are those of penalized hosts."""
+        # The next slowest hosts limit the gain of giving the penalized ones less work.
+        self._mean_speeds = mean_speeds if mean_speeds and min(speed_factors) < 1 else 1.0
         gap_seconds, self._step_time = now - self._step_time, now
         if len(heartbeats) == 1 or self.get_proposal():
             return
@@ -167,7 +174,7 @@ class PlanReviewer:
         # A host has its measured speed from its penalty until it is as fast as the others.
         planned_speeds = np.array([host.speed_factor for host in cluster.hosts])
         speeds = np.clip(planned_speeds * cpu_factor / cpu_factors, MIN_SPEED_FACTOR, speed_factors)
-        speeds = np.where(np.minimum(planned_speeds, speed_factors) < 1, speeds, 1.0)
+        speeds = np.where(np.minimum(planned_speeds, speed_factors) < 1, speeds, self._mean_speeds)
 
         rates = np.mean([sample.link_rates for sample in samples], axis=0)
         sent_bytes = np.array([host.sent_bytes for host in self._result.estimate.hosts])

@@ -108,6 +108,7 @@ class MemberPlacement:
             "control_route": plan.control_route,
             "table_routes": sorted({table.route for table in plan.embedding_tables}),
             "round_count": plan.round_count,
+            "excluded_relay_count": len(plan.excluded_relays),
             "max_buffer_fraction": plan.max_buffer_fraction,
             "hot_row_count": sum(len(table.hot_rows) for table in plan.tables),
             "guest_row_count": plan.relocation_pool_row_count,
@@ -274,6 +275,9 @@ class Planning:
         assert self._placement
         return self._placement.result.plan
 
+    def get_step_count(self) -> int:
+        return self._host.get_prepared_job().step_count
+
     def needs_all_pairs(self) -> bool:
         """Return whether the latest plan connects more hosts than the peers of its grid."""
         plan = placement.result.plan if (placement := self._placement) else None
@@ -283,7 +287,12 @@ class Planning:
         if reviewer := self._reviewer:
             reviewer.add_commit(parts, step)
 
-    def review_steps(self, heartbeats: Sequence[Heartbeat], speed_factors: Sequence[float]) -> None:
+    def review_steps(
+        self,
+        heartbeats: Sequence[Heartbeat],
+        speed_factors: Sequence[float],
+        mean_speeds: Sequence[float],
+    ) -> None:
         """Call this when the members with `heartbeats` have finished further steps."""
         with self._lock:
             if self._has_proposal or not self._reviewer:
@@ -291,7 +300,7 @@ class Planning:
             if self._proposal_time is not None:
                 self._history.record_pause(time.monotonic() - self._proposal_time)
                 self._proposal_time = None
-            self._reviewer.add_heartbeats(heartbeats, speed_factors, time.monotonic())
+            self._reviewer.add_heartbeats(heartbeats, speed_factors, time.monotonic(), mean_speeds)
 
     def has_proposal(self) -> bool:
         """Return whether a review has changed the plan of the next generation."""

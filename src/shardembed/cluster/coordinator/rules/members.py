@@ -1,6 +1,7 @@
 """Which agents form the next generation."""
 
 import itertools
+import math
 from collections import Counter
 from collections.abc import Iterable, Sequence
 
@@ -19,6 +20,9 @@ from shardembed.cluster.coordinator.observation import (
     select_ready,
 )
 from shardembed.cluster.coordinator.straggler_policy import count_useful_hosts
+
+# One more than this many per host costs less than a standby saves. See journal/stragglers.md.
+MAX_EVEN_MICRO_BATCH_COUNT = 8
 
 
 def defines_job(agent: AgentView, observation: Observation) -> bool:
@@ -93,6 +97,17 @@ def verify_connectivity(
     return Exclude(excluded) if excluded else None
 
 
+def count_training_hosts(candidate_count: int, policy: Policy) -> int:
+    """Standbys train too if some members would otherwise get one more of few micro-batches."""
+    host_count = candidate_count - policy.coordinator_host_count
+    if not policy.micro_batch_count or policy.coordinator_host_count < 2 or host_count < 1:
+        return host_count
+    batch_count = math.ceil(policy.micro_batch_count / (candidate_count - 1))
+    if batch_count > MAX_EVEN_MICRO_BATCH_COUNT:
+        return host_count
+    return max(host_count, math.ceil(policy.micro_batch_count / batch_count))
+
+
 def select_members(
     observation: Observation, policy: Policy, ready: Sequence[AgentView]
 ) -> tuple[str, ...]:
@@ -101,7 +116,7 @@ def select_members(
     candidates = [a for a in ready if not a.is_backing_off or a.agent_id in running_ids]
     dedicated_id = observation.coordinator_id if policy.coordinator_host_count else None
     # Members hold shards, so spares only join below the host limit, or replace stragglers and
-    # failed disks.
+    # failed disks. At a launch, the slowest hosts become the spares.
     ranked = sorted(
         candidates,
         key=lambda agent: (
@@ -110,11 +125,12 @@ def select_members(
             agent.agent_id not in running_ids,
             agent.has_failed_disk,
             not agent.is_commit_member,
+            agent.cpu_slowdown,
             not agent.has_trained,
         ),
     )
     host_count = max(
-        len(candidates) - policy.coordinator_host_count,
+        count_training_hosts(len(candidates), policy),
         # No shard moves only to create a standby.
         sum(agent.is_commit_member and agent.agent_id != dedicated_id for agent in candidates),
         policy.required_host_count,
@@ -146,5 +162,6 @@ def select_standby_ids(observation: Observation, policy: Policy) -> tuple[str, .
     else:
         return ()
     ready = select_ready(select_connected(observation, policy))
+    ready.sort(key=lambda agent: agent.cpu_slowdown)
     agent_ids = [a.agent_id for a in ready if a.agent_id not in used_ids and not a.lacks_storage]
     return tuple(agent_ids[: policy.coordinator_host_count])

@@ -13,11 +13,25 @@ from shardembed.cluster.coordinator.observation import (
     GenerationView,
     Observation,
     Policy,
+    select_connected,
+    select_ready,
 )
 from shardembed.cluster.coordinator.rules.members import (
     select_members,
 )
 from shardembed.cluster.coordinator.straggler_policy import is_commit_overdue
+
+
+def select_spares(observation: Observation, policy: Policy) -> list[AgentView]:
+    """Return the agents with which `select_members` would replace stragglers."""
+    used_ids = set(observation.generation.agent_ids if observation.generation else ())
+    if policy.coordinator_host_count:
+        used_ids.add(observation.coordinator_id)
+    return [
+        agent
+        for agent in select_ready(select_connected(observation, policy))
+        if not (agent.agent_id in used_ids or agent.is_backing_off or agent.is_replaceable)
+    ]
 
 
 def handle_stragglers(
@@ -35,6 +49,8 @@ def handle_stragglers(
     if not removed:
         return None
     description = f"{removed[0].describe_slowdown()} is degraded"
+    if len(removed) > 1:
+        description += f", like {len(removed) - 1} more"
     if not generation.is_stopping:
         return Stop(description) if generation.planned_ids == agent_ids else SearchPlan(agent_ids)
     is_overdue = is_commit_overdue(generation.stopping_seconds, generation.uncommitted_seconds)

@@ -1,0 +1,155 @@
+"""The reaction to slow hosts, from synthetic timings of 4 to 1,000 hosts."""
+
+import numpy as np
+import pytest
+
+from shardembed.cluster.common.job_metadata import MemberRecord
+from shardembed.cluster.coordinator.observation import (
+    AgentView,
+    GenerationView,
+    Observation,
+    Policy,
+)
+from shardembed.cluster.coordinator.rules.members import select_members
+from shardembed.cluster.coordinator.straggler_detection import HostLoad, measure_slowdowns
+from shardembed.cluster.coordinator.straggler_policy import HostSpeed, Reaction, decide_reaction
+from shardembed.cluster.coordinator.straggler_tracker import ChangeConditions, StragglerTracker
+from shardembed.telemetry.resource_usage import ResourceUsage
+
+PAUSE_SECONDS, CHECK_SECONDS = 14, 2
+# The part of the slowest host's time that its workers spend in tasks.
+TASK_FRACTION = 0.55
+
+
+class SimulatedCluster:
+    """Each step takes as long as its slowest member's work, which varies by 10%."""
+
+    def __init__(self, host_count, spare_count, seed):
+        self.random = np.random.default_rng(seed)
+        self.records = [
+            MemberRecord(agent_id=str(index), name=str(index), address="", disk_id=str(index))
+            for index in range(host_count + spare_count)
+        ]
+        self.members, self.policy = list(range(host_count)), Policy(max_host_count=host_count)
+        self.tracker, self.change_times, self.time = StragglerTracker(), [], 0
+        self.link_slowdowns = np.ones(len(self.records))
+
+    def run_steps(self, slowdowns, seconds):
+        """Return the number of steps. One takes a second on hosts with a slowdown of 1."""
+        step_count, stop_time = 0.0, self.time + seconds
+        while self.time < stop_time:
+            times = slowdowns[self.members] * self.random.lognormal(0, 0.1, len(self.members))
+            step_count += CHECK_SECONDS / times.max() * len(times) / self.policy.max_host_count
+            self.time += CHECK_SECONDS
+            self.record_step(times)
+            self.change_members()
+        return step_count
+
+    def record_step(self, times):
+        rates = 1e8 / self.link_slowdowns[self.members] * self.random.lognormal(0, 0.2, len(times))
+        loads = [
+            HostLoad(
+                ResourceUsage(
+                    fraction, connection_count=8, link_fraction=1, median_bytes_per_second=rate
+                )
+            )
+            for fraction, rate in zip(
+                (TASK_FRACTION * times / times.max()).tolist(), rates.tolist(), strict=True
+            )
+        ]
+        members = [self.records[index] for index in self.members]
+        self.tracker.remove_expired(self.time)
+        self.tracker.record_measurements(members, measure_slowdowns(loads), CHECK_SECONDS)
+        used = {*self.members, *map(int, self.tracker.penalized)}
+        spares = [(each, 1.0) for index, each in enumerate(self.records) if index not in used]
+        self.tracker.penalize_hosts(members, ChangeConditions(spares, PAUSE_SECONDS), self.time)
+
+    def change_members(self):
+        penalized, member_ids = self.tracker.penalized, tuple(map(str, self.members))
+        if not any(penalized[key].is_replaceable for key in penalized.keys() & member_ids):
+            return
+        agents = [AgentView(r.name, r.name, straggler=penalized.get(r.name)) for r in self.records]
+        observation = Observation("0", tuple(agents), generation=GenerationView(member_ids))
+        members = list(map(int, select_members(observation, self.policy, agents)))
+        if members != self.members:
+            self.change_times.append(self.time)
+            self.members, self.time = members, self.time + PAUSE_SECONDS
+
+
+@pytest.mark.parametrize("host_count", [4, 20, 100, 1000])
+def test_all_slow_hosts_are_replaced_in_one_change(host_count):
+    slow_count = max(host_count // 20, 1)
+    cluster = SimulatedCluster(host_count, slow_count, seed=host_count)
+    slowdowns = cluster.random.uniform(0.9, 1.1, host_count + slow_count)
+    healthy_step_count = cluster.run_steps(slowdowns, 60)
+    slow_indices = cluster.random.choice(host_count, slow_count, replace=False)
+    slowdowns[slow_indices] *= 3
+    cluster.run_steps(slowdowns, 90)
+    assert len(cluster.change_times) == 1
+    assert set(cluster.members) == set(range(len(slowdowns))) - set(slow_indices)
+    assert cluster.run_steps(slowdowns, 60) > 0.9 * healthy_step_count
+
+
+@pytest.mark.parametrize("host_count", [4, 16, 256, 1000])
+def test_a_healthy_cluster_keeps_its_members(host_count):
+    """Processors differ by 2 times, links by 3, and steal time changes every minute."""
+    cluster = SimulatedCluster(host_count, 5, seed=host_count)
+    processors, cluster.link_slowdowns = (
+        spread ** cluster.random.random(host_count + 5) for spread in (2, 3)
+    )
+    for _ in range(8):
+        cluster.run_steps(processors / (1 - cluster.random.beta(1, 12, host_count + 5)), 60)
+    assert not cluster.change_times
+    assert not any(each.is_degraded for each in cluster.tracker.penalized.values())
+
+
+def test_steady_hosts_of_one_type_get_no_penalty():
+    cluster = SimulatedCluster(1000, 5, seed=1)
+    cluster.link_slowdowns = cluster.random.lognormal(0, 0.25, 1005)
+    cluster.run_steps(cluster.random.lognormal(0, 0.1, 1005), 200)
+    assert not cluster.tracker.penalized
+
+
+@pytest.mark.parametrize("burst_seconds", [20, 40, 60, 120, 300])
+def test_slowdowns_that_move_between_hosts_cause_few_changes(burst_seconds):
+    cluster = SimulatedCluster(40, 20, seed=burst_seconds)
+    while cluster.time < 1800:
+        slowdowns = np.ones(60)
+        slowdowns[cluster.random.choice(60, 3)] = 3
+        cluster.run_steps(slowdowns, burst_seconds)
+    assert len(cluster.change_times) * PAUSE_SECONDS < 0.06 * cluster.time
+
+
+def test_the_slowest_host_does_not_hide_the_others():
+    cluster = SimulatedCluster(488, 12, seed=0)
+    slowdowns = np.ones(500)
+    slowdowns[:12] = [6.6, *np.linspace(4, 3, 11)]
+    cluster.run_steps(slowdowns, 60)
+    assert (len(cluster.change_times), cluster.members) == (1, list(range(12, 500)))
+
+
+def build_speeds(slowdowns, slow_seconds=60.0, host_count=40):
+    speeds = [HostSpeed(each, 0.8 * each / max(slowdowns), slow_seconds) for each in slowdowns]
+    return speeds + [HostSpeed()] * (host_count - len(speeds))
+
+
+@pytest.mark.parametrize(
+    ("slowdowns", "spare_slowdowns", "expected"),
+    [
+        ([2.5, 2.5], [1, 1, 1], Reaction([0, 1])),
+        ([2.5, 2.5], [1], Reaction((), [0, 1])),  # The other would set the rate.
+        ([2.5], [2.4], Reaction((), [0])),
+        ([2.5, 4], [], Reaction([1])),
+        ([4, 4, 4], [1], Reaction([0, 1, 2])),
+        ([1.9], [1], Reaction((), [0])),
+    ],
+)
+def test_reaction_depends_on_the_spares(slowdowns, spare_slowdowns, expected):
+    assert decide_reaction("cpu", build_speeds(slowdowns), spare_slowdowns, 10.0) == expected
+
+
+def test_a_change_must_repay_its_pause():
+    """The host costs 60% of the time."""
+    assert decide_reaction("cpu", build_speeds([4], 49), [1], 30.0) == Reaction()
+    assert decide_reaction("cpu", build_speeds([4], 51), [1], 30.0) == Reaction([0])
+    assert not decide_reaction("cpu", build_speeds([4], 51), [1], 30.0, 49.0).leaving_indices
