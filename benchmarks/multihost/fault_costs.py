@@ -72,25 +72,23 @@ def compute_fault_cost(record, window, rates):
     change = starts[-1] if starts else window.start
     lost_seconds = window.seconds - (change["step"] - window.start["step"]) / rates[old_count]
     lost_seconds -= (window.stop["step"] - change["step"]) / rates[count]
-    progress = [window.start, *window.list_events(record, "progress")]
-    progress += [e for e in window.list_events(record, "training_paused") if e["step"]]
+    pauses = [event for event in window.list_events(record, "training_paused") if event["step"]]
     detection_seconds = restore_seconds = replay_seconds = 0.0
     if not starts:
         slow_steps = window.list_events(record, "slow_step_finished")
         detection_seconds = max((event["step_seconds"] for event in slow_steps), default=0.0)
     elif window.kind not in ("join", "sigterm"):
         detection_seconds = plannings[0]["time"] - fault_time
-    previous_time = fault_time
+    previous = window.start
     for start in starts:
-        planning = next(event for event in plannings if event["time"] > previous_time)
+        planning = next(event for event in plannings if event["time"] > previous["time"])
         first_step = record.list_events("first_step_finished", start["time"])[0]
-        end_time = first_step["time"] - 1 / rates[count]
-        previous_time = next((e["time"] for e in plannings if e["time"] > start["time"]), end_time)
-        restore_seconds += min(end_time, previous_time) - planning["time"]
-        steps = [e["step"] for e in progress if planning["time"] - 5 < e["time"] < start["time"]]
-        steps += [window.start["step"]] * (start is starts[0])
-        replay_seconds += max(0, max(steps, default=0) - start["step"]) / rates[old_count]
-        previous_time = start["time"]
+        end_times = [event["time"] for event in plannings if event["time"] > start["time"]]
+        restore_seconds += min([first_step["time"] - 1 / rates[count], *end_times])
+        restore_seconds -= planning["time"]
+        steps = [e["step"] for e in pauses if previous["time"] < e["time"] < start["time"]]
+        replay_seconds += max(0, max([previous["step"], *steps]) - start["step"]) / rates[old_count]
+        previous = start
     parts = {"detection": detection_seconds, "restore": restore_seconds, "replay": replay_seconds}
     parts |= {"other": lost_seconds - sum(parts.values()), "lost": lost_seconds}
     name = f"{window.kind} {old_count} to {count}" if count != old_count else window.kind

@@ -38,8 +38,8 @@ FAULT_KINDS = {
     "destroy": "a member drops all packets and loses its disk. A spare is replaced later",
     "join": "an agent with an empty disk starts",
 }
-# A commit after this step has all rows of trained_workload.py.
-WARM_UP_STEP_COUNT = 20
+# A commit with this many samples has all rows of trained_workload.py.
+WARM_UP_SAMPLE_COUNT = 2**16
 # From the loss of a host until an empty machine replaces the spare.
 REPLACEMENT_SECONDS = 30
 
@@ -98,9 +98,12 @@ class Cluster:
     def run_schedule(self, kinds, interval_seconds, quiet_seconds, report_commits):
         """Yield one window per fault. A job that is still replaying delays the next fault."""
         self.testbed.wait_until(lambda: self.record.list_events("progress"), "the first step")
-        self.testbed.wait_until(
-            lambda: self.record.get_committed_step() > WARM_UP_STEP_COUNT, "a commit of all rows"
-        )
+
+        def has_all_rows():
+            commits = self.record.list_events("step_committed")
+            return any(event["sample_count"] >= WARM_UP_SAMPLE_COUNT for event in commits)
+
+        self.testbed.wait_until(has_all_rows, "a commit of all rows")
         start = self.wait_for_progress()
         for kind in kinds:
             seconds = quiet_seconds if kind == "quiet" else interval_seconds
