@@ -27,6 +27,8 @@ class SimulatedJoin:
         self.can_load = threading.Event()
         self.can_load.set()
         host = SimpleNamespace(control_rpc=self, timeouts=SimpleNamespace(wait_seconds=1))
+        prepared = SimpleNamespace(dense_layout=SimpleNamespace(row_count=1), layouts=())
+        host.get_prepared_job = lambda: prepared
         self.preloader = preloading.Preloader(host, "ab", {2: "c"}, is_join)
         self.transfer_seconds, self.sequence = transfer_seconds, 0
         self.steps_per_commit = steps_per_commit

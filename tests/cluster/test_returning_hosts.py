@@ -10,14 +10,14 @@ from tests.support.clusters import wait_until
 OPTIONS = ("--host-timeout", 4, "--max-hosts", 4)
 
 
-def start_job(harness, etcd, names):
-    harness.write_job(300)
+def start_job(harness, etcd, names, interval_steps=4, committed_step=4):
+    harness.write_job(300, commit={"interval_steps": interval_steps})
     harness.add_step_delay()
     harness.faults.add_rule(
         "cost", "cluster.control_loop", "predict_slow_transfers", is_repeated=True
     )
     agents = {name: harness.start_agent(name, etcd, 4, *OPTIONS) for name in names}
-    harness.wait_for_event("step_committed", step=4)
+    harness.wait_for_event("step_committed", step=committed_step)
     return agents
 
 
@@ -29,6 +29,11 @@ def get_host_indices(harness):
 
 def choose_member(harness):
     return min(get_host_indices(harness).keys() - {harness.get_coordinator_name()})
+
+
+def wait_for_status_time(harness, name, time):
+    path = harness.state_directory / name / "status.json"
+    wait_until(lambda: json.loads(path.read_text())["time"] > time, f"a status after {time}")
 
 
 def finish_job(harness, agents):
@@ -43,7 +48,8 @@ def test_generation_waits_for_a_suspended_member_while_a_spare_preloads(harness,
     name, indices = choose_member(harness), get_host_indices(harness)
     (spare,) = agents.keys() - indices.keys()
     agents[name].process.send_signal(signal.SIGSTOP)
-    harness.wait_for_event("shards_preloaded", host=spare)  # Later than the host timeout.
+    preload = harness.wait_for_event("shards_preloaded", host=spare)
+    wait_for_status_time(harness, spare, preload["time"] + 4)  # Later than the host timeout.
     assert not harness.read_events("training_paused")
     if is_resumed:
         agents[name].process.send_signal(signal.SIGCONT)
@@ -60,11 +66,7 @@ def test_successor_waits_for_a_suspended_coordinator_and_continues_its_generatio
     name = harness.get_coordinator_name()
     agents[name].process.send_signal(signal.SIGSTOP)
     waiting = harness.wait_for_event("waiting", lambda e: "running generation" in e["reason"])
-    status_path = harness.state_directory / waiting["host"] / "status.json"
-    wait_until(
-        lambda: json.loads(status_path.read_text())["time"] > waiting["time"] + 9,
-        "more than two host timeouts",
-    )
+    wait_for_status_time(harness, waiting["host"], waiting["time"] + 9)  # Two host timeouts.
     agents[name].process.send_signal(signal.SIGCONT)
     assert finish_job(harness, agents)["recovery_count"] == 0
     assert not harness.read_events("training_paused")
@@ -88,3 +90,38 @@ def test_restarted_member_ends_the_recovery_without_it_and_keeps_its_index(harne
     finish_job(harness, agents)
     assert {event["host_count"] for event in harness.read_events("training_started")} == {4}
     assert get_host_indices(harness) == indices
+
+
+def test_return_of_a_suspended_member_cancels_the_preload_of_the_spare(harness, etcd):
+    harness.faults.add_rule("preload", "cluster.preload", "block")
+    harness.faults.add_rule("cancel", "cluster.preload_canceled", "delay")
+    agents = start_job(harness, etcd, "abcde")
+    process = agents[choose_member(harness)].process
+    process.send_signal(signal.SIGSTOP)
+    harness.wait_for_fault("preload")
+    process.send_signal(signal.SIGCONT)
+    assert harness.wait_for_fault("cancel") == harness.faults.get_pid("preload")
+    harness.faults.release("preload")
+    assert finish_job(harness, agents)["recovery_count"] == 0
+    assert not harness.read_events("shards_preloaded")
+
+
+def test_members_go_back_from_training_and_preload_while_restarted_workers_start(harness, etcd):
+    rules = harness.faults
+    rules.add_rule("paused", "cluster.pause", "delay")
+    rules.add_rule("commit", "commit.write", "delay_commit_1", is_repeated=True)
+    rules.add_rule("workers", "agent.model_described", "block", after_rule="paused")
+    agents = start_job(harness, etcd, "abcd", interval_steps=300, committed_step=0)
+    name, indices = choose_member(harness), get_host_indices(harness)
+    agents[name].kill()
+    start = harness.wait_for_event("training_started", host_count=3)
+    harness.wait_for_event("first_step_finished", lambda event: event["time"] > start["time"])
+    agents[name] = harness.start_agent(name, etcd, 4, *OPTIONS)
+    wait_until(lambda: len(harness.read_events("shards_preloaded")) == 4, "all preloads")
+    assert harness.wait_for_fault("workers") == harness.get_agent_pid(name)
+    rules.release("workers")
+    rules.release("commit")
+    finish_job(harness, agents)
+    starts = {e["generation"]: e["host_count"] for e in harness.read_events("training_started")}
+    assert list(starts.values()) == [4, 3, 4] and get_host_indices(harness) == indices
+    assert not harness.read_events("stop_requested")

@@ -172,8 +172,8 @@ class GenerationExecutor:
         if self._previous:
             self._previous.join()
             self.handler.live_rows, self._previous = self._previous.handler.live_rows, None
-        self._host.finish_preload(self.handler.addresses, self._cancellation)
-        with self._host.shard_lock:
+        self._host.preloader.finish_preload(self.handler.addresses, self._cancellation)
+        with self._host.preloader.shard_lock:
             self._run_commands()
 
     def _run_commands(self) -> None:

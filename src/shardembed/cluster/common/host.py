@@ -1,18 +1,14 @@
 """The resources of one host that outlive generations."""
 
-import contextlib
 import datetime
 import math
 import secrets
-import threading
-import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from concurrent.futures import Future, wait
 from dataclasses import dataclass, replace
 from pathlib import Path
 
 from shardembed.calibration.host import describe_host
-from shardembed.checkpoint.assignment import drop_absent_pieces
 from shardembed.checkpoint.early_segments import CommitRequest
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.checkpoint.host import HostCheckpointer
@@ -30,10 +26,10 @@ from shardembed.cluster.common.location_checks import (
     LocationSetting,
     report_location,
 )
-from shardembed.cluster.common.messages import PreloadRequest
 from shardembed.cluster.common.prefaulting import start_prefaulting
 from shardembed.cluster.common.rpc import ControlRpcClient
 from shardembed.cluster.common.settings import AgentSettings
+from shardembed.cluster.common.shard_preloader import ShardPreloader
 from shardembed.cluster.common.step_recorder import StepRecorder
 from shardembed.cluster.common.training_record import TrainingRecords
 from shardembed.cluster.common.workers import Workers
@@ -45,7 +41,6 @@ from shardembed.data.groups import check_group_column
 from shardembed.data.kernel_loading import load_input_kernels
 from shardembed.data.listing import Listing, sort_listing
 from shardembed.data.schedule import StepSchedule
-from shardembed.errors import AbortedError, PeerError
 from shardembed.export.writer import check_output
 from shardembed.faults import reach_fault_point
 from shardembed.jit.cache_locks import is_compiling
@@ -54,13 +49,10 @@ from shardembed.outages import Result, retry_during_outage
 from shardembed.planner.cluster import HostDescription
 from shardembed.replication.runs import REFUSAL_METHOD, KnownRun
 from shardembed.storage.key_store import load_key_store_kernels
-from shardembed.storage.plan import Plan
 from shardembed.storage.shards import ShardStore
-from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import (
     EventLog,
-    ShardsPreloadedEvent,
     StepCommittedEvent,
     WaitingEvent,
 )
@@ -143,13 +135,12 @@ class Host:
         self.checkpointer.locations.router = self.control_rpc.router
         self.training_records = TrainingRecords(self.control_rpc, self.timeouts.command_seconds)
         self.prepared: PreparedJob | None = None
-        # Held by the one thread that may change the shards, such as that of a generation.
-        self.shard_lock = threading.Lock()
-        self._preload: tuple[PreloadRequest, Cancellation, Future[None]] | None = None
+        self.preloader = ShardPreloader(
+            self.checkpointer, self.control_rpc, events, settings, self.timeouts
+        )
         self.control_rpc.register_method(
             "request_commit", CommitRequest, self.checkpointer.request_commit
         )
-        self.control_rpc.register_method("preload", PreloadRequest, self.preload_shards)
         self.status_write_time = math.inf  # The start of the running write of the status file.
         # What delays `prepare_job`. Heartbeats carry it to the job's status.
         self.startup_wait_reason = ""
@@ -162,6 +153,7 @@ class Host:
         """Check the input and the output while the workers start."""
         job, settings = self.job, self.settings
         kernels = start_thread("kernels", load_kernels, job)
+        self.preloader.allow_preloads(job, workers)
         check_tracking(job)
         if output := settings.output:
             self.retry_storage(lambda: check_output(output))
@@ -174,6 +166,7 @@ class Host:
         listing = listings.train
         input_kernels = start_thread("kernels", load_input_kernels, listing, listings.eval)
         model = self._wait_for_kernels(start_thread("workers", workers.describe_model))
+        reach_fault_point("agent.model_described")
         selection = start_thread("workers", workers.select_execution, listing.sample_count)
         program = self._wait_for_kernels(selection)
         self._wait_for_kernels(kernels)
@@ -198,7 +191,7 @@ class Host:
             step_count=StepSchedule(job, listing, "train").step_count,
             dense_layout=model.layout,
             layouts=layouts,
-            store=ShardStore(workers.arena, layouts, workers.prefaulted),
+            store=self.preloader.open_store(layouts),
             description=description,
             identity=identity,
             fingerprint=identity.get_fingerprint(),
@@ -235,56 +228,6 @@ class Host:
     def get_prepared_job(self) -> PreparedJob:
         assert self.prepared, "the coordinator selects only hosts that are ready"
         return self.prepared
-
-    def preload_shards(self, request: PreloadRequest) -> None:
-        """A generation that begins meanwhile calls `finish_preload`."""
-        if not self.shard_lock.acquire(timeout=self.timeouts.probe_seconds):
-            raise PeerError(f"the shards of {self.member.name} are in use")
-        cancellation, ended = Cancellation(), Future[None]()
-        self._preload = (request, cancellation, ended)
-        try:
-            start_time, store = time.monotonic(), self.get_prepared_job().store
-            reach_fault_point("cluster.preload")
-            # A predecessor with another disk had this address. A failed read counts as corruption.
-            location = (self.member.address, self.checkpointer.get_inventory().files)
-            self.checkpointer.preload_shards(
-                store,
-                request.plan,
-                request.host_index,
-                [drop_absent_pieces(segment, *location) for segment in request.segments],
-                request.sequence,
-                cancellation,
-            )
-            self.events.append(ShardsPreloadedEvent(load_seconds=time.monotonic() - start_time))
-        finally:
-            cancellation.fence_accessors()
-            self.shard_lock.release()
-            ended.set_result(None)
-
-    def finish_preload(self, addresses: Sequence[str], generation: Cancellation) -> None:
-        """Wait for a preload that suits these members, and cancel any other.
-
-        After a canceled preload, all rows are loaded again.
-        """
-        if self._preload:
-            request, cancellation, ended = self._preload
-            role = (len(addresses), addresses.index(self.member.address))
-            if role == (request.plan.host_count, request.host_index):
-                reach_fault_point("cluster.preload_wait")
-                with contextlib.suppress(AbortedError):
-                    generation.get_result(ended)
-            cancellation.cancel()
-
-    def release_shards(self) -> None:
-        """Free the memory of a former member, unless its generation does not end in time."""
-        if self.shard_lock.acquire(timeout=self.timeouts.host_seconds):
-            try:
-                store = self.get_prepared_job().store
-                empty_plan = Plan(host_count=1, tables=())
-                self.checkpointer.preload_shards(store, empty_plan, 0, (), -1, Cancellation())
-                store.arena.release_free_memory()
-            finally:
-                self.shard_lock.release()
 
     def close(self) -> None:
         self.checkpointer.close()

@@ -304,15 +304,6 @@ Command = (
 )
 
 
-class PreloadRequest(Struct, frozen=True):
-    """Asks an agent outside the running generation to load its shards of the next one."""
-
-    plan: Plan
-    host_index: int
-    segments: tuple[Segment, ...]
-    sequence: int  # Of the head. `segments` are its own, or those of its unconfirmed successor.
-
-
 class CommandHeader(Struct, frozen=True):
     """The header of a command. The recipient forwards the command to `addresses`."""
 

@@ -14,6 +14,13 @@ from shardembed.system.threads import start_thread
 MAX_MEMORY_FRACTION = 0.65
 
 
+def get_max_early_bytes(settings: AgentSettings) -> float:
+    """Return the memory that a host may fill before the coordinator knows how much it has."""
+    memory_bytes = read_job_memory() // (settings.local_agent_count or 1)
+    process_bytes = HOST_BYTES + settings.worker_count * WORKER_BYTES
+    return MAX_MEMORY_FRACTION * max(0, memory_bytes - process_bytes)
+
+
 def start_prefaulting(
     block: PrefaultedBlock,
     job: Job,
@@ -26,6 +33,5 @@ def start_prefaulting(
     layouts = build_table_layouts(job, 0)
     model_bytes = sum(each.row_count * each.get_row_bytes(each.width) for each in layouts)
     share_bytes = model_bytes / settings.min_host_count * (1 + job.commit.buffer_fraction)
-    free_bytes = max(0, read_job_memory() - HOST_BYTES - settings.worker_count * WORKER_BYTES)
-    byte_count = int(min(share_bytes, MAX_MEMORY_FRACTION * free_bytes))
+    byte_count = int(min(share_bytes, get_max_early_bytes(settings)))
     start_thread("prefault", block.populate_pages, byte_count, is_needed)

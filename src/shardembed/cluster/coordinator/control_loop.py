@@ -50,6 +50,7 @@ from shardembed.cluster.coordinator.observation import (
 )
 from shardembed.cluster.coordinator.planning import Planning
 from shardembed.cluster.coordinator.port_probes import PortProbes
+from shardembed.cluster.coordinator.preloading import preload_before_restart
 from shardembed.cluster.coordinator.probes import probe_agents
 from shardembed.cluster.coordinator.replicator import Replicator
 from shardembed.cluster.coordinator.responses import (
@@ -387,7 +388,10 @@ class Coordinator:
         match decision:
             case decisions.Continue():
                 return
-            case decisions.Wait(reason, probe_ids):
+            case decisions.Wait(reason, probe_ids, preloading_agents):
+                agents = state.take_preloading_agents(preloading_agents)
+                if agents and state.confirmed_state:
+                    preload_before_restart(self._host, agents, state.confirmed_state)
                 if probe_ids:
                     self._probe_early(probe_ids, probe_result, policy.timeouts.probe_seconds)
                 if reason != state.logged_wait_reason:
@@ -492,6 +496,7 @@ class Coordinator:
         has_failed = decommission is not None and decommission.error_message is not None
         self._replicator.cancel_fence()
         state.generation_count += 1
+        state.preloading_ids.clear()
         for agent_id in set(previous.driver.agent_ids if previous else ()) - member_ids:
             registry.count_failure(agent_id, tolerated_failure_count=1)
         state.available_ids = frozenset(beat.member.agent_id for beat in connected)

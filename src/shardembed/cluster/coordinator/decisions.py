@@ -1,8 +1,9 @@
 """The actions that the functions in `rules` choose from, and that the control loop applies."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from shardembed.cluster.common.messages import Failure
+from shardembed.cluster.coordinator.observation import AgentView
 from shardembed.telemetry.summary import StopReason
 
 
@@ -16,6 +17,8 @@ class Wait:
     reason: str
     # The probable members of the next generation, whose links are probed meanwhile.
     probe_ids: tuple[str, ...] = ()
+    # Members of the latest commit that load it meanwhile. A restart has ended their live state.
+    preloading_agents: tuple[AgentView, ...] = field(default=(), compare=False)
 
 
 @dataclass(frozen=True)

@@ -312,7 +312,7 @@ class GenerationDriver:
     ) -> tuple[Hardware, MemberPlacement]:
         members = self.request.members
         if self.request.is_coordinator_dedicated:
-            self._host.release_shards()
+            self._host.preloader.release_shards()
         elif previous_state and previous_state.disk_ids != self._disk_ids:
             # The search needs up to 200 MB on a host that the last plan may have filled.
             arena = self._host.get_prepared_job().store.arena

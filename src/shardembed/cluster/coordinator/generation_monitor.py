@@ -76,6 +76,8 @@ class GenerationMonitor:
         Raise UndersizedHostsError if no plan fits with the hosts that would join.
         """
         if self._preloading_ids != agent_ids:
+            if self._preloader and agent_ids == self.driver.agent_ids:
+                self._preloader.cancel_rounds()
             self._preloading_ids, self._preloaded_ids, self._preloader = agent_ids, (), None
         members = self._registry.get_heartbeats(agent_ids)
         search = self.planning.start_search(members)

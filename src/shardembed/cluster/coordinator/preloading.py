@@ -1,4 +1,4 @@
-"""Lets new hosts load their shards while training continues.
+"""Lets hosts load their shards before the generation that needs them begins.
 
 Before a join, the members commit in rounds and the new hosts load each commit, until few steps are
 left for the commit that stops training. See journal/planned-changes.md.
@@ -14,9 +14,11 @@ from shardembed.checkpoint.assignment import assign_segments
 from shardembed.checkpoint.early_segments import CommitRequest, EarlySegment
 from shardembed.checkpoint.format.records import Segment
 from shardembed.cluster.common.host import Host
-from shardembed.cluster.common.messages import PreloadRequest
+from shardembed.cluster.common.identity import hash_value
 from shardembed.cluster.common.rpc import MAX_CONCURRENT_CALLS
+from shardembed.cluster.common.shard_preloader import CANCEL_METHOD, PRELOAD_METHOD, PreloadRequest
 from shardembed.cluster.coordinator.generation_state import GenerationState
+from shardembed.cluster.coordinator.observation import AgentView
 from shardembed.errors import ShardembedError
 from shardembed.storage.plan import Plan
 from shardembed.system.threads import map_in_threads, start_thread
@@ -34,6 +36,53 @@ STEP_DELAY_FACTOR = 3.0
 MAX_STEP_DELAY_SECONDS = 1.0
 
 
+def request_preloads(
+    host: Host,
+    addresses: Mapping[int, str],
+    plan: Plan,
+    state: GenerationState,
+    added_segments: Sequence[Segment] = (),
+    keeps_slots: bool = True,
+) -> bool:
+    """Let the host of each index load the confirmed head. Return whether all have succeeded.
+
+    Without `keeps_slots`, a host gets its own shards even if the head has slots for its index.
+    """
+    assert state.confirmed_manifest and state.confirmed_head and state.generation
+    assignments, prepared = assign_segments(state.confirmed_manifest, plan), host.get_prepared_job()
+    versions = (state.confirmed_head.sequence, state.generation.number)
+    model = (prepared.dense_layout.row_count, hash_value(prepared.layouts))
+
+    def call_host(host_index: int) -> bool:
+        segments = (*assignments[host_index], *added_segments)
+        if not keeps_slots:
+            segments = tuple(replace(segment, slot_map=None) for segment in segments)
+        request = PreloadRequest(plan, host_index, segments, *versions, *model)
+        try:
+            host.control_rpc.call(
+                addresses[host_index], PRELOAD_METHOD, request, None, host.timeouts.wait_seconds
+            )
+        except ShardembedError:  # Then its next preload or its restore loads all rows.
+            return False
+        return True
+
+    return all(map_in_threads(call_host, list(addresses), MAX_CONCURRENT_CALLS))
+
+
+def preload_before_restart(host: Host, agents: Sequence[AgentView], state: GenerationState) -> None:
+    """Let members of the confirmed head load their shards of its plan, in the background."""
+    assert state.confirmed_manifest
+    plan = state.confirmed_manifest.plan
+    addresses = {
+        agent.commit_index: agent.address
+        for agent in agents
+        if agent.commit_index is not None and agent.commit_index < plan.host_count
+        # Each request has the plan. In a large cluster, the tree of `Restore` sends it sooner.
+        if not agent.has_trained or plan.host_count <= MAX_CONCURRENT_CALLS
+    }
+    start_thread("preload", request_preloads, host, addresses, plan, state)
+
+
 class Preloader:
     """The rounds for one next generation. `addresses` has its new hosts by their index."""
 
@@ -47,6 +96,7 @@ class Preloader:
         self._host, self._is_join = host, is_join
         self._member_addresses, self._addresses = member_addresses, addresses
         self._task: Future[bool] | None = None
+        self._is_canceled = False
         self._loaded_sequence: int | None = None
         self._failure_count = self._load_round_count = 0
         self._step_seconds = 0.0  # Before any step was delayed.
@@ -86,6 +136,13 @@ class Preloader:
         self._loaded_sequence = head.sequence
         self._load_round_count += 1
         return False
+
+    def cancel_rounds(self) -> None:
+        """The reads of a load that is no longer needed would slow down training."""
+        self._is_canceled = True
+        if self._task and not self._task.done():
+            requests, timeout = dict.fromkeys(self._addresses.values()), self._host.timeouts
+            self._host.control_rpc.start_calls(CANCEL_METHOD, requests, None, timeout.probe_seconds)
 
     def _can_overlap_stop(self, state: GenerationState, step_count: int) -> bool:
         """Return whether the running round is the last, and ends during the commit of the stop."""
@@ -133,26 +190,7 @@ class Preloader:
         self, plan: Plan, state: GenerationState, parts: Sequence[EarlySegment] = ()
     ) -> bool:
         """Load the head and `parts` of its successor. Return whether all hosts succeeded."""
-        assert state.confirmed_manifest and state.confirmed_head
-        host, sequence = self._host, state.confirmed_head.sequence
-        assignments = assign_segments(state.confirmed_manifest, plan)
-        added: list[Segment] = [part.segment for part in parts if part.segment]
-
-        def call_host(host_index: int) -> bool:
-            segments = (*assignments[host_index], *added)
-            if self._is_join:  # It gets its own shards, even if the head has slots for its index.
-                segments = tuple(replace(segment, slot_map=None) for segment in segments)
-            request = PreloadRequest(plan, host_index, segments, sequence)
-            try:
-                host.control_rpc.call(
-                    self._addresses[host_index],
-                    "preload",
-                    request,
-                    None,
-                    host.timeouts.wait_seconds,
-                )
-            except ShardembedError:  # Then its next preload or its restore loads all rows.
-                return False
-            return True
-
-        return all(map_in_threads(call_host, list(self._addresses), MAX_CONCURRENT_CALLS))
+        added = [part.segment for part in parts if part.segment]
+        return not self._is_canceled and request_preloads(
+            self._host, self._addresses, plan, state, added, keeps_slots=not self._is_join
+        )

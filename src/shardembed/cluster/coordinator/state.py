@@ -25,6 +25,7 @@ from shardembed.cluster.coordinator.observation import (
     select_starting,
 )
 from shardembed.cluster.coordinator.port_probes import PortProbes
+from shardembed.cluster.coordinator.rules.returning import HostsReturned
 from shardembed.cluster.coordinator.store_watcher import StoreSnapshot
 from shardembed.telemetry.outcome import Outcome
 
@@ -96,6 +97,9 @@ class CoordinatorState:
     available_ids: frozenset[str] = frozenset()
     committed_step: int = -1
     committed_disk_ids: tuple[str, ...] = ()
+    confirmed_state: GenerationState | None = None  # The latest that has a confirmed manifest.
+    # The agents that were asked to preload since the latest generation began.
+    preloading_ids: set[str] = field(default_factory=set)
     fence_name: str = ""  # The latest `GenerationState.fence_name`.
     run_locations: RunLocations | None = None  # Likewise.
     # Each agent ID with its ID of `commit.url`, as seen between generations.
@@ -223,6 +227,15 @@ class CoordinatorState:
             is_failing_repeatedly=self.history.is_failing_repeatedly,
         )
 
+    def take_preloading_agents(self, agents: tuple[AgentView, ...]) -> list[AgentView]:
+        """Return those that have no request yet, if no commit can be newer than the known one."""
+        known, monitor = self.confirmed_state, self.last_monitor
+        if not (known and monitor) or monitor.state.proposed_head not in (None, known.head):
+            return []
+        new_agents = [agent for agent in agents if agent.agent_id not in self.preloading_ids]
+        self.preloading_ids.update(agent.agent_id for agent in agents)
+        return new_agents
+
     def _restart_wait(self, now: float) -> None:
         self.training_time, self.work_seconds = now, 0.0
 
@@ -237,6 +250,7 @@ class CoordinatorState:
         """A generation that failed to commit those steps is not followed by a second attempt."""
         was_training = self.last_monitor is None or self.last_monitor.state.has_unfinished_work
         is_usable = was_training and not (self.monitor or self.history.needs_full_restore)
+        is_usable &= not isinstance(self.history.last_failure, HostsReturned)
         return self.registry.list_live_ids() if is_usable else ()
 
     def _list_uncommitted_ids(self) -> tuple[str, ...]:
@@ -254,6 +268,7 @@ class CoordinatorState:
     def _record_commit(self, monitor: GenerationMonitor) -> None:
         state = monitor.state
         self.committed_disk_ids = state.committed_disk_ids or self.committed_disk_ids
+        self.confirmed_state = state if state.confirmed_manifest else self.confirmed_state
         self.transfer_seconds = state.transfer_seconds or self.transfer_seconds
         self.link_bytes_per_second = state.link_bytes_per_second or self.link_bytes_per_second
         if monitor is self.monitor and state.confirmed_head and state.commit_count:

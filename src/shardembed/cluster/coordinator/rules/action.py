@@ -111,5 +111,5 @@ def decide_while_idle(observation: Observation, policy: Policy) -> Decision:
     if isinstance(decision, Wait) and observation.decommission:
         return decide_decommission(observation, policy, is_blocked=True) or decision
     if isinstance(decision, Wait):
-        return Wait(decision.reason, select_early_probe_ids(observation, policy))
+        return replace(decision, probe_ids=select_early_probe_ids(observation, policy))
     return decision

@@ -153,7 +153,7 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
         return Wait("the restart of a host that has a local snapshot")
     returned = select_returned(observation, policy, connected)
     if any(not agent.has_trained for agent in select_starting(returned)):
-        return Wait("the workers of restarted hosts")
+        return Wait("the workers of restarted hosts", preloading_agents=tuple(returned))
     candidates = [agent for agent in ready if not agent.is_backing_off]
     if len(candidates) < policy.required_host_count:
         reason = (

@@ -33,6 +33,10 @@ MAX_WAIT_FRACTION = 1 / 2
 RESTART_WAIT_FRACTION = 1 / 2
 
 
+class HostsReturned(Failure, frozen=True):
+    """The steps of the generation are discarded, since their commit would lack those hosts."""
+
+
 def is_spare_ready(observation: Observation, generation: GenerationView, policy: Policy) -> bool:
     ready = select_ready(select_connected(observation, policy))
     usable_ids = {agent.agent_id for agent in ready if not agent.exclusion_reason}
@@ -99,15 +103,17 @@ def select_recently_silent_ids(observation: Observation, policy: Policy) -> froz
 def prepare_replacement(
     observation: Observation, generation: GenerationView, policy: Policy
 ) -> SearchPlan | Preload | Continue | None:
-    """While a member is silent, plan without it. After the host timeout a spare also preloads."""
-    if not (silent := select_silent_members(observation, policy)):
-        return None
+    """While a member is silent, plan without it, and let a spare preload until it returns."""
+    if not select_silent_members(observation, policy):
+        is_replacing = len(generation.preloading_ids) == len(generation.agent_ids)
+        is_replacing &= generation.preloading_ids != generation.agent_ids
+        has_returned = is_replacing and select_recently_silent_ids(observation, policy)
+        return Preload(generation.agent_ids) if has_returned else None
     ready = select_ready(select_connected(observation, policy))
     if not (agent_ids := select_members(observation, policy, ready)):
         return Continue()
-    is_overdue = any(a.heartbeat_age_seconds > policy.timeouts.host_seconds for a in silent)
     has_spare = not set(generation.agent_ids).issuperset(agent_ids)
-    return Preload(agent_ids) if is_overdue and has_spare else SearchPlan(agent_ids)
+    return Preload(agent_ids) if has_spare else SearchPlan(agent_ids)
 
 
 def estimate_snapshot_seconds(connected: Sequence[AgentView]) -> float:
@@ -199,4 +205,4 @@ def handle_returned_hosts(
     ]
     if not returned:
         return None
-    return Pause(Failure(kind="peer", message=f"{format_names(returned)} returned"))
+    return Pause(HostsReturned(kind="peer", message=f"{format_names(returned)} returned"))
