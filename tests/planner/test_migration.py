@@ -180,3 +180,15 @@ def test_a_new_host_gets_shards_even_if_that_gains_little_time(gigabits):
     cluster = build_cluster(8, gigabits=gigabits)
     new = create_checked_plan(job, statistics, cluster, old.plan, [*range(7), None])
     assert new.estimate.hosts[-1].shard_count > 0
+
+
+def test_lost_pooled_tables_are_cut_as_far_as_that_is_faster():
+    """With at most 3% more traffic, one survivor received seven times its share."""
+    job, statistics = draw_workload("long_bags", 32_000_000)
+    old = create_checked_plan(job, statistics, build_cluster(8, 2, gigabits=5))
+    cluster, indices = build_cluster(7, 2, gigabits=5), list(range(1, 8))
+    new = create_checked_plan(job, statistics, cluster, old.plan, indices)
+    profile = build_access_profile(job, statistics, cluster)
+    moved = compute_moved_bytes(profile, new.plan, old.plan, indices)
+    assert max(moved) < 1.5 * np.mean(moved)
+    assert new.estimate.step_seconds < 1.25 * old.estimate.step_seconds

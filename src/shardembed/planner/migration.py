@@ -28,9 +28,11 @@ from shardembed.storage.plan import Plan, Shard, TablePlan
 REBALANCE_TOLERANCE = 0.02
 # A lost shard with less than this fraction of a host's mean load is not cut to balance loads.
 MIN_PART_LOAD_FRACTION = 0.05
-# Each part of a pooled shard sends a vector per bag. The cuts of one recovery may add this
-# fraction to the traffic of a step.
-MAX_ADDED_TRAFFIC_FRACTION = 0.03
+# Each part of a pooled shard sends a vector per bag. A recovery compares the cuts that add each of
+# these fractions to the traffic of a step.
+ADDED_TRAFFIC_FRACTIONS = (0.03, 0.1, 0.3)
+# It expects to train for this long, until the lost hosts return or a review changes the plan.
+REPAIRED_PLAN_SECONDS = 300.0
 
 
 def assign_lost_indices(
@@ -80,7 +82,9 @@ def compute_split_bytes(
     return float(compute_link_bytes(profile, loads) @ part_counts)
 
 
-def count_lost_parts(profile: AccessProfile, placement: Placement) -> IntArray:
+def count_lost_parts(
+    profile: AccessProfile, placement: Placement, traffic_fraction: float
+) -> IntArray:
     """Return the parts of each shard with which no host receives much more than an even share."""
     loads, is_lost = placement.loads, placement.hosts == UNASSIGNED
     min_bytes = MIN_TRANSFER_SECONDS * profile.link_rates.mean()
@@ -95,7 +99,7 @@ def count_lost_parts(profile: AccessProfile, placement: Placement) -> IntArray:
 
     pooled = np.flatnonzero(placement.shapes.is_pooled & (part_counts > 1))
     link_bytes = compute_link_bytes(profile, loads)
-    budget = MAX_ADDED_TRAFFIC_FRACTION * (link_bytes + loads.relocated_bytes).sum()
+    budget = traffic_fraction * (link_bytes + loads.relocated_bytes).sum()
     budget += link_bytes[pooled].sum()
     scale = 1.0
     while compute_split_bytes(profile, placement, pooled, part_counts[pooled]) > budget:
@@ -106,15 +110,20 @@ def count_lost_parts(profile: AccessProfile, placement: Placement) -> IntArray:
 
 def spread_lost_shards(
     profile: AccessProfile, tables: Sequence[TablePlan], relocation_pool_row_count: int
-) -> Placement:
-    placement = Placement(profile, tables, None, relocation_pool_row_count)
-    if placement.is_complete:
-        return placement
-    tables = split_row_blocks(profile, placement.get_tables(), count_lost_parts(profile, placement))
-    placement = place_shards(profile, tables, None, relocation_pool_row_count, is_recovery=True)
-    if placement.is_complete and placement.tables is tables:
-        placement.balance_loads(0.0, get_shard_hosts(tables) == UNASSIGNED, swaps_per_host=0)
-    return placement
+) -> list[Placement]:
+    """Return the complete placements of the distinct cuts for ADDED_TRAFFIC_FRACTIONS."""
+    uncut = Placement(profile, tables, None, relocation_pool_row_count)
+    if uncut.is_complete:
+        return [uncut]
+    counts = (count_lost_parts(profile, uncut, fraction) for fraction in ADDED_TRAFFIC_FRACTIONS)
+    placements = []
+    for part_counts in {each.tobytes(): each for each in counts}.values():
+        tables = split_row_blocks(profile, uncut.get_tables(), part_counts)
+        placement = place_shards(profile, tables, None, relocation_pool_row_count, is_recovery=True)
+        if placement.is_complete and placement.tables is tables:
+            placement.balance_loads(0.0, get_shard_hosts(tables) == UNASSIGNED, swaps_per_host=0)
+        placements.append(placement)
+    return [placement for placement in placements if placement.is_complete]
 
 
 def complete_plan(profile: AccessProfile, tables: Sequence[TablePlan]) -> PlanResult | None:
@@ -162,16 +171,27 @@ def repair_plan(
     tables = renumber_hosts(previous, indices)
     if not match_plan_settings(profile, tables):
         return None
-    placement = spread_lost_shards(profile, tables, previous.relocation_pool_row_count)
-    if not placement.is_complete and previous.relocation_pool_row_count:
-        placement = spread_lost_shards(profile, tables, 0)
-    if not placement.is_complete:
-        return None
-    if None in indices:
-        joining = np.flatnonzero([index is None for index in indices])
-        placement.balance_loads(REBALANCE_TOLERANCE, minimizes_movement=True, destinations=joining)
-    result = complete_plan(profile, placement.get_tables())
-    return result and result._replace(plan=keep_key_shards(result.plan, previous, indices))
+    placements = spread_lost_shards(profile, tables, previous.relocation_pool_row_count)
+    if not placements and previous.relocation_pool_row_count:
+        placements = spread_lost_shards(profile, tables, 0)
+    results = []
+    for placement in placements:
+        if None in indices:
+            joining = np.flatnonzero([index is None for index in indices])
+            placement.balance_loads(
+                REBALANCE_TOLERANCE, minimizes_movement=True, destinations=joining
+            )
+        if result := complete_plan(profile, placement.get_tables()):
+            results.append(result._replace(plan=keep_key_shards(result.plan, previous, indices)))
+
+    def compute_step_rate(result: PlanResult) -> float:
+        """The host that receives the most bytes determines the pause, which counts too."""
+        moved_bytes = compute_moved_bytes(profile, result.plan, previous, previous_host_indices)
+        pause_seconds = float((moved_bytes / profile.link_rates).max())
+        step_count = REPAIRED_PLAN_SECONDS / result.estimate.step_seconds
+        return step_count / (REPAIRED_PLAN_SECONDS + pause_seconds)
+
+    return max(results, key=compute_step_rate) if len(results) > 1 else next(iter(results), None)
 
 
 def rebalance_plan(
