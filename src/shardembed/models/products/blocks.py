@@ -28,12 +28,17 @@ from shardembed.models.products.skipping import (
     list_nonzero_words,
     repeat_rows,
 )
-from shardembed.models.products.tiles import GROUP_ROW_COUNT, PanelProduct, multiply_tiles
+from shardembed.models.products.tiles import (
+    GROUP_ROW_COUNT,
+    PANEL_WIDTH,
+    PanelProduct,
+    multiply_tiles,
+)
 
 CHAIN_WORD_COUNT = 256
-BLOCK_ROW_COUNT = 6 * GROUP_ROW_COUNT
+# The processors without AVX-512 have at most half of the others' L2 cache.
+BLOCK_ROW_COUNT = (6 if HAS_AVX512 else 3) * GROUP_ROW_COUNT
 GROUP_ROW_BYTES = 4 * GROUP_ROW_COUNT
-PASS_WIDTH = TILE_WIDTH if HAS_AVX512 else LANE_COUNT
 # With a multiple of this stride, the rows of a left block compete for few sets of the L2 cache.
 CONFLICTING_STRIDE = 2**13
 MAX_UNPACKED_PANEL_BYTES = 2**16
@@ -43,7 +48,7 @@ MAX_CACHED_BYTES = 2**18
 # Scratch memory has a packed block of the left operand, a panel of the right one, zeros, runs, and
 # the addresses of the next ones' cache lines.
 PANEL_OFFSET = BLOCK_ROW_COUNT * (4 * CHAIN_WORD_COUNT + CACHE_LINE_BYTES)
-ZEROS_OFFSET = PANEL_OFFSET + CHAIN_WORD_COUNT * TILE_ROW_BYTES
+ZEROS_OFFSET = PANEL_OFFSET + (CHAIN_WORD_COUNT + 1) * TILE_ROW_BYTES
 ROW_RUNS_OFFSET = ZEROS_OFFSET + TILE_ROW_BYTES
 WORD_RUNS_OFFSET = ROW_RUNS_OFFSET + RUN_BYTES * BLOCK_ROW_COUNT
 LINES_OFFSET = WORD_RUNS_OFFSET + RUN_BYTES * CHAIN_WORD_COUNT
@@ -76,16 +81,19 @@ def multiply_panel(word: Any, product: PanelProduct) -> None:
 def multiply_passes(
     word: Any, left: Any, right: Any, initial: Any, output: Any, shape: Any, lines: Any
 ) -> None:
-    """The arguments are the fields of a `PanelProduct`, and the start and end of its lines."""
-    pass_count = (shape[1] + PASS_WIDTH - 1) // PASS_WIDTH if PASS_WIDTH < TILE_WIDTH else 1
+    """The arguments are the fields of a `PanelProduct`, and the start and end of its lines.
+
+    `right` also has the distance between its panels of PANEL_WIDTH columns.
+    """
+    pass_count = (shape[1] + PANEL_WIDTH - 1) // PANEL_WIDTH if PANEL_WIDTH < TILE_WIDTH else 1
     line_count = (lines[1] - lines[0]) // 8 // pass_count
     for index in range(pass_count):
-        offset = 4 * PASS_WIDTH * index
+        offset = 4 * PANEL_WIDTH * index
         product = PanelProduct(  # type: ignore[call-arg]
             *left,
-            *(right[0] + offset, right[1], initial[0] + offset, initial[1]),
+            *(right[0] + index * right[2], right[1], initial[0] + offset, initial[1]),
             *(output[0] + offset, output[1], shape[0]),
-            *(min(shape[1] - PASS_WIDTH * index, PASS_WIDTH), *shape[2:]),
+            *(min(shape[1] - PANEL_WIDTH * index, PANEL_WIDTH), *shape[2:]),
             *(lines[0] + 8 * line_count * index, line_count),
         )
         multiply_panel(word, product)
@@ -142,14 +150,16 @@ def prepare_left_block(
 
 
 @inline_kernel
-def prepare_right_block(word: Any, block: Block, target: int) -> tuple[int, int]:
-    row_bytes = 4 * (block.size + LANE_COUNT - 1 & -LANE_COUNT)
+def prepare_right_block(word: Any, block: Block, target: int) -> tuple[int, int, int]:
     is_aligned = (block.address | block.depth_stride | 4 * block.size) % CACHE_LINE_BYTES == 0
     is_compact = block.stride == 4 and block.depth_stride * block.depth <= MAX_UNPACKED_PANEL_BYTES
     if count_word_values(word) == 1 and is_aligned and is_compact:
-        return block.address, block.depth_stride
-    pack_panels(word, block, target, row_bytes // 4, row_bytes, row_bytes * block.depth)
-    return target, row_bytes
+        return block.address, block.depth_stride, 4 * PANEL_WIDTH
+    row_bytes = 4 * min(block.size + LANE_COUNT - 1 & -LANE_COUNT, PANEL_WIDTH)
+    word_count = count_words(word, block.depth) + LANE_COUNT - 1 & -LANE_COUNT
+    panel_bytes = row_bytes * word_count + CACHE_LINE_BYTES
+    pack_panels(word, block, target, row_bytes // 4, row_bytes, panel_bytes)
+    return target, row_bytes, panel_bytes
 
 
 @inline_kernel

@@ -1,15 +1,22 @@
 """Copies blocks of an operand to the order in which the tiles read their words."""
 
+import itertools
 from typing import Any, NamedTuple
 
 import numpy as np
 from llvmlite import ir
-from numba.core import types
+from numba.core import cgutils, types
 
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.simd import CACHE_LINE_BYTES, INT32, LANE_COUNT, Lowering, VectorType, intrinsic
-from shardembed.models.kernels.tiles import FLOAT_VECTOR, INT64, emit_pointer, emit_transposition
+from shardembed.models.kernels.tiles import (
+    FLOAT_VECTOR,
+    HAS_AVX512,
+    INT64,
+    emit_pointer,
+    emit_transposition,
+)
 from shardembed.models.products.tiles import BFLOAT_VECTOR
 
 HALF_VECTOR = ir.VectorType(ir.IntType(16), 2 * LANE_COUNT)
@@ -62,6 +69,9 @@ def load_words(typing_context: Any, word: Any, address: Any, count: Any) -> Lowe
     """Return 16 words from at most `count` values that are consecutive in depth, and then zeros."""
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        if not HAS_AVX512:
+            operands = (arguments[1], None, arguments[2])
+            return simd.emit_prefix_load(context, builder, signature, operands)
         return emit_words(context, builder, word, *arguments[1:])
 
     return VectorType(types.float32)(word, types.int64, types.int64), generate
@@ -81,6 +91,25 @@ def combine_depths(typing_context: Any, word: Any, first: Any, second: Any) -> L
     return first(word, first, second), generate
 
 
+def emit_avx2_transposition(builder: Any, sources: list[Any], targets: list[Any]) -> None:
+    """Transpose 8 by 4 values at a time, with shuffles that stay within 128 bits."""
+    quarter_type = ir.VectorType(ir.FloatType(), 4)
+    for row, column in itertools.product((0, 8), range(0, LANE_COUNT, 4)):
+        quarters = [
+            builder.load(emit_pointer(builder, source, 4 * column, quarter_type), align=1)
+            for source in sources[row : row + 8]
+        ]
+        vectors = [simd.emit_join(builder, quarters[index::4]) for index in range(4)]
+        for _ in range(2):
+            vectors = [
+                simd.emit_shuffle(builder, vectors[index], lanes, vectors[index + 2])
+                for index in (0, 1)
+                for lanes in ([0, 8, 1, 9, 4, 12, 5, 13], [2, 10, 3, 11, 6, 14, 7, 15])
+            ]
+        for vector, target in zip(vectors, targets[column:], strict=False):
+            builder.store(vector, emit_pointer(builder, target, 4 * row, vector.type), align=1)
+
+
 @intrinsic
 def transpose_words(
     typing_context: Any,
@@ -96,14 +125,19 @@ def transpose_words(
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
         _, source, source_stride, last_row, count, target, target_stride = arguments
-        rows = []
-        for row in range(LANE_COUNT):
-            clamped = simd.emit_call(builder, "llvm.smin.i64", INT64, INT64(row), last_row)
-            address = builder.add(source, builder.mul(source_stride, clamped))
-            rows.append(emit_words(context, builder, word, address, count))
-        for row, vector in enumerate(emit_transposition(builder, rows)):
-            offset = builder.mul(target_stride, INT64(row))
-            builder.store(vector, emit_pointer(builder, target, offset), align=1)
+        sources, targets = [], []
+        for row in map(INT64, range(LANE_COUNT)):
+            clamped = simd.emit_call(builder, "llvm.smin.i64", INT64, row, last_row)
+            sources.append(builder.add(source, builder.mul(source_stride, clamped)))
+            targets.append(builder.add(target, builder.mul(target_stride, row)))
+        is_full = builder.icmp_signed(">=", count, INT64(LANE_COUNT))
+        with builder.if_else(cgutils.false_bit if HAS_AVX512 else is_full) as (full, partial):
+            with full:
+                emit_avx2_transposition(builder, sources, targets)
+            with partial:
+                rows = [emit_words(context, builder, word, each, count) for each in sources]
+                for vector, address in zip(emit_transposition(builder, rows), targets, strict=True):
+                    builder.store(vector, emit_pointer(builder, address, 0), align=1)
 
     return types.void(word, *[types.int64] * 6), generate
 

@@ -11,7 +11,7 @@ import numpy as np
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.simd import CACHE_LINE_BYTES, LANE_COUNT
-from shardembed.models.kernels.tiles import TILE_ROW_BYTES, TILE_WIDTH
+from shardembed.models.kernels.tiles import HAS_AVX512
 from shardembed.models.products.blocks import (
     GROUP_ROW_BYTES,
     LINES_OFFSET,
@@ -20,13 +20,17 @@ from shardembed.models.products.blocks import (
 )
 from shardembed.models.products.packing import Block, count_words, list_lines, pack_panels
 from shardembed.models.products.skipping import RUN_BYTES, get_run
-from shardembed.models.products.tiles import GROUP_ROW_COUNT
+from shardembed.models.products.tiles import GROUP_ROW_COUNT, PANEL_WIDTH
 from shardembed.numerics.dense_sums import Accumulator, add_segment
+from shardembed.numerics.expansions import is_exact_sum
 
-TILE_ROW_COUNT = 12
+TILE_ROW_COUNT, PANEL_ROW_BYTES = 12 if HAS_AVX512 else GROUP_ROW_COUNT, 4 * PANEL_WIDTH
 # A block of the left operands stays in the L2 cache while the right ones are read.
-BLOCK_ROW_COUNT, BLOCK_WORD_COUNT = 5 * GROUP_ROW_COUNT, 512
-SUMS_OFFSET = TILE_ROW_COUNT * TILE_ROW_BYTES
+BLOCK_ROW_COUNT, BLOCK_WORD_COUNT = (5 if HAS_AVX512 else 3) * GROUP_ROW_COUNT, 512
+# Scratch memory begins with a tile's product for each slot of a block.
+TILE_BYTES = TILE_ROW_COUNT * PANEL_ROW_BYTES
+# 32 float32 values whose exponents differ by at most 24 have an exact sum in float64.
+MAX_MAGNITUDE_DIFFERENCE = 24 << 23
 
 
 class Slots(NamedTuple):
@@ -41,8 +45,8 @@ class Slots(NamedTuple):
 
 
 def count_slot_bytes(row_count: int, column_count: int, max_word_count: int) -> int:
-    group_count, panel_count = -(-row_count // GROUP_ROW_COUNT), -(-column_count // TILE_WIDTH)
-    word_bytes = group_count * GROUP_ROW_BYTES + panel_count * TILE_ROW_BYTES
+    group_count, panel_count = -(-row_count // GROUP_ROW_COUNT), -(-column_count // PANEL_WIDTH)
+    word_bytes = group_count * GROUP_ROW_BYTES + panel_count * PANEL_ROW_BYTES
     return CACHE_LINE_BYTES + max_word_count * word_bytes
 
 
@@ -66,56 +70,52 @@ def store_operands(word: Any, slots: Slots, slot: int, left: Block, right: Block
     simd.store(slots.address + slot * slots.stride + 8, count_words(word, left.depth))
     for block, target, width in (
         (left, locate_row(slots, slot, 0), int(np.int64(GROUP_ROW_COUNT))),
-        (right, locate_panel(slots, slot, 0), int(np.int64(TILE_WIDTH))),
+        (right, locate_panel(slots, slot, 0), int(np.int64(PANEL_WIDTH))),
     ):
         pack_panels(word, block, target, width, 4 * width, 4 * width * slots.max_word_count)
 
 
 @inline_kernel
-def multiply_slot(
-    word: Any, slots: Slots, slot: int, tile: tuple[int, ...], scratch: int, lines: tuple[int, int]
-) -> bool:
-    """Write the product for the row, column, height and width in `tile`, unless `slot` is empty."""
-    run = slots.address + slot * slots.stride
-    word_count = get_run(run)[1]
-    if word_count:
-        left = (
-            locate_row(slots, slot, tile[0]),
-            np.int64(4),
-            np.int64(GROUP_ROW_BYTES),
-            np.int64(0),
-        )
-        right = (locate_panel(slots, slot, tile[1]), np.int64(TILE_ROW_BYTES))
-        initial, output = (scratch + ZEROS_OFFSET, np.int64(0)), (scratch, np.int64(TILE_ROW_BYTES))
-        multiply_passes(
-            word,
-            left,
-            right,
-            initial,
-            output,
-            (tile[2], tile[3], run, run + RUN_BYTES, word_count),
-            lines,
-        )
-    return word_count > 0
+def multiply_slots(
+    word: Any, slots: Slots, tile: tuple[int, ...], scratch: int, lines: tuple[int, int]
+) -> int:
+    """Write the products for the row, column, height and width in `tile`, and return their end.
+
+    `lines` has the start of the addresses to prefetch, and their bytes for each slot.
+    """
+    end, zero = scratch, np.int64(0)
+    for slot in range(slots.slot_count):
+        run = slots.address + slot * slots.stride
+        word_count = get_run(run)[1]
+        if word_count:
+            multiply_passes(
+                word,
+                (locate_row(slots, slot, tile[0]), np.int64(4), np.int64(GROUP_ROW_BYTES), zero),
+                (locate_panel(slots, slot, tile[1]), np.int64(PANEL_ROW_BYTES), zero),
+                (scratch + ZEROS_OFFSET, zero),
+                (end, np.int64(PANEL_ROW_BYTES)),
+                (tile[2], tile[3] + LANE_COUNT - 1 & -LANE_COUNT, run, run + RUN_BYTES, word_count),
+                (lines[0] + slot * lines[1], lines[0] + (slot + 1) * lines[1]),
+            )
+            end += TILE_BYTES
+    return end
 
 
 @inline_kernel
-def add_products(products: int, sums: int, height: int, width: int) -> simd.Vector:
-    """Return a lane with other bits than its sign if a sum is inexact, as in `is_exact_sum`."""
-    left_bits = right_bits = simd.broadcast(0, np.int64)
-    for row in range(height):
-        for column in range(row * TILE_WIDTH, row * TILE_WIDTH + width, LANE_COUNT):
-            left = simd.load(sums + 8 * column, np.float64)
-            right = simd.convert(simd.load(products + 4 * column, np.float32), np.float64)
-            total = left + right
-            simd.store(sums + 8 * column, total)
-            left_bits |= simd.reinterpret(total - right, np.int64) ^ simd.reinterpret(
-                left, np.int64
-            )
-            right_bits |= simd.reinterpret(total - left, np.int64) ^ simd.reinterpret(
-                right, np.int64
-            )
-    return left_bits | right_bits
+def sum_products(first: int, end: int, count: int) -> tuple[simd.Vector, bool]:
+    """Return the sum of one vector of each product, and whether `count` lanes are exact."""
+    zeros = largest = negated_smallest = simd.get_narrow_lanes()
+    total = simd.convert(largest, np.float64)
+    for address in range(first, end, TILE_BYTES):
+        values = simd.load(address, np.float32)
+        total += simd.convert(values, np.float64)
+        magnitudes = simd.reinterpret(values, np.int32) & 0x7FFFFFFF
+        largest = simd.maximum(largest, magnitudes)
+        # This is 2**31 minus a magnitude, except that it is negative for zero.
+        negated_smallest = simd.maximum(negated_smallest, zeros + 2**31 - magnitudes)
+    lowest_exact = simd.maximum(largest - MAX_MAGNITUDE_DIFFERENCE, zeros)
+    inexact_lanes = simd.extract_mask(lowest_exact + negated_smallest >> 31)
+    return total, inexact_lanes & (1 << min(count, LANE_COUNT)) - 1 == 0
 
 
 @inline_kernel
@@ -129,38 +129,21 @@ def add_tile(
     lines: tuple[int, int],
 ) -> bool:
     """Add all slots' products to the sums from `index`. Return False as `add_segment` does."""
-    height, width, row_bytes = tile[2], tile[3], 8 * slots.column_count
-    target, partial_sums = sums.terms + 8 * index, scratch + SUMS_OFFSET
-    for row in range(height):
-        for column in range(0, width, LANE_COUNT):
-            values = simd.load_prefix(
-                target + row * row_bytes + 8 * column, np.float64, width - column
-            )
-            simd.store(partial_sums + 8 * (row * TILE_WIDTH + column), values)
-        # The tiles do not write the lanes after the last column.
-        simd.store(
-            scratch + row * TILE_ROW_BYTES + 4 * (width - 1 & -LANE_COUNT), simd.get_narrow_lanes()
-        )
-    error_bits, (start, line_bytes) = simd.broadcast(0, np.int64), lines
-    for slot in range(slots.slot_count):
-        part = (start + slot * line_bytes, start + (slot + 1) * line_bytes)
-        if multiply_slot(word, slots, slot, tile, scratch, part):
-            error_bits |= add_products(scratch, partial_sums, height, width)
-    if simd.reduce_or(error_bits) << 1 == 0:
-        for row in range(height):
-            for column in range(0, width, LANE_COUNT):
-                values = simd.load(partial_sums + 8 * (row * TILE_WIDTH + column), np.float64)
-                simd.store_prefix(target + row * row_bytes + 8 * column, values, width - column)
-        return True
-    is_finite = True
-    for slot in range(slots.slot_count):
-        for row in range(height * multiply_slot(word, slots, slot, tile, scratch, (start, start))):
-            addresses = (
-                scratch + row * TILE_ROW_BYTES,
-                target + row * row_bytes,
-                target + row * row_bytes,
-            )
-            is_finite &= add_segment(sums, index + row * slots.column_count, *addresses, width)
+    end, is_finite = multiply_slots(word, slots, tile, scratch, lines), True
+    for row in range(tile[2]):
+        for column in range(0, tile[3], LANE_COUNT):
+            first = scratch + row * PANEL_ROW_BYTES + 4 * column
+            element, count = index + row * slots.column_count + column, tile[3] - column
+            addends, is_exact = sum_products(first, end, count)
+            target = sums.terms + 8 * element
+            previous = simd.load_prefix(target, np.float64, count)
+            if is_exact and is_exact_sum(previous, addends, previous + addends):
+                simd.store_prefix(target, previous + addends, count)
+                continue
+            for address in range(first, end, TILE_BYTES):
+                is_finite &= add_segment(
+                    sums, element, address, target, target, min(count, LANE_COUNT)
+                )
     return is_finite
 
 
@@ -168,8 +151,8 @@ def add_tile(
 def list_panel_lines(slots: Slots, column: int, height: int, first_sum: int, lines: int) -> int:
     """List the right operands and the sums of the panel at `column`, as `list_lines` does."""
     value_count, width = (
-        TILE_WIDTH * slots.max_word_count,
-        min(slots.column_count - column, TILE_WIDTH),
+        PANEL_WIDTH * slots.max_word_count,
+        min(slots.column_count - column, PANEL_WIDTH),
     )
     lines = list_lines(
         lines,
@@ -188,11 +171,11 @@ def add_block(
 ) -> bool:
     is_finite, lines = True, scratch + LINES_OFFSET
     call_count = slots.slot_count * -(-(stop - start) // TILE_ROW_COUNT)
-    for column in range(0, slots.column_count, TILE_WIDTH):
-        end, width = lines, min(slots.column_count - column, TILE_WIDTH)
-        if column + TILE_WIDTH < slots.column_count:
+    for column in range(0, slots.column_count, PANEL_WIDTH):
+        end, width = lines, min(slots.column_count - column, PANEL_WIDTH)
+        if column + PANEL_WIDTH < slots.column_count:
             end = list_panel_lines(
-                slots, column + TILE_WIDTH, stop - start, sums.terms + 8 * index, lines
+                slots, column + PANEL_WIDTH, stop - start, sums.terms + 8 * index, lines
             )
         row, position, line_bytes = start, lines, (end - lines) // call_count & -8
         while row < stop:

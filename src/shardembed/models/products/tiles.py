@@ -4,8 +4,6 @@ A *word* has one float32 value, or two bfloat16 values that are consecutive in d
 argument is a scalar whose type selects between them: float32 or uint32.
 """
 
-import contextlib
-from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 from llvmlite import ir
@@ -34,6 +32,15 @@ from shardembed.models.kernels.tiles import (
 # Rows of the left operand are packed in groups, which every tile's row count divides.
 GROUP_ROW_COUNT = 48
 RATE_BITS = 16
+# The 16 registers of AVX2 hold the totals of one vector per row.
+PANEL_WIDTH = LANE_COUNT * (TILE_VECTOR_COUNT if HAS_AVX512 else 1)
+ROWS_PER_POINTER = 3  # An address of x86 can add an index once or twice.
+# The words in one iteration of a tile's loop, which prefetches one line. With AVX2, a single word
+# would leave too few arithmetic instructions for those of the loop.
+UNROLLED_WORD_COUNT = 1 if HAS_AVX512 else 4
+
+
+Totals = dict[tuple[int, int], Any]  # By row and vector.
 
 
 class BfloatType(ir.Type):
@@ -47,7 +54,7 @@ BFLOAT_VECTOR = ir.VectorType(BfloatType(), 2 * LANE_COUNT)
 
 
 class PanelProduct(NamedTuple):
-    """`output = initial + left @ right`, for at most TILE_WIDTH columns. Strides are in bytes."""
+    """`output = initial + left @ right`, for at most PANEL_WIDTH columns. Strides are in bytes."""
 
     left: Any
     row_stride: Any
@@ -77,9 +84,46 @@ def emit_multiply_add(builder: Any, word: Any, factor: Any, vector: Any, total: 
     return emit_call(builder, "llvm.x86.avx512bf16.dpbf16ps.512", FLOAT_VECTOR, total, *pairs)
 
 
+def emit_opaque(builder: Any, value: Any) -> Any:
+    """Hide how `value` was computed. LLVM would keep an address for each use, and spill them."""
+    return builder.asm(ir.FunctionType(INT64, [INT64]), "", "=r,0", [value], True)
+
+
 def emit_prefetch(builder: Any, pointer: Any) -> None:
     operands = (builder.bitcast(pointer, POINTER), INT32(0), INT32(3), INT32(1))
     emit_call(builder, "llvm.prefetch.p0", ir.VoidType(), *operands)
+
+
+def emit_sum_store(builder: Any, total: Any, row: tuple[Any, Any], offset: Any) -> None:
+    source, target = (emit_pointer(builder, each, offset, total.type) for each in row)
+    builder.store(builder.fadd(total, builder.load(source, align=1)), target, align=1)
+
+
+def emit_prefix_stores(builder: Any, totals: list[Any], rows: list[Any], count: Any) -> None:
+    """Write `count` lanes without a mask, which takes as long as 24 multiply-adds on AMD's AVX2.
+
+    Each of `rows` has the addresses of the initial values and of the output.
+    """
+    is_full = builder.icmp_signed("==", count, INT64(LANE_COUNT))
+    with builder.if_else(is_full, likely=True) as (full, partial):
+        with full:
+            for total, row in zip(totals, rows, strict=True):
+                emit_sum_store(builder, total, row, INT64(0))
+        with partial:
+            copies = [cgutils.alloca_once(builder, FLOAT_VECTOR) for _ in totals]
+            for total, copy in zip(totals, copies, strict=True):
+                builder.store(total, copy)
+            for size in (8, 4, 2, 1):
+                offset = builder.shl(builder.and_(count, INT64(-2 * size)), INT64(2))
+                part_type = ir.VectorType(ir.FloatType(), size)
+                with builder.if_then(
+                    cgutils.is_not_null(builder, builder.and_(count, INT64(size)))
+                ):
+                    for copy, row in zip(copies, rows, strict=True):
+                        part = emit_pointer(
+                            builder, builder.ptrtoint(copy, INT64), offset, part_type
+                        )
+                        emit_sum_store(builder, builder.load(part, align=1), row, offset)
 
 
 class TileEmitter:
@@ -94,17 +138,24 @@ class TileEmitter:
         max_row_count = 8 if HAS_AVX512 and len(vectors) < TILE_VECTOR_COUNT else 6
         remainder = builder.urem(product.row_count, INT64(max_row_count))
         tile_count = builder.udiv(product.row_count, INT64(max_row_count))
-        word_count = emit_call(builder, "llvm.smax.i64", INT64, product.word_count, INT64(1))
-        step_count = builder.mul(builder.add(tile_count, builder.ctpop(remainder)), word_count)
+        step_count = builder.udiv(product.word_count, INT64(UNROLLED_WORD_COUNT))
+        step_count = emit_call(builder, "llvm.smax.i64", INT64, step_count, INT64(1))
+        step_count = builder.mul(
+            builder.add(tile_count, builder.zext(cgutils.is_not_null(builder, remainder), INT64)),
+            step_count,
+        )
         rate = builder.udiv(builder.shl(product.line_count, INT64(RATE_BITS)), step_count)
         self._rate = emit_call(builder, "llvm.smin.i64", INT64, rate, INT64(1 << RATE_BITS))
         builder.store(INT64(0), self._row)
         builder.store(INT64(0), self._line_position)
         with cgutils.for_range(builder, tile_count):
             self._emit_tile(max_row_count, vectors)
-        for row_count in (4, 2, 1):
-            has_bit = cgutils.is_not_null(builder, builder.and_(remainder, INT64(row_count)))
-            with builder.if_then(has_bit):
+        for row_count in (4, 3, 2, 1):  # A tile of one row would wait for its multiply-adds.
+            rest = builder.sub(
+                product.row_count, builder.add(builder.load(self._row), INT64(row_count))
+            )
+            fits = builder.icmp_signed(">=", rest, INT64(0))
+            with builder.if_then(builder.and_(fits, builder.icmp_signed("!=", rest, INT64(1)))):
                 self._emit_tile(row_count, vectors)
 
     def _locate_rows(self, address: Any, stride: Any, first_row: Any, count: int) -> list[Any]:
@@ -125,66 +176,80 @@ class TileEmitter:
             for vector in vectors:
                 emit_prefetch(builder, emit_pointer(builder, output, vector * VECTOR_BYTES))
         totals = self._emit_chains(lefts, vectors)
-        # An opaque row index keeps these addresses out of the registers during the loop.
-        identity = ir.FunctionType(INT64, [INT64])
-        first_row = builder.asm(identity, "", "=r,0", [first_row], True)
+        first_row = emit_opaque(builder, first_row)
         initials = self._locate_rows(product.initial, product.initial_stride, first_row, row_count)
         outputs = self._locate_rows(product.output, product.output_stride, first_row, row_count)
         last_count = builder.sub(product.width, INT64(vectors[-1] * LANE_COUNT))
-        mask = emit_prefix_mask(self._context, builder, last_count, LANE_COUNT)
+        rows = list(zip(initials, outputs, strict=True))
         for (row, vector), total in totals.items():
-            source, target = (
-                emit_pointer(builder, rows[row], vector * VECTOR_BYTES)
-                for rows in (initials, outputs)
-            )
             if vector < vectors[-1]:
-                builder.store(builder.fadd(total, builder.load(source, align=1)), target, align=1)
-                continue
+                emit_sum_store(builder, total, rows[row], INT64(vector * VECTOR_BYTES))
+        last_totals = [totals[row, vectors[-1]] for row in range(row_count)]
+        if not HAS_AVX512:
+            return emit_prefix_stores(builder, last_totals, rows, last_count)
+        mask = emit_prefix_mask(self._context, builder, last_count, LANE_COUNT)
+        for total, addresses in zip(last_totals, rows, strict=True):
+            source, target = (
+                emit_pointer(builder, x, vectors[-1] * VECTOR_BYTES) for x in addresses
+            )
             operands = (source, INT32(1), mask, FLOAT_VECTOR(None))
             initial = emit_call(builder, "llvm.masked.load.v16f32.p0", FLOAT_VECTOR, *operands)
             operands = (builder.fadd(total, initial), target, INT32(1), mask)
             emit_call(builder, "llvm.masked.store.v16f32.p0", ir.VoidType(), *operands)
 
-    @contextlib.contextmanager
-    def _iterate_words(self) -> Iterator[Any]:
-        builder, product = self._builder, self._product
-        with cgutils.for_range_slice(builder, product.runs, product.runs_end, INT64(16)) as (
-            run,
-            _,
-        ):
-            start, stop = (builder.load(emit_pointer(builder, run, x, INT64)) for x in (0, 8))
-            with cgutils.for_range_slice(builder, start, stop, INT64(1)) as (index, _):
-                yield index
-
-    def _emit_chains(self, lefts: list[Any], vectors: range) -> dict[tuple[int, int], Any]:
-        builder, product, vector_type = self._builder, self._product, VectorType(types.float32)
+    def _emit_chains(self, lefts: list[Any], vectors: range) -> Totals:
+        builder, product, step = self._builder, self._product, INT64(UNROLLED_WORD_COUNT)
         totals = {
             (row, vector): cgutils.alloca_once_value(builder, FLOAT_VECTOR(None))
             for row in range(len(lefts))
             for vector in vectors
         }
-        with self._iterate_words() as index:
-            position = builder.load(self._line_position)
-            builder.store(builder.add(position, self._rate), self._line_position)
-            offset = builder.shl(builder.lshr(position, INT64(RATE_BITS)), INT64(3))
-            emit_prefetch(
-                builder, builder.load(emit_pointer(builder, product.lines, offset, POINTER))
-            )
-            right = builder.add(product.right, builder.mul(index, product.right_stride))
-            columns = {
-                vector: builder.load(emit_pointer(builder, right, vector * VECTOR_BYTES), align=1)
-                for vector in vectors
-            }
-            offset = builder.mul(index, product.word_stride)
-            for row, left in enumerate(lefts):
-                scalar = builder.load(emit_pointer(builder, left, offset, ir.FloatType()), align=1)
-                factor = emit_broadcast(self._context, builder, scalar, types.float32, vector_type)
-                for vector, column in columns.items():
-                    operands = (factor, column, builder.load(totals[row, vector]))
-                    builder.store(
-                        emit_multiply_add(builder, self._word, *operands), totals[row, vector]
-                    )
+        starts = [product.right, *lefts[::ROWS_PER_POINTER]]
+        strides = [product.right_stride, *[product.word_stride] * (len(starts) - 1)]
+        with cgutils.for_range_slice(builder, product.runs, product.runs_end, INT64(16)) as run:
+            start, stop = (builder.load(emit_pointer(builder, run[0], x, INT64)) for x in (0, 8))
+            pointers = [
+                cgutils.alloca_once_value(builder, builder.add(first, builder.mul(start, stride)))
+                for first, stride in zip(starts, strides, strict=True)
+            ]
+            count = builder.sub(stop, start)
+            with cgutils.for_range(builder, builder.udiv(count, step)):
+                self._emit_line_prefetch()
+                for _ in range(UNROLLED_WORD_COUNT):
+                    self._emit_word(totals, pointers, strides)
+            with cgutils.for_range(builder, builder.urem(count, step)):
+                self._emit_word(totals, pointers, strides)
         return {key: builder.load(total) for key, total in totals.items()}
+
+    def _emit_line_prefetch(self) -> None:
+        builder, position = self._builder, self._builder.load(self._line_position)
+        builder.store(builder.add(position, self._rate), self._line_position)
+        offset = builder.shl(
+            emit_opaque(builder, builder.lshr(position, INT64(RATE_BITS))), INT64(3)
+        )
+        line = builder.load(emit_pointer(builder, self._product.lines, offset, POINTER))
+        emit_prefetch(builder, line)
+
+    def _emit_word(self, totals: Totals, pointers: list[Any], strides: list[Any]) -> None:
+        """`pointers` has the address of the right word, and then those of the left ones."""
+        builder, vector_type = self._builder, VectorType(types.float32)
+        right, *lefts = addresses = [builder.load(pointer) for pointer in pointers]
+        last_row, last_vector = max(totals)
+        columns = [
+            builder.load(emit_pointer(builder, right, vector * VECTOR_BYTES), align=1)
+            for vector in range(last_vector + 1)
+        ]
+        for row in range(last_row + 1):
+            offset = builder.mul(self._product.row_stride, INT64(row % ROWS_PER_POINTER))
+            left = emit_pointer(builder, lefts[row // ROWS_PER_POINTER], offset, ir.FloatType())
+            scalar = builder.load(left, align=1)
+            factor = emit_broadcast(self._context, builder, scalar, types.float32, vector_type)
+            for vector, column in enumerate(columns):
+                total = totals[row, vector]
+                operands = (factor, column, builder.load(total))
+                builder.store(emit_multiply_add(builder, self._word, *operands), total)
+        for pointer, address, stride in zip(pointers, addresses, strides, strict=True):
+            builder.store(emit_opaque(builder, builder.add(address, stride)), pointer)
 
 
 @intrinsic
@@ -194,7 +259,7 @@ def multiply_tiles(typing_context: Any, word: Any, product: Any) -> Lowering:
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
         fields = PanelProduct(*cgutils.unpack_tuple(builder, arguments[1]))
         emitter = TileEmitter(context, builder, word, fields)
-        if not HAS_AVX512:  # 16 registers hold the totals of one vector per row.
+        if not HAS_AVX512:
             return emitter.emit_columns(range(1))
         last_vector = builder.udiv(builder.sub(fields.width, INT64(1)), INT64(LANE_COUNT))
         for index in range(TILE_VECTOR_COUNT):
