@@ -18,6 +18,8 @@ REDUCED_BUFFER_FRACTIONS = (1 / 8, 1 / 16)
 # Memory may have restricted a plan that uses this much of it on some host.
 MIN_LIMITING_MEMORY_FRACTION = 0.95
 MIN_BUFFER_GAIN = 0.015
+# A second search takes up to 10 s on a slow core, and gains up to a tenth of the job.
+MIN_COMPARED_JOB_SECONDS = 100.0
 # The part of a link that commits get while steps run.
 COMMIT_LINK_FRACTION = 0.25
 
@@ -66,7 +68,10 @@ def search_buffer_limits(
     search: Callable[[Job], PlanResult],
     first_limit: float | None = None,
 ) -> PlanResult:
-    """Run `search` under `first_limit`, and under lower ones while memory restricts its result."""
+    """Run `search` under `first_limit`, and under lower ones while the memory does not suffice.
+
+    If memory may have restricted the result, it is compared with that of the lowest limit.
+    """
     limits, best = list_buffer_limits(profile.job, first_limit), None
     if profile.host_count > MAX_ALL_PAIRS_HOST_COUNT:  # Each search takes seconds.
         del limits[1:-1]
@@ -75,6 +80,8 @@ def search_buffer_limits(
         return result.estimate.step_seconds + predict_buffer_wait(profile, result)
 
     for limit in limits:
+        if best and limit != limits[-1]:
+            continue
         try:
             result = set_buffer_limit(search(limit_buffer(profile.job, limit)), limit)
         except InfeasiblePlanError as error:
@@ -83,7 +90,8 @@ def search_buffer_limits(
             continue
         if best is None or predict_seconds(result) < (1 - MIN_BUFFER_GAIN) * predict_seconds(best):
             best = result
-        if not is_limited_by_memory(profile.cluster, result):
+        is_short = profile.step_count * result.estimate.step_seconds < MIN_COMPARED_JOB_SECONDS
+        if is_short or not is_limited_by_memory(profile.cluster, result):
             break
     assert best
     return best
