@@ -13,7 +13,7 @@ from tests.support.jobs import create_job
 @pytest.mark.parametrize(
     ("name", "widths", "pooling", "micro_batch_size"),
     [
-        ("deepfm", [512, 512], "sum", 150),  # Large enough to be pooled in group order.
+        ("deepfm", [512, 512], "sum", 150),  # Its gradients are factored.
         ("deepfm", [20, 20], "mean", 64),
         ("mlp", [4, 8, 200], "sum", 100),
         ("mlp", [1024, 1024, 300], "sum", 64),  # Large enough for merged micro-batches.

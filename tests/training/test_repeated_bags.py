@@ -6,7 +6,6 @@ import pytest
 from shardembed.data.decode import decode_table
 from shardembed.data.kernels.repeated_bags import mark_repeated_bags
 from shardembed.data.workloads import SyntheticTable
-from shardembed.training import group_pooling
 from tests.support.hosts import ThreadCluster, build_plan, train_reference
 from tests.support.inexact_sums import draw_spread_weights
 from tests.support.jobs import create_job, draw_samples
@@ -60,18 +59,6 @@ def test_runs_equal_the_reference_under_any_plan(tmp_path, monkeypatch, options)
     options = options | {"tables": TABLES, "training": training}
     job = create_request_job(tmp_path, 400, ["user", "a", "tag"], **options)
     check_plans(job, train_reference(job), monkeypatch)
-
-
-def test_run_may_span_two_chunks_of_deepfm(tmp_path):
-    names = [f"feature_{index}" for index in range(100)]
-    tables = [{"name": "user", "num_embeddings": 99, "embedding_dim": 128, "feature_names": names}]
-    assert 64 * len(names) * 512 * 0.7 > group_pooling.MIN_CHUNKED_BYTES
-    training = {"batch_size": 256, "micro_batch_size": 64}
-    job = create_request_job(
-        tmp_path, 256, names, 4, tables=tables, model={"name": "deepfm"}, training=training
-    )
-    with ThreadCluster(job, [2]) as cluster:
-        assert cluster.train(build_plan(cluster.layouts, 1)) == train_reference(job)
 
 
 def test_run_crosses_a_link_once(tmp_path):

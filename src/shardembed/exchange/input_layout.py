@@ -17,7 +17,7 @@ from shardembed.jit.unsigned_views import view_unsigned
 from shardembed.numerics.gradients import FeatureArrays
 
 # The columns of `InputLayout.starts`. A run's addends are the gradients of its vectors.
-FLOATS, INPUT_SLICES, SOURCES, RUNS, ADDENDS = range(5)
+FLOATS, INPUT_SLICES, SOURCES, RUNS, ADDENDS, VECTORS = range(6)
 
 
 class InputLayout(NamedTuple):
@@ -31,14 +31,19 @@ class InputLayout(NamedTuple):
     starts: NDArray[np.int64]
     # [micro-batch, feature], from the micro-batch's first float. A last column has their count.
     float_starts: NDArray[np.int64]
+    # The later fields are 0 unless gradients are factored. A micro-batch's floats then begin with
+    # its samples' factors, and only the vectors of several IDs follow.
+    group_count: int
+    factor_bytes: int  # Per sample.
+    # [micro-batch, feature], from the micro-batch's first MODEL_VECTOR. They are in group order.
+    vector_starts: NDArray[np.int64]
 
 
 @inline_kernel
-def count_bags(offsets: Any, start: int, stop: int) -> np.int32:
-    """Return the number of non-empty bags in a range."""
+def count_bags(offsets: Any, start: int, stop: int, min_length: int) -> np.int32:
     count = np.int32(0)
     for bag in range(start, stop):
-        count = np.int32(count + (offsets[bag + 1] != offsets[bag]))
+        count = np.int32(count + (np.int32(offsets[bag + 1] - offsets[bag]) >= min_length))
     return count
 
 
@@ -61,6 +66,7 @@ def lay_out_inputs(
     offsets, is_repeat = view_unsigned(lookups.offsets), view_unsigned(lookups.is_repeat)
     sample_count, size, counts = lookups.sample_count, layout.micro_batch_size, layout.starts[1:]
     float_starts, largest_lookup_count = layout.float_starts, 0
+    float_starts[:, 0] = size * layout.factor_bytes >> 2
     for table_index in range(len(routes.tables)):
         table = routes.tables[table_index]
         block_count, has_gradient = table.column_block_count, lookups.is_training > table.is_frozen
@@ -74,7 +80,11 @@ def lay_out_inputs(
                 lookup_count = np.int64(offsets[stop] - offsets[start])
                 for bag in range(start, stop if lookup_count > MAX_POOLED_BAG_LENGTH else start):
                     is_deduplicated |= offsets[bag + 1] - offsets[bag] > MAX_POOLED_BAG_LENGTH
-                vector_count = lookup_count if is_per_id else count_bags(offsets, start, stop)
+                vector_count = lookup_count if is_per_id else count_bags(offsets, start, stop, 1)
+                layout.vector_starts[micro_batch, feature] = vector_count * (layout.group_count > 0)
+                if layout.group_count and block_count == 1:
+                    has_long_bags = lookup_count > vector_count
+                    vector_count = count_bags(offsets, start, stop, 2) if has_long_bags else 0
                 if has_runs:
                     run_count, repeat_count, skipped = count_runs(offsets, is_repeat, start, stop)
                     lookup_count -= skipped
@@ -91,6 +101,11 @@ def lay_out_inputs(
     for micro_batch in range(len(counts)):
         counts[micro_batch, FLOATS] = (float_starts[micro_batch, -1] + LANE_COUNT - 1) & -LANE_COUNT
         counts[micro_batch, INPUT_SLICES] += 1
+        for group in range(layout.group_count):
+            for feature in range(group, len(features.widths), layout.group_count):
+                vector_count = layout.vector_starts[micro_batch, feature]
+                layout.vector_starts[micro_batch, feature] = counts[micro_batch, VECTORS]
+                counts[micro_batch, VECTORS] += vector_count
         for column in range(counts.shape[1]):
             counts[micro_batch, column] += layout.starts[micro_batch, column]
     return largest_lookup_count

@@ -16,7 +16,7 @@ from shardembed.exchange.request_lists import NO_ROUND, RequestList
 from shardembed.exchange.sums.lists import SumList, view_sum_list
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
-from shardembed.jit.indexing import convert_counts_to_starts, increment_count
+from shardembed.jit.indexing import convert_counts_to_starts, increment_count, select_value
 from shardembed.jit.unsigned_views import view_unsigned
 from shardembed.system.addresses import Address
 
@@ -145,10 +145,11 @@ def arrange_replies(
             reply_indices[index] = cursors[group]
             widths[cursors[group]] = shards[request.shard].column_count
             cursors[group] += 1
+    sources, indices = view_unsigned(input_slice_sources), view_unsigned(reply_indices)
     for micro_batch in range(len(source_starts) if request_list.counts[0] else 0):
         for index in range(source_starts[micro_batch], source_stops[micro_batch]):
-            if input_slice_sources[index] < 0:
-                input_slice_sources[index] = ~reply_indices[~input_slice_sources[index]]
+            source = sources[index]  # Branch-free: whether it is a reply is unpredictable.
+            sources[index] = select_value(source < 0, ~indices[max(~source, 0)], source)
 
 
 @inline_kernel

@@ -15,6 +15,7 @@ from shardembed.exchange.input_layout import (
     INPUT_SLICES,
     RUNS,
     SOURCES,
+    VECTORS,
     InputLayout,
     lay_out_inputs,
 )
@@ -28,6 +29,7 @@ from shardembed.exchange.request_lists import (
 from shardembed.exchange.request_messages import MESSAGE_HEADER_BYTES, Incoming, Outgoing
 from shardembed.exchange.routing import Routing
 from shardembed.exchange.sums.lists import SumList
+from shardembed.numerics.factored_gradients import count_factor_bytes
 from shardembed.system.arena import GrowingBuffer, Scope
 
 # The most bytes of a request in a message, apart from its rows: its own run, and its rounds.
@@ -44,6 +46,8 @@ class MicroBatchInput(NamedTuple):
     input_slice_stop: int
     float_start: int  # In the host's vector buffer.
     float_stop: int
+    vector_start: int  # In `model_vectors`.
+    vector_stop: int
 
 
 @dataclass(frozen=True)
@@ -51,6 +55,7 @@ class RequesterIndex:
     micro_batches: list[MicroBatchInput]
     round_starts: list[int]  # The first micro-batch of each round, and then their count.
     input_slices: SumList
+    model_vectors: NDArray[np.int64]  # MODEL_VECTOR records, if gradients are factored.
     message_ranges: NDArray[np.int64]  # Per channel, the arena range of the request message.
     replies: Incoming
     gradients: Outgoing
@@ -115,15 +120,17 @@ def write_messages(
     return ranges
 
 
-def list_micro_batches(layout: InputLayout) -> list[MicroBatchInput]:
+def list_micro_batches(layout: InputLayout, input_slice_stops: list[int]) -> list[MicroBatchInput]:
     starts, float_counts = layout.starts.tolist(), layout.float_starts[:, -1].tolist()
     return [
         MicroBatchInput(
             round_index,
             starts[index][INPUT_SLICES],
-            starts[index + 1][INPUT_SLICES] - 1,
+            input_slice_stops[index],
             starts[index][FLOATS],
             starts[index][FLOATS] + float_counts[index],
+            starts[index][VECTORS],
+            starts[index + 1][VECTORS],
         )
         for index, round_index in enumerate(layout.rounds.tolist())
     ]
@@ -135,6 +142,7 @@ class RequestBuilder:
     micro_batch_size: int
     vector_buffer: GrowingBuffer
     worker_count: int
+    group_count: int = 0  # That of `deepfm`, if its gradients are factored.
 
     def build_index(
         self, batch: SampleBatch, is_training: bool, queries: RowQueries, scope: Scope
@@ -150,24 +158,28 @@ class RequestBuilder:
             totals = layout.starts[-1].tolist()
             self.vector_buffer.ensure_capacity(4 * totals[FLOATS])
             round_starts = layout.rounds.searchsorted(np.arange(round_count + 1))
-            input_slices = create_sum_list(scope, totals[INPUT_SLICES], totals[SOURCES])
+            source_count, word_count = totals[SOURCES] + 1 & -2, 2 * totals[VECTORS]
+            input_slices = create_sum_list(scope, totals[INPUT_SLICES], source_count + word_count)
+            model_vectors = input_slices.sources[source_count:]
             run_sums = create_outgoing(scope, round_count, totals[RUNS], totals[ADDENDS])
             run_sums.group_starts[:] = layout.starts[round_starts, RUNS]
             local = LocalGradients(
                 scope.create_array(np.int64, totals[SOURCES]),
                 scope.create_array(np.int32, totals[SOURCES]),
-                scope.create_array(np.int64, totals[INPUT_SLICES]),
+                scope.create_array(np.int64, totals[INPUT_SLICES] + totals[VECTORS]),
                 scope.create_array(np.int64, 3),
                 totals[RUNS],
             )
             vacated_count = int(np.count_nonzero(queries.vacated_keys != requester_kernels.NO_KEY))
             request_list = create_request_list(temporary, totals[SOURCES] + vacated_count)
-            source_stops = requester_kernels.list_embedding_requests(
+            stops = requester_kernels.list_embedding_requests(
                 *arrays,
                 queries,
                 layout,
                 hash_slots,
                 input_slices,
+                model_vectors,
+                scope.arena.get_offset(input_slices.sources) + 8 * source_count,
                 run_sums.sums,
                 local,
                 request_list,
@@ -180,13 +192,19 @@ class RequestBuilder:
                 scope, round_count * channel_count, request_count, use_count
             )
             lists = (shards, request_list, channel_count)
-            sources = (input_slices.sources, layout.starts[:-1, SOURCES].copy(), source_stops)
+            # The second word of a model vector is positive, like a source that is no reply.
+            sources = (
+                input_slices.sources,
+                np.append(layout.starts[:-1, SOURCES], source_count),
+                np.append(stops[:, SOURCES], source_count + word_count),
+            )
             request_messages.arrange_replies(*lists, replies, scratch, *sources)
             request_messages.arrange_gradients(*lists, gradients, scratch)
         return RequesterIndex(
-            list_micro_batches(layout),
+            list_micro_batches(layout, stops[:, INPUT_SLICES].tolist()),
             round_starts.tolist(),
             input_slices,
+            model_vectors,
             message_ranges,
             replies,
             gradients,
@@ -204,11 +222,15 @@ class RequestBuilder:
 
     def _create_layout(self, sample_count: int) -> InputLayout:
         indices = np.arange(-(-sample_count // self.micro_batch_size))
+        widths, group_count = self.routing.features.widths, self.group_count
         return InputLayout(
             micro_batch_size=self.micro_batch_size,
             vector_buffer=self.vector_buffer.offset,
             rounds=indices * self.routing.round_count // max(len(indices), 1),
             workers=indices % self.worker_count,
-            starts=np.zeros((len(indices) + 1, ADDENDS + 1), np.int64),
-            float_starts=np.zeros((len(indices), len(self.routing.features.widths) + 1), np.int64),
+            starts=np.zeros((len(indices) + 1, VECTORS + 1), np.int64),
+            float_starts=np.zeros((len(indices), len(widths) + 1), np.int64),
+            group_count=group_count,
+            factor_bytes=group_count and count_factor_bytes(int(widths[0]), group_count),
+            vector_starts=np.empty((len(indices), len(widths)), np.int64),
         )

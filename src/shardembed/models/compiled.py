@@ -88,7 +88,7 @@ class CompiledModel:
         set_inputs(batch, vectors.batch.dense.ctypes.data, values, gradients, *index)
         if network.group_count:
             self._visits = start_group_sums(batch, *index)
-            add_group_vectors(batch, values, self._visits, 0)
+            add_group_vectors(batch, values, self._visits)
         logits = np.empty((sample_count, vectors.spec.label_count), np.float32)
         compute_logits(batch, logits)
         return logits

@@ -27,6 +27,9 @@ from shardembed.system.arena import round_up
 # A micro-batch takes a whole tile of 64 samples, so many tiny ones would waste too much memory.
 MIN_MICRO_BATCH_SIZE = 8
 MAX_SMALL_BATCH_SIZE = 256
+# A factored gradient has two more cache lines than a stored one, which narrow rows do not repay.
+MIN_FACTORED_WIDTH = 64
+MAX_FACTORED_GROUP_COUNT = 2**15
 
 InputBlock = tuple[int, int, int]  # The last three fields of BLOCK.
 
@@ -39,6 +42,17 @@ def has_compiled_tasks(job: Job) -> bool:
     ):
         return False
     return job.model.has_own_kernels and job.model.loss is None
+
+
+def has_factored_gradients(job: Job) -> bool:
+    """Return whether a cluster's training uses `numerics.factored_gradients`."""
+    return (
+        job.model.name == "deepfm"
+        and has_compiled_tasks(job)
+        and job.features[0].embedding_dim >= MIN_FACTORED_WIDTH
+        and job.model.group_count <= min(len(job.features) // 2, MAX_FACTORED_GROUP_COUNT)
+        and not any(each.is_per_id or each.pooling == "mean" for each in job.features)
+    )
 
 
 def iterate_panels(widths: list[int], first_block: int) -> Iterator[tuple[int, int, int, int]]:

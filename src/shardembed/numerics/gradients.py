@@ -15,7 +15,6 @@ from shardembed.jit.simd import WIDE_LANE_COUNT
 from shardembed.numerics.codec import (
     STREAM_PREFETCH_BYTES,
     find_largest_bits,
-    get_power_of_two,
     load_floats,
     prefetch_range,
 )
@@ -49,17 +48,28 @@ def build_feature_arrays(job: Job) -> FeatureArrays:
 
 
 @inline_kernel
-def round_vector(lanes: simd.Vector, address: Address, width: int, bit_count: int) -> bool:
-    """Round one vector in place, and return whether it was finite."""
-    largest_bits = find_largest_bits(lanes, address, width)
-    top_exponent = (largest_bits >> 23) - 126
+def choose_exponent(largest_bits: np.int32, bit_count: int) -> int:
+    """Return that of the quantization step of a vector whose largest magnitude has these bits."""
+    top_exponent = int(largest_bits >> 23) - 126
     exponent = max(top_exponent + 1 - bit_count, MIN_QUANTIZATION_EXPONENT)
-    exponent = min(exponent, MAX_QUANTIZATION_EXPONENT)
-    quantization_step, reciprocal = get_power_of_two(exponent), get_power_of_two(-exponent)
+    return min(exponent, MAX_QUANTIZATION_EXPONENT)
+
+
+@inline_kernel
+def quantize_vector(lanes: simd.Vector, address: Address, width: int, exponent: int) -> None:
+    quantization_step = simd.reinterpret(np.int32(exponent + 127 << 23), np.float32)
+    reciprocal = simd.reinterpret(np.int32(127 - exponent << 23), np.float32)
     for column in range(0, width, simd.count_lanes(lanes)):
         values = load_floats(lanes, address, column, width)
         rounded = simd.round_to_even(values * reciprocal) * quantization_step + 0.0
         simd.store_prefix(address + 4 * column, rounded, width - column)
+
+
+@inline_kernel
+def round_vector(lanes: simd.Vector, address: Address, width: int, bit_count: int) -> bool:
+    """Round one vector in place, and return whether it was finite."""
+    largest_bits = find_largest_bits(lanes, address, width)
+    quantize_vector(lanes, address, width, choose_exponent(largest_bits, bit_count))
     return np.isfinite(simd.reinterpret(largest_bits, np.float32))
 
 

@@ -19,19 +19,19 @@ from shardembed.exchange.requester import RequesterIndex
 from shardembed.faults import has_fault_handlers, reach_fault_point
 from shardembed.jit.compilation import load_kernel
 from shardembed.models.kernels.network import MASK_BITS
-from shardembed.models.network import Network, has_compiled_tasks
+from shardembed.models.network import Network, has_compiled_tasks, has_factored_gradients
 from shardembed.models.specification import ModelSpec
 from shardembed.system.addresses import ArenaOffset
 from shardembed.system.arena import GrowingBuffer
-from shardembed.training import compiled_tasks, merged_tasks, priorities
-from shardembed.training.compiled_tasks import MICRO_BATCH_INPUT, MODEL_SETTINGS, STEP_SAMPLES
-from shardembed.training.group_pooling import CHUNK_BYTES
+from shardembed.training import compiled_tasks, factored_tasks, merged_tasks, priorities
+from shardembed.training.compiled_tasks import MODEL_SETTINGS, STEP_SAMPLES
 from shardembed.training.indexing import IndexNodes
 from shardembed.training.merged_groups import MAX_MERGED_COUNT
 from shardembed.training.micro_batches import GradientSums
 
 MICRO_BATCH_KERNELS = (compiled_tasks.train_micro_batch, compiled_tasks.count_micro_batches)
 MERGED_KERNELS = (merged_tasks.train_merged_micro_batches, merged_tasks.count_merged_tasks)
+FACTORED_KERNELS = (factored_tasks.train_factored_micro_batch, compiled_tasks.count_micro_batches)
 # Fewer weights stay in the L3 cache from one micro-batch to the next.
 MIN_MERGED_WEIGHT_COUNT = 2**21
 DENSE_KERNELS = (compiled_tasks.sum_dense_gradients, compiled_tasks.count_dense_gradient_tasks)
@@ -50,9 +50,16 @@ def merges_micro_batches(job: Job) -> bool:
     )
 
 
+def select_micro_batch_kernels(job: Job) -> tuple[Any, Any]:
+    if has_factored_gradients(job):
+        return FACTORED_KERNELS
+    return MERGED_KERNELS if merges_micro_batches(job) else MICRO_BATCH_KERNELS
+
+
 def load_compiled_tasks(job: Job) -> None:
-    kernels = MERGED_KERNELS if merges_micro_batches(job) else MICRO_BATCH_KERNELS
-    for function in kernels + DENSE_KERNELS if has_compiled_tasks(job) else ():
+    for function in (
+        select_micro_batch_kernels(job) + DENSE_KERNELS if has_compiled_tasks(job) else ()
+    ):
         load_kernel(function, 0)
 
 
@@ -83,9 +90,9 @@ class CompiledModelNodes:
         self._retained_vectors = GrowingBuffer(scope)
         size = min(job.training.micro_batch_size, job.training.batch_size)
         self._micro_batch_bytes = self._network.count_activation_bytes(size)
-        self._is_merged = merges_micro_batches(job)
-        max_count = MAX_MERGED_COUNT if self._is_merged else 1
-        gradient_bytes = self._network.count_gradient_bytes(max_count * size) + CHUNK_BYTES
+        self._kernels = select_micro_batch_kernels(job)
+        max_count = MAX_MERGED_COUNT if merges_micro_batches(job) else 1
+        gradient_bytes = self._network.count_gradient_bytes(max_count * size)
         constants: dict[str, Any] = graph.routing.features._asdict() | {
             "network": self._network.records,
             "is_weighted": spec.columns.is_weighted,
@@ -127,14 +134,13 @@ class CompiledModelNodes:
     def add_micro_batches(self, graph: ExchangeGraph, inputs: list[Dependencies]) -> list[Node]:
         """Return the equivalent of `ModelNodes.rounds`."""
         rounds: list[Node] = []
-        kernels = MERGED_KERNELS if self._is_merged else MICRO_BATCH_KERNELS
         for round_index, dependencies in enumerate(inputs):
             settings = graph.scope.copy_array(self._settings)
             settings["round_index"] = round_index
             node = graph.add_node(
                 "train_micro_batch",
                 [self._described, *dependencies],
-                TaskKernel(*kernels, settings, build_task_error),
+                TaskKernel(*self._kernels, settings, build_task_error),
                 priority=priorities.MODEL + round_index,
             )
             if has_fault_handlers():  # A kernel cannot call them.
@@ -160,9 +166,6 @@ class CompiledModelNodes:
         self._activations.ensure_capacity(len(parts) * self._micro_batch_bytes)
         if parts and self._network.retains_vectors:
             self._retained_vectors.ensure_capacity(4 * parts[-1].float_stop)
-        inputs = [
-            (each.input_slice_start, each.input_slice_stop, each.float_start) for each in parts
-        ]
         record = create_record(
             scope,
             STEP_SAMPLES,
@@ -174,7 +177,8 @@ class CompiledModelNodes:
             id_weights=batch.id_weights,
             id_weight_count=len(batch.id_weights),
             round_starts=scope.copy_array(np.array(requester.round_starts)),
-            micro_batches=scope.copy_array(np.array(inputs, MICRO_BATCH_INPUT)),
+            micro_batches=scope.copy_array(np.array(parts, np.int64)),
+            model_vectors=requester.model_vectors,
             references=requester.replies.references,
             **requester.input_slices._asdict(),
         )

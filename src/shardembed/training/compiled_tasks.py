@@ -8,7 +8,9 @@ from numpy.typing import NDArray
 from shardembed.data.kernels.bags import Bags, slice_bags
 from shardembed.engine.kernels.state import INSTANCE, TASK_FINISHED, WORKER
 from shardembed.engine.kernels.tasks import get_engine, locate_argument, locate_settings
+from shardembed.exchange.requester import MicroBatchInput
 from shardembed.exchange.sums.lists import SumList
+from shardembed.exchange.sums.outputs import write_sums
 from shardembed.exchange.task_arguments import get_group_range, view_array, view_sums
 from shardembed.jit import simd
 from shardembed.jit.addresses import view_memory
@@ -32,7 +34,6 @@ from shardembed.numerics.dense_sums import Accumulator, add_dense_values
 from shardembed.numerics.gradients import FeatureArrays, round_vector_gradients
 from shardembed.numerics.progress import round_loss
 from shardembed.system.addresses import Address
-from shardembed.training.group_pooling import CHUNK_BYTES, pool_vectors
 
 # In both records, arrays and buffers are arena offsets.
 MODEL_SETTINGS = define_record(
@@ -62,10 +63,9 @@ STEP_SAMPLES = define_record(
     *("sample_count", "labels", "sample_weights", "dense", "offsets"),
     *("id_weights", "id_weight_count", "round_starts", "micro_batches"),
     *(*SumList._fields, "references"),  # The input slices.
+    "model_vectors",
 )
-MICRO_BATCH_INPUT = define_record("input_slice_start", "input_slice_stop", "float_start")
-# Not a literal, for which Numba would compile another version of the callee.
-NO_CHUNK: Any = np.int64(0)
+MICRO_BATCH_INPUT = define_record(*MicroBatchInput._fields)
 
 round_loss_sum = inline_kernel(round_loss)
 
@@ -195,7 +195,7 @@ def train_micro_batch(worker_address: Address) -> int:
     value_address, gradient_address = simd.get_address(values), simd.get_address(gradients)
     dense = base + samples.dense + 4 * first_sample * get_block(batch, network.dense_block).width
     set_inputs(batch, dense, value_address, gradient_address, vector_starts, sample_indices)
-    summed_count = pool_vectors(
+    write_sums(
         base,
         worker.scratch,
         view_sums(instance, samples),
@@ -204,13 +204,10 @@ def train_micro_batch(worker_address: Address) -> int:
         part.input_slice_stop,
         simd.get_address(vectors if has_weights else values) - 4 * part.float_start,
         features.row_bit_count,
-        batch,
-        visits[:0] if has_weights else visits,
-        batch.gradients + settings.gradient_bytes - CHUNK_BYTES,
     )
     if has_weights:
         apply_pooling_weights(vectors, values, *weighting, not has_weights)
-    add_group_vectors(batch, value_address, visits[summed_count:], NO_CHUNK)
+    add_group_vectors(batch, value_address, visits)
     logit_gradients = compute_loss(worker, batch, first_sample)
     is_rounded = backpropagate_logits(
         batch,

@@ -11,7 +11,7 @@ from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.requester import RequestBuilder
 from shardembed.jit.atomics import LOCK_BYTES
 from shardembed.models.layout import DenseLayout
-from shardembed.models.network import has_compiled_tasks
+from shardembed.models.network import has_compiled_tasks, has_factored_gradients
 from shardembed.system.arena import GrowingBuffer
 from shardembed.system.locks import initialize_locks
 from shardembed.training.backward import GradientNodes, GradientState
@@ -52,8 +52,9 @@ class StepGraph:
             scope.create_zeros(np.bool_, len(dense_layout.tensors)),
         )
         self.dense_routing = DenseRouting(graph.routing, dense_layout.constant_row_start)
+        group_count = job.model.group_count * has_factored_gradients(job)
         builder = RequestBuilder(
-            graph.routing, job.training.micro_batch_size, vectors, worker_count
+            graph.routing, job.training.micro_batch_size, vectors, worker_count, group_count
         )
         balancer = None
         if graph.routing.host_count >= MIN_HOST_COUNT:

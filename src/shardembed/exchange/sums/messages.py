@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from shardembed.exchange.sums.factored import FACTORED_HEADER
 from shardembed.exchange.sums.lists import HEADER_BITS, SumList
 from shardembed.exchange.sums.sources import (
     Sources,
@@ -12,6 +13,7 @@ from shardembed.exchange.sums.sources import (
     build_expansion,
     get_source,
     open_sources,
+    read_gradient,
     read_source,
 )
 from shardembed.jit import simd
@@ -92,8 +94,8 @@ def encode_sum(
         if is_copied and size <= 8 * width:
             call_mempcpy(target, read_source(sources, start, width)[0], size)
             return header
-    if stop - start == 1 and header == FLOAT32_HEADER:
-        source = read_source(sources, start, width)[0]
+    if stop - start == 1 and (header == FLOAT32_HEADER) | (header == FACTORED_HEADER):
+        source = read_gradient(lanes, sources, start, width, scratch)[0]
     else:
         # A constant argument gives each case a loop of its own.
         if not is_gradient:

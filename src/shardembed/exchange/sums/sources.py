@@ -6,6 +6,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.tables import BLOCK16_HEADER, FLOAT64_PRECISION
+from shardembed.exchange.sums.factored import (
+    FACTORED_HEADER,
+    expand_any_gradient,
+    expand_gradient,
+    prefetch_factored,
+)
 from shardembed.exchange.sums.lists import HEADER_BITS, HEADER_MASK, SumList
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
@@ -62,12 +68,31 @@ def open_sources(
 
 
 @inline_kernel
-def get_source(sources: Sources, index: int) -> tuple[int, int]:
-    """Return the address and header of a source."""
+def get_reference(sources: Sources, index: int) -> int:
     reference = simd.load_scalar(sources.sources + 8 * index, np.int64)
     if reference < 0:
         reference = simd.load_scalar(sources.references + 8 * ~reference, np.int64)
+    return reference
+
+
+@inline_kernel
+def get_source(sources: Sources, index: int) -> tuple[int, int]:
+    """Return the address and header of a source."""
+    reference = get_reference(sources, index)
     return sources.base + (reference >> HEADER_BITS), reference & HEADER_MASK
+
+
+@inline_kernel
+def prefetch_reference(base: Address, reference: int, width: int) -> None:
+    address, header = base + (reference >> HEADER_BITS), reference & HEADER_MASK
+    if header == FACTORED_HEADER:
+        prefetch_factored(base, address, width)
+    elif header == BLOCK16_HEADER:
+        prefetch_range(address, 2 * width + simd.CACHE_LINE_BYTES)
+    else:
+        prefetch_range(address, 4 * width)
+        # The last byte of the last load, which may be unaligned and waits for its masked lanes too.
+        simd.prefetch(address + (4 * width - 1 | simd.CACHE_LINE_BYTES - 1))
 
 
 @inline_kernel
@@ -76,14 +101,39 @@ def read_source(sources: Sources, index: int, width: int) -> tuple[int, int]:
     if index % PAGE_WALK_COUNT == 0:
         for ahead in range(index + PAGE_WALK_COUNT, min(index + 2 * PAGE_WALK_COUNT, sources.end)):
             simd.prefetch(get_source(sources, ahead)[0])
-    address, header = get_source(sources, min(index + SOURCE_PREFETCH_DISTANCE, sources.end - 1))
-    if header == BLOCK16_HEADER:
-        prefetch_range(address, 2 * width + simd.CACHE_LINE_BYTES)
-    else:
-        prefetch_range(address, 4 * width)
-        # The last byte of the last load, which may be unaligned and waits for its masked lanes too.
-        simd.prefetch(address + (4 * width - 1 | simd.CACHE_LINE_BYTES - 1))
+    later = get_reference(sources, min(index + SOURCE_PREFETCH_DISTANCE, sources.end - 1))
+    prefetch_reference(sources.base, later, width)
     return get_source(sources, index)
+
+
+@inline_kernel
+def locate_addend(scratch: int, width: int) -> int:
+    """Return the address of a float32 vector that follows the float64 sum at `scratch`."""
+    return scratch + 8 * (width + LANE_COUNT - 1 & -LANE_COUNT)
+
+
+@inline_kernel
+def expand_source(
+    lanes: simd.Vector, base: Address, address: Address, header: int, width: int, scratch: int
+) -> tuple[int, int]:
+    """Return the address and header of a gradient, which is computed here if it is factored."""
+    if header != FACTORED_HEADER:
+        return address, header
+    target = locate_addend(scratch, width)
+    if simd.count_lanes(lanes) == WIDE_LANE_COUNT:
+        expand_gradient(lanes, base, address, width, target)
+    else:
+        expand_any_gradient(base, address, int(np.int64(width)), target)
+    return target, FLOAT32_HEADER
+
+
+@inline_kernel
+def read_gradient(
+    lanes: simd.Vector, sources: Sources, index: int, width: int, scratch: int
+) -> tuple[int, int]:
+    """Do as `read_source`. The result may be overwritten by the next call."""
+    address, header = read_source(sources, index, width)
+    return expand_source(lanes, sources.base, address, header, width, scratch)
 
 
 @inline_kernel
@@ -111,14 +161,21 @@ def add_bounded_sources(
     group_lanes = largest = finest = simd.get_narrow_lanes()
     for index in range(start, stop):
         address, header = read_source(sources, index, width)
+        if header == FACTORED_HEADER:
+            target = locate_addend(scratch, width)
+            bits, exponent = expand_gradient(lanes, sources.base, address, width, target)
+            if bits:  # The rounding may have doubled the magnitude.
+                top, bottom = max(top, (bits >> 23) - 125), min(bottom, exponent)
+            total += simd.convert(load_floats(lanes, target, 0, width), np.float64)
+            continue
         if header == FLOAT32_HEADER:
             for column in range(0, width, LANE_COUNT):
                 magnitudes = simd.absolute(load_floats(group_lanes, address, column, width))
-                bits = simd.reinterpret(magnitudes, np.int32)
+                words = simd.reinterpret(magnitudes, np.int32)
                 # For a power of two, this can be as little as half of that bit.
-                lowest_bits = magnitudes - simd.reinterpret(bits & (bits - 1), np.float32)
+                lowest_bits = magnitudes - simd.reinterpret(words & (words - 1), np.float32)
                 inverted = sign_bits - simd.reinterpret(lowest_bits, np.int32)
-                largest, finest = simd.maximum(largest, bits), simd.maximum(finest, inverted)
+                largest, finest = simd.maximum(largest, words), simd.maximum(finest, inverted)
         elif header >> EXPONENT_SHIFT and not is_expansion(header):
             exponent = (header >> EXPONENT_SHIFT) - EXPONENT_BIAS
             top, bottom = max(top, exponent + (header & BIT_COUNT_MASK)), min(bottom, exponent)
@@ -143,7 +200,8 @@ def round_two_terms(sources: Sources, start: int, stop: int, scratch: int) -> No
         total = errors = simd.convert(lanes, np.float64)
         for index in range(start, stop):
             prefetch_range(get_source(sources, min(index + 4, stop - 1))[0], 4 * width)
-            address, header = get_source(sources, index)
+            source = get_source(sources, index)
+            address, header = expand_source(lanes, sources.base, *source, width, scratch)
             total, error = compute_two_sum(total, read_block(lanes, address, header, column, width))
             errors += error
         simd.store(scratch + 8 * column, total + errors)
@@ -169,6 +227,8 @@ def add_sources(
         address, header = read_source(sources, index, width)
         if is_gradient and is_expansion(header):
             return False
+        if is_gradient:
+            address, header = expand_source(lanes, sources.base, address, header, width, scratch)
         is_local = simd.load_scalar(sources.sources + 8 * index, np.int64) >= 0
         row_bit_count = sources.row_bit_count * is_local
         if is_in_registers:
@@ -198,13 +258,18 @@ def build_expansion(
 ) -> tuple[NDArray[np.float64], int]:
     """Return the terms and the term count of the exact sum of the sources in `[start, stop)`."""
     terms, term_count = allocate_terms(width), int(np.int64(0))
+    addend = np.empty(width, np.float32)
     for index in range(start, stop):
         (address, header), vector_count = read_source(sources, index, width), 1
         if is_expansion(header):
             vector_count, header = header >> EXPONENT_SHIFT, FLOAT64_HEADER
+        elif header == FACTORED_HEADER:
+            expand_any_gradient(sources.base, address, width, simd.get_address(addend))
+            address, header = simd.get_address(addend), FLOAT32_HEADER
         for vector in range(vector_count):
             vector_address = address + 8 * width * vector
             term_count = add_to_expansion(terms, term_count, vector_address, header, width)
+    addend[0] = 0  # Numba frees an array after its last use.
     return terms, term_count
 
 

@@ -13,7 +13,7 @@ from shardembed.exchange.sums.sources import (
     finish_gradient_sum,
     get_source,
     open_sources,
-    read_source,
+    read_gradient,
 )
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
@@ -59,7 +59,7 @@ def write_gradient(
 ) -> None:
     """Call `scale_gradient` for the exact sum of the sources in `[start, stop)`."""
     if stop - start == 1 and not is_expansion(get_source(sources, start)[1]):
-        address, header = read_source(sources, start, width)
+        address, header = read_gradient(lanes, sources, start, width, scratch)
         scale_gradient(lanes, address, header, width, scale, target)
     else:
         finish_gradient_sum(lanes, sources, start, stop, width, scratch)

@@ -4,7 +4,7 @@ Vectors are visited group by group, so that the sums of one group stay in the L1
 pass visits them in reverse, and so begins with those that are still cached.
 """
 
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -21,8 +21,8 @@ from shardembed.models.kernels.network import (
     get_network,
     get_row_offset,
 )
-from shardembed.models.kernels.tiles import store_non_temporal
-from shardembed.numerics.codec import load_floats, prefetch_range
+from shardembed.numerics.codec import prefetch_range
+from shardembed.numerics.factored_gradients import combine_factors
 from shardembed.numerics.gradients import round_vector
 from shardembed.system.addresses import Address
 
@@ -30,6 +30,17 @@ from shardembed.system.addresses import Address
 VISIT = np.dtype([("vector", np.uint32), ("sample", np.uint32), ("group", np.uint32)])
 VECTOR_PREFETCH_DISTANCE = 16
 SQUARE_BYTES = 4 * LANE_COUNT
+
+
+@inline_kernel
+def clear_group_sums(batch: MicroBatch) -> None:
+    network, block = get_network(batch), get_block(batch, 0)
+    for tile in range(count_tiles(batch.sample_count)):
+        offset, float_count = tile * network.tile_bytes, network.group_count * block.width
+        sums = batch.activations + offset + block.values
+        view_memory(sums, MASK_BITS * float_count, np.float32).fill(0)
+        squares = batch.gradients + offset + network.squares
+        view_memory(squares, MASK_BITS * LANE_COUNT, np.float32).fill(0)
 
 
 @kernel
@@ -44,58 +55,61 @@ def start_group_sums(
                 visit, sample = visits[np.uint64(count)], sample_indices[np.uint64(vector)]
                 visit.vector, visit.sample, visit.group = vector, sample, group
                 count += 1
-    block = get_block(batch, 0)
-    for tile in range(count_tiles(batch.sample_count)):
-        offset, float_count = tile * network.tile_bytes, network.group_count * block.width
-        sums = batch.activations + offset + block.values
-        view_memory(sums, MASK_BITS * float_count, np.float32).fill(0)
-        squares = batch.gradients + offset + network.squares
-        view_memory(squares, MASK_BITS * LANE_COUNT, np.float32).fill(0)
+    clear_group_sums(batch)
     return visits
 
 
+class GroupRows(NamedTuple):
+    """The addresses of the first sample's rows, for the activations or for their gradients."""
+
+    groups: Address  # That of the first group.
+    totals: Address
+    squares: Address
+    tile_bytes: int
+
+
 @inline_kernel
-def add_group_vector(
-    width: int, source: int, copy: int, target: int, square_address: Address
-) -> None:
+def locate_group_rows(batch: MicroBatch, memory: Address) -> GroupRows:
+    network = get_network(batch)
+    shared = batch.gradients + network.totals, batch.gradients + network.squares
+    return GroupRows(memory + get_block(batch, 0).values, *shared, network.tile_bytes)
+
+
+@inline_kernel
+def locate_sample_rows(
+    rows: GroupRows, width: int, sample: int, group: int
+) -> tuple[int, int, int]:
+    """Return the addresses of a sample's row of `group`, of its total and of its squares."""
+    offset = get_row_offset(rows.tile_bytes, 4 * width, sample)
+    squares = rows.squares + get_row_offset(rows.tile_bytes, SQUARE_BYTES, sample)
+    return rows.groups + group * MASK_BITS * 4 * width + offset, rows.totals + offset, squares
+
+
+@inline_kernel
+def add_group_vector(rows: GroupRows, width: int, source: Address, sample: int, group: int) -> None:
+    """Add a vector to the sum of its group, and its squares to its sample's."""
+    target, _, square_address = locate_sample_rows(rows, width, sample, group)
     square = simd.load(square_address, np.float32)
     for column in range(0, width, LANE_COUNT):
         vector = simd.load_prefix(source + 4 * column, np.float32, width - column)
         total = simd.load_prefix(target + 4 * column, np.float32, width - column)
         simd.store_prefix(target + 4 * column, total + vector, width - column)
         square += vector * vector
-        if copy:
-            store_non_temporal(copy + 4 * column, vector)
     simd.store(square_address, square)
 
 
 @kernel
-def add_group_vectors(batch: MicroBatch, values: int, visits: NDArray[Any], chunk: int) -> None:
-    """Add the next vectors to the sums of their groups, and their squares to their samples'.
-
-    Unless the address `chunk` is 0, the vectors are consecutive there, and are copied to `values`
-    without entering a cache. They must then be whole cache lines.
-    """
-    network, block = get_network(batch), get_block(batch, 0)
-    width, row_bytes, tile_bytes = block.width, block.row_bytes, network.tile_bytes
-    sums, squares = batch.activations + block.values, batch.gradients + network.squares
+def add_group_vectors(batch: MicroBatch, values: int, visits: NDArray[Any]) -> None:
+    rows, width = locate_group_rows(batch, batch.activations), get_block(batch, 0).width
     for index in range(len(visits)):
         visit = visits[index]
-        sample, group = np.int64(visit.sample), sums + visit.group * MASK_BITS * row_bytes
-        address = values + visit.vector * row_bytes
-        addresses = (
-            chunk + index * row_bytes if chunk else address,
-            address if chunk else 0,
-            group + get_row_offset(tile_bytes, row_bytes, sample),
-            squares + get_row_offset(tile_bytes, SQUARE_BYTES, sample),
-        )
+        vector = (values + 4 * visit.vector * width, np.int64(visit.sample), np.int64(visit.group))
         if width == WIDE_LANE_COUNT:
-            if not chunk and index + VECTOR_PREFETCH_DISTANCE < len(visits):
-                upcoming = visits[index + VECTOR_PREFETCH_DISTANCE]
-                prefetch_range(values + upcoming.vector * row_bytes, 4 * WIDE_LANE_COUNT)
-            add_group_vector(WIDE_LANE_COUNT, *addresses)
+            upcoming = visits[min(index + VECTOR_PREFETCH_DISTANCE, len(visits) - 1)]
+            prefetch_range(values + 4 * upcoming.vector * width, 4 * WIDE_LANE_COUNT)
+            add_group_vector(rows, WIDE_LANE_COUNT, *vector)
         else:
-            add_group_vector(width, *addresses)
+            add_group_vector(rows, width, *vector)
 
 
 @kernel
@@ -133,12 +147,7 @@ def write_vector_gradient(
     """Return the result of `round_vector`, or False if `bit_count` is 0."""
     source, shared, total, target, upcoming = addresses
     prefetch_range(upcoming, 4 * width)
-    for column in range(0, width, simd.count_lanes(lanes)):
-        others = load_floats(lanes, total, column, width) - load_floats(
-            lanes, source, column, width
-        )
-        gradient = load_floats(lanes, shared, column, width) + others * factor
-        simd.store_prefix(target + 4 * column, gradient, width - column)
+    combine_factors(lanes, width, source, shared, total, target, factor)
     return bit_count != 0 and round_vector(lanes, target, width, bit_count)
 
 
