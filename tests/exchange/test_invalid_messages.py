@@ -10,12 +10,11 @@ import pytest
 
 from shardembed.config.tables import build_table_layouts
 from shardembed.errors import PeerError
-from shardembed.exchange.owner import expect_split_replies
 from shardembed.exchange.relocation.location_kernels import ACCESS, encode_order
 from shardembed.exchange.relocation.move_kernels import decode_order
 from shardembed.exchange.request_messages import Incoming
 from shardembed.exchange.sums.messages import locate_vectors
-from shardembed.numerics.codec import ABSENT_HEADER, FLOAT32_HEADER
+from shardembed.numerics.codec import ABSENT_HEADER
 from shardembed.storage.plan import MAX_POOL_ROW_COUNT, MAX_RELOCATED_ROW_COUNT
 from shardembed.storage.shards import ShardStore
 from shardembed.system.arena import Arena
@@ -70,7 +69,7 @@ def test_only_headers_that_the_encoder_writes_are_accepted(incoming):
     packed = {(exponent << 6 | bits, 2 * bits) for bits in range(24, 53) for exponent in (0, 1)}
     packed |= {(1 << 6 | bits, 2 * bits) for bits in range(3, 24)}
     with_block_exponents = {(bits, 2 * bits + 1) for bits in range(3, 24)}
-    assert accepted == {(0, 64), (1, 128), *packed, *with_block_exponents}
+    assert accepted == {(0, 64), (1, 128), (ABSENT_HEADER, 0), *packed, *with_block_exponents}
 
 
 def test_only_gradients_may_be_expansions(incoming):
@@ -83,12 +82,10 @@ def test_only_gradients_may_be_expansions(incoming):
     assert accepted == {(term_count, True) for term_count in range(2, 17)}
 
 
-@pytest.mark.parametrize("is_absent_first", [False, True])
-def test_split_reply_may_be_absent_from_only_one_message(incoming, is_absent_first):
-    expect_split_replies(incoming)
-    for message in sorted([(FLOAT32_HEADER, 64), (ABSENT_HEADER, 0)], reverse=is_absent_first):
-        assert is_vector_accepted(incoming, *message)
-    assert not is_vector_accepted(incoming, ABSENT_HEADER, 0)
+def test_absent_vector_keeps_its_reference(incoming):
+    incoming.references[0] = 7
+    assert is_vector_accepted(incoming, ABSENT_HEADER, 0)
+    assert incoming.references[0] == 7
 
 
 @pytest.mark.parametrize("host_count", [2, 3, 128, 1000])

@@ -221,7 +221,7 @@ class ParserFixture:
             is_valid = locate_vectors(
                 self.arena.address, offsets[1], lengths[1], widths, references, True
             )
-            check_message(-1 if is_valid else 1, 2, "vectors")
+            check_message(-1 if is_valid and references.min() >= 0 else 1, 2, "vectors")
             for reference in references.tolist():
                 last_offset = self.guard_offset - get_read_bytes(reference & HEADER_MASK)
                 assert offsets[1] <= reference >> HEADER_BITS <= last_offset

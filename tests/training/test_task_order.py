@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from shardembed import faults
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
+from shardembed.exchange import relay_parts
 from shardembed.exchange.dense import routing as dense_routing
 from shardembed.planner.options import divide_range
 from shardembed.reference.trainer import ReferenceTrainer
@@ -122,6 +123,7 @@ def use_large_cluster_settings(monkeypatch):
     monkeypatch.setattr(hosts, "connect_meshes", functools.partial(connect_meshes, tuning=tuning))
     monkeypatch.setattr(split_rows, "MIN_LATE_UPDATE_HOST_COUNT", 1)
     monkeypatch.setattr(split_rows, "HOSTS_PER_STRIPE", 1)
+    monkeypatch.setattr(relay_parts, "MIN_PART_BYTES", 1)
     monkeypatch.setattr(dense_routing, "MIN_PART_ROW_COUNT", 1)
 
 

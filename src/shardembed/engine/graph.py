@@ -68,6 +68,7 @@ class Dependency(NamedTuple):
     distance: int = 0
     flag_mask: int = 0
     flag_value: int = 0
+    source_count: int = 0
 
 
 @dataclass(eq=False)
@@ -104,6 +105,11 @@ class Node(Generic[Result]):
     def get_later(self) -> Dependency:
         """Return a dependency on the next iteration. In the last one, it is never satisfied."""
         return Dependency(self, -1)
+
+    def get_arrivals(self, source_count: int) -> Dependency:
+        """Return a dependency on the frames with the frame counts of `source_count` messages."""
+        assert self.messages and 0 < source_count <= self.messages.source_count
+        return Dependency(self, source_count=source_count)
 
     def get_branch(self, flag: int, is_set: bool) -> Dependency:
         """Return a dependency that is never satisfied if `flag` has the other value at its end."""

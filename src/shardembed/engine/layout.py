@@ -138,6 +138,7 @@ class EngineLayout:
         for edge, (dependency, node) in zip(edges, pairs, strict=True):
             edge["target"], edge["distance"] = addresses[node.index], dependency.distance
             edge["flag_mask"], edge["flag_value"] = dependency.flag_mask, dependency.flag_value
+            edge["source_count"] = dependency.source_count
             counts = self.instances["satisfied_count"][node.index]
             if dependency.distance >= 0:
                 counts[: dependency.distance] += 1

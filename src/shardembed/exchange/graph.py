@@ -12,7 +12,7 @@ from shardembed.config.tables import BLOCK16_HEADER
 from shardembed.engine.graph import Argument, Dependency, Graph, Messages, Node, TaskKernel
 from shardembed.engine.task import Task, create_record
 from shardembed.errors import InvalidMessageError
-from shardembed.exchange import replica_tasks, row_tasks, run_sums, vector_tasks
+from shardembed.exchange import relay_parts, replica_tasks, row_tasks, run_sums, vector_tasks
 from shardembed.exchange.owner import check_messages
 from shardembed.exchange.replicas import CopyList
 from shardembed.exchange.request_messages import Incoming, Outgoing
@@ -27,6 +27,8 @@ Dependencies = Sequence[Node | Dependency]
 
 # A frame stays in a core's L2 cache from its encoding to its system call.
 FRAME_BYTES = 2**18
+# A relay chooses a part only after it has sent its own first hop of every round.
+PART_PRIORITY_INCREMENT = 16
 
 
 class Priorities(NamedTuple):
@@ -52,10 +54,8 @@ class Peers(NamedTuple):
 class RelayLists(NamedTuple):
     """The lists with which a relay receives vectors and sends their sums."""
 
-    received: Argument
-    receivable: Node  # It sets the argument before it, like `sendable`.
-    sent: Argument
-    sendable: Node
+    argument: Argument
+    indexed: Node  # It sets the argument.
 
 
 class HopEnd(NamedTuple):
@@ -64,13 +64,26 @@ class HopEnd(NamedTuple):
     argument: Argument
     first_group: int  # That of host 0.
     dependencies: Dependencies
+    part: int = relay_parts.LAST_PART  # Of a sender.
+    coverage: int = vector_tasks.ALL_VECTORS  # Of a receiver.
+
+
+class Hop(NamedTuple):
+    """How vectors are sent. Without `peers`, to all other hosts along `route`."""
+
+    route: Route
+    encoding: Encoding
+    priorities: Priorities
+    peers: Peers | None = None
 
 
 def build_message_error(contents: str, iteration: int, host: int) -> Exception:
     return InvalidMessageError(f"host {host} sent {contents} that do not match the plan", host)
 
 
-def create_vector_lists(scope: Scope, outgoing: Outgoing, incoming: Incoming) -> NDArray[Any]:
+def create_vector_lists(
+    scope: Scope, outgoing: Outgoing, incoming: Incoming, **parts: NDArray
+) -> NDArray[Any]:
     return create_record(
         scope,
         VECTOR_LISTS,
@@ -79,6 +92,7 @@ def create_vector_lists(scope: Scope, outgoing: Outgoing, incoming: Incoming) ->
         references=incoming.references,
         incoming_widths=incoming.widths,
         incoming_group_starts=incoming.group_starts,
+        **parts,
     )
 
 
@@ -113,11 +127,16 @@ class ExchangeGraph(Graph):
     ) -> None:
         super().__init__(open_iteration_count)
         self.routing, self.worker_count, self.scope = routing, worker_count, scope
+        self._grid_width = mesh.grid.width
         self._peers = {route: self._order_peers(mesh, route) for route in routing.route_names}
         # The vectors of these arguments are summed by the relays of the grid, not forwarded.
         self.relay_lists: dict[Argument, RelayLists] = {}
+        # The argument whose message has some of the vectors of another, and precedes it.
+        self.early_arguments: dict[Argument, Argument] = {}
+        # By that argument and the first group, its receiving node and the end of a relay's choice.
+        self._early_nodes: dict[tuple[Argument | None, int], tuple[list[Node], list[Node]]] = {}
         # By name, the nodes at which this host receives the rounds that it relays.
-        self.first_hops: dict[str, list[Node]] = {}
+        self._first_hops: dict[str, list[Node]] = {}
         self.second_hops: set[Node] = set()
 
     def expect_all_hosts(self, priority: int) -> Messages:
@@ -153,29 +172,79 @@ class ExchangeGraph(Graph):
             routing.features.row_bit_count * is_reply,
             is_gradient,
         )
-        add_hop = functools.partial(self.add_hop, route, encoding, priorities)
+        hop = Hop(route, encoding, priorities)
         first_group = round_index * routing.channel_count + route_index * routing.host_count
+        early_key = (self.early_arguments.get(argument), first_group)
+        early_received, early_chosen = self._early_nodes.get(early_key, ([], []))
+        is_early = argument in self.early_arguments.values()
+        coverage = vector_tasks.SOME_VECTORS if is_early else vector_tasks.REMAINING_VECTORS
         sender = HopEnd(argument, first_group, [indexed, *sendable])
-        receiver = HopEnd(argument, first_group, [indexed])
+        receiver = HopEnd(argument, first_group, [indexed, *early_received])
+        if is_early or early_received:
+            receiver = receiver._replace(coverage=coverage)
         relay, lists = routing.relay, self.relay_lists.get(argument)
         if not (route == "grid" and relay and lists):
-            return add_hop(name, sender, receiver)
+            transfer = self.add_hop(name, hop, sender, receiver)
+            self._early_nodes[argument, first_group] = [transfer.received], []
+            return transfer
+        first_peers = second_peers = Peers(relay.column_hosts, relay.column_hosts)
         if is_reply:
             first_peers = Peers(relay.owner_relays, relay.served_owners)
-            second_peers = Peers(relay.column_hosts, relay.column_hosts)
         else:
-            first_peers = Peers(relay.column_hosts, relay.column_hosts)
             second_peers = Peers(relay.served_owners, relay.owner_relays)
-        relay_group = round_index * routing.host_count
-        relay_end = HopEnd(lists.received, relay_group, [indexed, lists.receivable])
-        first = add_hop(name, sender, relay_end, first_peers)
+        dependencies = [lists.indexed, *early_chosen]
+        relay_end = HopEnd(lists.argument, round_index * routing.host_count, dependencies)
+        first = self.add_hop(
+            name, hop._replace(peers=first_peers), sender, relay_end._replace(coverage=coverage)
+        )
         # A sum can have addends of earlier rounds.
-        earlier = self.first_hops[name] if round_index else []
-        hops = self.first_hops[name] = [*earlier, first.received]
-        relay_end = HopEnd(lists.sent, relay_group, [lists.sendable, *hops])
-        second = add_hop(f"relayed_{name}", relay_end, receiver, second_peers)
+        earlier = self._first_hops[name] if round_index else []
+        hops = self._first_hops[name] = [*earlier, first.received]
+        hop = hop._replace(peers=second_peers)
+        if is_early:
+            relay_end = relay_end._replace(dependencies=hops, part=relay_parts.EARLY_PART)
+            chosen = [self._add_part_choice(name, hop, relay_end, first.received)]
+        else:
+            chosen = self._add_optional_parts(name, hop, relay_end, first.received)
+        relay_end = relay_end._replace(dependencies=[*hops, *chosen])
+        second = self.add_hop(f"relayed_{name}", hop, relay_end, receiver)
         self.second_hops.add(second.received)
+        self._early_nodes[argument, first_group] = [second.received], chosen
         return Transfer(first.sent, self.add_node(f"{name}_relayed", [first.received, *second]))
+
+    def _add_optional_parts(self, name: str, hop: Hop, end: HopEnd, received: Node) -> list[Node]:
+        """Return the nodes that choose them. The second hop must be the next two nodes."""
+        assert received.messages
+        chosen, source_count = list[Node](), received.messages.source_count
+        missing_counts = relay_parts.list_missing_counts(self._grid_width)
+        priorities = hop.priorities._replace(task=hop.priorities.task + PART_PRIORITY_INCREMENT)
+        hop = hop._replace(priorities=priorities)
+        for index, missing_count in enumerate(missing_counts):
+            dependencies = [*end.dependencies, *chosen]
+            if source_count:
+                dependencies.append(received.get_arrivals(max(source_count - missing_count, 1)))
+            part = relay_parts.FIRST_OPTIONAL_PART + index
+            part_end = end._replace(dependencies=dependencies, part=part)
+            chosen.append(self._add_part_choice(name, hop, part_end, received))
+            part_end, distance = (
+                part_end._replace(dependencies=chosen[-1:]),
+                2 * (len(missing_counts) - index),
+            )
+            self._add_sender(f"complete_{name}", hop, part_end, distance)
+        return chosen
+
+    def _add_part_choice(self, name: str, hop: Hop, end: HopEnd, received: Node) -> Node:
+        assert hop.peers
+        is_optional = end.part != relay_parts.EARLY_PART
+        action = self._create_kernel(
+            (vector_tasks.choose_part, vector_tasks.count_part_choices),
+            end,
+            hop.encoding,
+            receiver_distance=self.nodes.index(received) - len(self.nodes),
+            min_part_bytes=relay_parts.MIN_PART_BYTES * len(hop.peers.destinations) * is_optional,
+        )
+        priority = hop.priorities.task
+        return self.add_node(f"choose_{name}", end.dependencies, action, priority=priority)
 
     def add_round(
         self,
@@ -308,67 +377,57 @@ class ExchangeGraph(Graph):
             messages=messages,
         )
 
-    def add_hop(
-        self,
-        route: Route,
-        encoding: Encoding,
-        priorities: Priorities,
-        name: str,
-        sender: HopEnd,
-        receiver: HopEnd,
-        peers: Peers | None = None,
-    ) -> Transfer:
-        """Send one message to each of `peers`, or to all other hosts along `route`."""
-        host_index, host_count = self.routing.host_index, self.routing.host_count
-        destinations = self._peers[route]
-        if peers:
-            hosts = sorted(peers.destinations, key=lambda host: (host <= host_index, host))
+    def add_hop(self, name: str, hop: Hop, sender: HopEnd, receiver: HopEnd) -> Transfer:
+        peers = hop.peers
+        messages = Messages(
+            len(peers.sources) if peers else self.routing.host_count - 1,
+            "host" if peers else hop.route,
+            hop.priorities.frame,
+            is_all_to_all=not peers,
+            is_background=hop.priorities.is_background,
+            sources=peers.sources if peers else (),
+        )
+        sent = self._add_sender(name, hop, sender, receiver_distance=1)
+        return Transfer(sent, self.add_receiver(name, receiver, hop.encoding, messages))
+
+    def add_receiver(self, name: str, end: HopEnd, encoding: Encoding, messages: Messages) -> Node:
+        """Add the node that validates the frames of the previous node and locates their vectors."""
+        kernels = (vector_tasks.receive_vectors, vector_tasks.count_single_task)
+        receive = self._create_kernel(kernels, end, encoding)
+        return self.add_node(f"receive_{name}", end.dependencies, receive, messages=messages)
+
+    def _add_sender(self, name: str, hop: Hop, end: HopEnd, receiver_distance: int) -> Node:
+        host_index, destinations = self.routing.host_index, self._peers[hop.route]
+        if hop.peers:
+            hosts = sorted(hop.peers.destinations, key=lambda host: (host <= host_index, host))
             destinations = self.scope.copy_array(np.array(hosts, np.int64))
-        settings = create_record(
-            self.scope,
-            vector_tasks.ALL_TO_ALL,
-            argument=sender.argument,
-            first_group=sender.first_group,
+        send = self._create_kernel(
+            (vector_tasks.send_vectors, vector_tasks.count_send_tasks),
+            end,
+            hop.encoding,
             peers=destinations,
             peer_count=len(destinations),
             frame_bytes=FRAME_BYTES,
             # The baseline route emulates one message per pair of workers.
-            min_frame_count=self.worker_count**2 if route == "direct" else 1,
-            **encoding._asdict(),
-        )
-        send = TaskKernel(
-            vector_tasks.send_vectors,
-            vector_tasks.count_send_tasks,
-            settings,
-            functools.partial(build_message_error, "vectors"),
-            batches_frames=True,
-        )
-        messages = Messages(
-            len(peers.sources) if peers else host_count - 1,
-            "host" if peers else route,
-            priorities.frame,
-            is_all_to_all=not peers,
-            is_background=priorities.is_background,
-            sources=peers.sources if peers else (),
-        )
-        return Transfer(
-            self.add_node(f"send_{name}", sender.dependencies, send, priority=priorities.task),
-            self.add_receiver(name, receiver, encoding, messages),
-        )
+            min_frame_count=self.worker_count**2 if hop.route == "direct" else 1,
+            receiver_distance=receiver_distance,
+        )._replace(batches_frames=True)
+        return self.add_node(f"send_{name}", end.dependencies, send, priority=hop.priorities.task)
 
-    def add_receiver(self, name: str, end: HopEnd, encoding: Encoding, messages: Messages) -> Node:
-        """Add the node that validates the frames of the previous node and locates their vectors."""
+    def _create_kernel(
+        self, kernels: tuple[Callable, Callable], end: HopEnd, encoding: Encoding, **fields: Any
+    ) -> TaskKernel:
         settings = create_record(
             self.scope,
             vector_tasks.ALL_TO_ALL,
             argument=end.argument,
             first_group=end.first_group,
+            part=end.part,
+            coverage=end.coverage,
             **encoding._asdict(),
+            **fields,
         )
-        build_error = functools.partial(build_message_error, "vectors")
-        kernels = (vector_tasks.receive_vectors, vector_tasks.count_single_task)
-        receive = TaskKernel(*kernels, settings, build_error)
-        return self.add_node(f"receive_{name}", end.dependencies, receive, messages=messages)
+        return TaskKernel(*kernels, settings, functools.partial(build_message_error, "vectors"))
 
     def _order_peers(self, mesh: Mesh, route: Route) -> NDArray[np.int64]:
         """Each host starts with its successor, so that they do not all send to the same peer."""

@@ -109,11 +109,6 @@ def build_owner_index(
     return OwnerIndex(replies, gradients, updates, shard_row_counts, row_count, row_keys)
 
 
-def expect_split_replies(replies: Incoming) -> None:
-    """Allow each of `replies` to be absent from either the early or the late message."""
-    replies.widths[: replies.group_starts[-1]] *= -1
-
-
 def take_early_replies(
     routing: Routing, owner: OwnerIndex, updated_keys: RowKeys, scope: Scope
 ) -> Outgoing:

@@ -83,24 +83,6 @@ def build_relay_index(
     # Even a single received gradient can be a sum that needs float64.
     widths = gradients.sums.widths[: gradients.group_starts[-1]]
     np.cumsum(2 * widths.astype(np.int64), out=gradients.sums.targets[1 : len(widths) + 1])
+    for incoming in (owner_replies, requester_gradients):  # A zero marks a missing vector.
+        incoming.references.fill(0)
     return RelayIndex(message_ranges, owner_replies, replies, requester_gradients, gradients)
-
-
-def take_complete_sums(outgoing: Outgoing, incoming: Incoming, scope: Scope) -> Outgoing:
-    """Remove from `outgoing` and return the sums of which no vector of `incoming` was absent.
-
-    Both lists keep every sum, and one without sources is not sent.
-    """
-    sums, count = outgoing.sums, int(outgoing.group_starts[-1])
-    starts = sums.starts[: count + 1]
-    sources = sums.sources[: starts[-1]]
-    absent_counts = np.append(0, (incoming.widths[~sources] > 0).cumsum())
-    is_complete, source_counts = np.diff(absent_counts[starts]) == 0, np.diff(starts)
-    is_taken = is_complete.repeat(source_counts)
-    complete = sums._replace(
-        starts=scope.copy_array(np.append(0, source_counts * is_complete).cumsum(dtype=np.int32)),
-        sources=scope.copy_array(sources[is_taken]),
-    )
-    starts -= complete.starts
-    sources[: starts[-1]] = sources[~is_taken]
-    return Outgoing(complete, outgoing.group_starts)

@@ -35,7 +35,7 @@ class Incoming(NamedTuple):
     """Vectors to receive, grouped like `Outgoing`. References are filled in on arrival."""
 
     references: NDArray[np.int64]
-    widths: NDArray[np.int16]  # Negative if the vector is absent from one of two messages.
+    widths: NDArray[np.int16]
     group_starts: NDArray[np.int64]
 
 

@@ -1,10 +1,10 @@
 """The task kernels that send and receive the vectors of one all-to-all.
 
 Each frame has a range of the vectors for one host: their 2-byte headers, and then their values.
-The receiving node is the one after the sending node.
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
 from shardembed.engine.kernels.connections import send_frame
 from shardembed.engine.kernels.frames import locate_payload
@@ -21,6 +21,17 @@ from shardembed.engine.kernels.tasks import (
     get_engine,
     get_node_index,
     locate_settings,
+)
+from shardembed.exchange.relay_parts import (
+    EARLY_PART,
+    FIRST_OPTIONAL_PART,
+    LAST_PART,
+    assign_complete_sums,
+    count_sent_parts,
+    get_nearby_instance,
+    has_all_messages,
+    select_part,
+    view_sent_parts,
 )
 from shardembed.exchange.sums.lists import SumList, get_task_range
 from shardembed.exchange.sums.messages import (
@@ -39,11 +50,15 @@ from shardembed.exchange.task_arguments import (
 )
 from shardembed.jit import simd
 from shardembed.jit.addresses import load_word
+from shardembed.jit.atomics import acquire_lock, release_lock
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.records import Record, define_record, locate_record, view_record
-from shardembed.numerics.rows import mix_bits
+from shardembed.numerics.codec import ABSENT_HEADER
 from shardembed.system.addresses import Address
 
+# Which vectors a node receives: all, some, or those that are still missing. In the last two cases,
+# the references must have been zero.
+ALL_VECTORS, SOME_VECTORS, REMAINING_VECTORS = range(3)
 ALL_TO_ALL = define_record(
     "argument",
     "first_group",  # That of host 0.
@@ -51,6 +66,10 @@ ALL_TO_ALL = define_record(
     "peer_count",
     "frame_bytes",  # Before packing.
     "min_frame_count",
+    "part",  # Of `relay_parts`.
+    "min_part_bytes",
+    "receiver_distance",  # From this node's index to that of the node which receives the frames.
+    "coverage",
     *Encoding._fields,
 )
 
@@ -79,6 +98,9 @@ def count_peer_sets(instance: int, settings: Record, lists: Record) -> int:
 def count_send_tasks(instance: int) -> int:
     settings, frame_count = get_all_to_all(instance), 0
     lists = get_vector_lists(instance, settings.argument)
+    part = settings.part
+    if part != LAST_PART and not view_sent_parts(instance, lists, settings.first_group)[part]:
+        return 0
     for host in range(get_engine(instance).host_count):
         start, stop = get_group_range(instance, lists.group_starts, settings.first_group + host, 1)
         host_frame_count = count_frames(settings, view_sums(instance, lists), start, stop)
@@ -100,6 +122,9 @@ def send_vectors(worker_address: Address) -> int:
         settings.row_bit_count,
         settings.is_gradient != 0,
     )
+    is_optional = settings.part >= FIRST_OPTIONAL_PART
+    earlier_part_count = count_sent_parts(instance, lists, settings.first_group)
+    earlier_part_count *= settings.part == LAST_PART
     frame_index, set_index = divmod(worker.task, set_count)
     first_peer = max(set_index * peer_count // set_count, load_word(worker.task_progress))
     for index in range(first_peer, (set_index + 1) * peer_count // set_count):
@@ -108,11 +133,16 @@ def send_vectors(worker_address: Address) -> int:
         peer = view_array(instance, settings.peers, np.int64)[index]
         first, last = get_group_range(instance, lists.group_starts, settings.first_group + peer, 1)
         frame_count = count_frames(settings, sums, first, last)
-        if frame_index >= frame_count:
+        if frame_index >= frame_count or (is_optional and first == last):
             continue
         start, stop = get_task_range(sums.starts, first, last, frame_index, frame_count)
-        capacity = 2 * (stop - start) + 4 * (sums.targets[stop] - sums.targets[start])
-        work = (engine.base, worker.scratch, sums, references, start, stop)
+        selected, first_item = sums, start - first
+        if lists.sum_parts:
+            sum_parts = view_array(instance, lists.sum_parts, np.uint8)
+            selected = select_part(sums, sum_parts, settings.part, start, stop)
+            start, stop = 0, stop - start
+        capacity = 2 * (stop - start) + 4 * (selected.targets[stop] - selected.targets[start])
+        work = (engine.base, worker.scratch, selected, references, start, stop)
         while True:
             frame = create_frame(worker, capacity, frame_index, frame_count)
             byte_count = encode_sums(*work, locate_payload(frame), capacity, encoding)
@@ -120,10 +150,13 @@ def send_vectors(worker_address: Address) -> int:
                 break
             free_block(engine, locate_record(frame))
             capacity *= 2
-        frame.first_item, frame.item_count = start - first, stop - start
+        frame.first_item, frame.item_count = first_item, stop - start
         frame.byte_count = byte_count
+        # In the last frame, the count tells the receiver that the message is nearly complete.
+        has_count = frame_index == frame_count - 1 and not is_optional
+        frame.frame_count = has_count * frame_count * (1 + earlier_part_count * (first < last))
         set_task_resumable(worker, False)
-        send_frame(worker, frame, get_node_index(instance) + 1, peer)
+        send_frame(worker, frame, get_node_index(instance) + settings.receiver_distance, peer)
     return TASK_FINISHED
 
 
@@ -133,34 +166,92 @@ def count_single_task(instance: int) -> int:
 
 
 @kernel
-def receive_vectors(worker_address: Address) -> int:
-    """Point the references at the received vectors. Fail with the host of an invalid message."""
-    instance = view_record(worker_address, WORKER).instance
-    settings, engine = get_all_to_all(instance), get_engine(instance)
-    lists = get_vector_lists(instance, settings.argument)
+def locate_frames(instance: int, settings: Record, address: int, counts: NDArray[np.int64]) -> int:
+    """Point the references at the vectors of a list of frames, and count those of each host.
+
+    Return the host of an invalid frame, or -1.
+    """
+    base, lists = get_engine(instance).base, get_vector_lists(instance, settings.argument)
     widths = view_array(instance, lists.incoming_widths, np.int16)
     references = view_array(instance, lists.references, np.int64)
     bounds = view_array(instance, lists.incoming_group_starts, np.int64)[settings.first_group :]
-    # The terms of a host cancel only if its frames cover its range without a gap or an overlap.
-    coverage = np.zeros(engine.host_count, np.uint64)
-    address = view_record(instance, INSTANCE).frames
     while address:
         frame = view_record(address, FRAME)
-        host, address = np.int64(frame.source), frame.next
+        host, address = int(np.int64(frame.source)), frame.next
         start = bounds[host] + frame.first_item
-        stop, offset = start + frame.item_count, locate_payload(frame) - engine.base
+        stop, offset = start + frame.item_count, locate_payload(frame) - base
         if stop > bounds[host + 1] or not locate_vectors(
-            engine.base,
+            base,
             offset,
             frame.byte_count,
             widths[start:stop],
             references[start:stop],
             settings.is_gradient != 0,
         ):
-            return ~int(host)
-        coverage[host] += mix_bits(np.uint64(stop)) - mix_bits(np.uint64(start))
-    for index in range(engine.host_count):
-        start, stop = bounds[index], bounds[index + 1]
-        if coverage[index] != mix_bits(np.uint64(stop)) - mix_bits(np.uint64(start)):
-            return ~index
+            return host
+        headers, count = view_array(instance, offset, np.uint16), 0
+        for index in range(stop - start):
+            count += headers[index] != ABSENT_HEADER
+        counts[host] += count
+    return -1
+
+
+@kernel
+def receive_vectors(worker_address: Address) -> int:
+    """Fail with the host of an invalid message."""
+    instance = view_record(worker_address, WORKER).instance
+    settings, host_count = get_all_to_all(instance), get_engine(instance).host_count
+    lists = get_vector_lists(instance, settings.argument)
+    references = view_array(instance, lists.references, np.int64)
+    bounds = view_array(instance, lists.incoming_group_starts, np.int64)[settings.first_group :]
+    if settings.coverage == ALL_VECTORS:
+        references[bounds[0] : bounds[host_count]].fill(0)
+    counts = np.zeros(host_count, np.int64)
+    invalid_host = locate_frames(instance, settings, view_record(instance, INSTANCE).frames, counts)
+    if invalid_host >= 0:
+        return ~invalid_host
+    for host in range(host_count if settings.coverage != SOME_VECTORS else 0):
+        expected, located_count = references[bounds[host] : bounds[host + 1]], 0
+        for index in range(len(expected)):
+            located_count += expected[index] != 0
+        if located_count < len(expected) or counts[host] > len(expected):
+            return ~host
+    return TASK_FINISHED
+
+
+@kernel
+def count_part_choices(instance: int) -> int:
+    """No optional part precedes a last one that could be sent at once."""
+    settings = get_all_to_all(instance)
+    receiver = get_nearby_instance(instance, settings.receiver_distance)
+    return int(settings.part == EARLY_PART or not has_all_messages(receiver))
+
+
+@kernel
+def choose_part(worker_address: Address) -> int:
+    """Assign the complete sums to a part. The receiver is that of the first hop."""
+    worker = view_record(worker_address, WORKER)
+    instance, engine = worker.instance, get_engine(worker.instance)
+    settings = get_all_to_all(instance)
+    lists = get_vector_lists(instance, settings.argument)
+    acquire_lock(engine.scheduler_lock)
+    frames = get_nearby_instance(instance, settings.receiver_distance).frames
+    is_useful = count_part_choices(instance)
+    release_lock(engine.scheduler_lock)
+    if not is_useful:
+        return TASK_FINISHED
+    invalid_host = locate_frames(instance, settings, frames, np.zeros(engine.host_count, np.int64))
+    if invalid_host >= 0:
+        return ~invalid_host
+    groups = (lists.group_starts, settings.first_group, engine.host_count)
+    start, stop = get_group_range(instance, *groups)
+    view_sent_parts(instance, lists, settings.first_group)[settings.part] = assign_complete_sums(
+        view_sums(instance, lists),
+        view_array(instance, lists.references, np.int64),
+        view_array(instance, lists.sum_parts, np.uint8),
+        start,
+        stop,
+        settings.part,
+        settings.min_part_bytes,
+    )
     return TASK_FINISHED

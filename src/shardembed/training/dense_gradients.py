@@ -16,6 +16,7 @@ from shardembed.exchange.dense.routing import DenseHop, DenseRouting
 from shardembed.exchange.graph import (
     Dependencies,
     ExchangeGraph,
+    Hop,
     HopEnd,
     Peers,
     create_vector_lists,
@@ -108,8 +109,8 @@ class DenseGradientNodes:
         self._first_hop = add_receiver("dense_gradients", relay_hop, HopEnd(argument, 0, described))
         peers = Peers([block.owner for block in routing.list_served_blocks()], owner_hop.sources)
         relay = HopEnd(argument, 0, [self._first_hop])
-        hop = (encoding, self._priorities, "relayed_dense_gradients", relay, owner, peers)
-        second_hop = graph.add_hop("grid", *hop)
+        hop = Hop("grid", encoding, self._priorities, peers)
+        second_hop = graph.add_hop("relayed_dense_gradients", hop, relay, owner)
         graph.second_hops.add(second_hop.received)
         self.received = graph.add_node("dense_gradients_relayed", [self._first_hop, *second_hop])
 

@@ -9,9 +9,8 @@ import numpy as np
 from shardembed.config.job import Job
 from shardembed.engine.graph import Node
 from shardembed.engine.task import Task
-from shardembed.exchange.graph import ExchangeGraph, RelayLists, Transfer, set_vector_lists
-from shardembed.exchange.owner import expect_split_replies, take_early_replies
-from shardembed.exchange.relay import take_complete_sums
+from shardembed.exchange.graph import ExchangeGraph, Transfer, set_vector_lists
+from shardembed.exchange.owner import take_early_replies
 from shardembed.storage.plan import Plan
 from shardembed.system.arena import GrowingBuffer
 from shardembed.training import priorities
@@ -49,39 +48,23 @@ class EarlyReplyNodes:
             "split_replies", [index.indexed], self._split_replies, priority=priorities.OWNER_INDEX
         )
         self.split.add_dependencies(self.split.get_earlier())
-        if relayed := index.requests.relayed:
-            late = graph.relay_lists[index.replies]
-            self._relay_argument, self._relayed = graph.create_argument(), relayed
-            expected = graph.add_node("expect_split_replies", [relayed], self._expect_at_relay)
-            divided = graph.add_node("split_relayed_replies", [expected], self._split_at_relay)
-            early = RelayLists(late.received, expected, self._relay_argument, divided)
-            graph.relay_lists[self._argument] = early
-            graph.relay_lists[index.replies] = late._replace(receivable=divided, sendable=divided)
+        graph.early_arguments[index.replies] = self._argument
+        if lists := graph.relay_lists.get(index.replies):
+            graph.relay_lists[self._argument] = lists
         self.rounds: list[Transfer] = []
         for round_index in range(graph.routing.round_count):
-            lists = ("early_replies", self._argument, round_index, priorities.EARLY_REPLIES)
+            arguments = ("early_replies", self._argument, round_index, priorities.EARLY_REPLIES)
             readable = [all_rows_updated.get_earlier(2)]
             self.rounds.append(
-                graph.add_round(*lists, self.split, readable, self.rounds, is_reply=True)
+                graph.add_round(*arguments, self.split, readable, self.rounds, is_reply=True)
             )
-        if relayed:
-            divided.add_dependencies(*graph.first_hops.get("early_replies", ()))
         graph.add_promotion(self.rounds[-1].received, [self.split, step_ended.get_earlier()])
-
-    def _expect_at_relay(self, task: Task) -> None:
-        expect_split_replies(task.get_result(self._relayed).owner_replies)
-
-    def _split_at_relay(self, task: Task) -> None:
-        """A relay's reply is early if all its parts are."""
-        relay = task.get_result(self._relayed)
-        early = take_complete_sums(relay.replies, relay.owner_replies, task.scope)
-        set_vector_lists(task, self._relay_argument, early, relay.owner_replies)
 
     def _split_replies(self, task: Task) -> None:
         owner = task.get_result(self._index.indexed)
         requester = task.get_result(self._index.requester)
         keys = task.arena.get_array(self._keys.offset, np.int64, self._key_count[0])
-        expect_split_replies(requester.replies)
+        requester.replies.references.fill(0)
         early = take_early_replies(self._routing, owner, keys, task.scope)
         set_vector_lists(task, self._argument, early, requester.replies)
         self._keys.ensure_capacity(owner.row_keys.nbytes)

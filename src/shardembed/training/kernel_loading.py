@@ -44,6 +44,7 @@ NO_SUMS = SumList(np.zeros(1, np.int32), NO_INTEGERS, np.empty(0, np.int16), NO_
 TASK_KERNELS = (
     *(vector_tasks.send_vectors, vector_tasks.count_send_tasks),
     *(vector_tasks.receive_vectors, vector_tasks.count_single_task),
+    *(vector_tasks.choose_part, vector_tasks.count_part_choices),
     *(frames.send_dense_sums, frames.count_dense_send_tasks),
     *(row_tasks.update_row_group, row_tasks.install_row_group, row_tasks.count_row_tasks),
     run_sums.sum_run_gradients,

@@ -8,8 +8,9 @@ from numpy.typing import NDArray
 from shardembed.engine.graph import Argument, Messages, Node
 from shardembed.engine.kernels.messages import NO_MESSAGE
 from shardembed.engine.task import Ranges, Task
-from shardembed.exchange.graph import ExchangeGraph, RelayLists, set_vector_lists
-from shardembed.exchange.relay import RelayIndex, build_relay_index
+from shardembed.exchange.graph import ExchangeGraph, RelayLists, create_vector_lists
+from shardembed.exchange.relay import build_relay_index
+from shardembed.exchange.relay_parts import create_relay_parts
 from shardembed.exchange.request_messages import MESSAGE_HEADER_BYTES
 from shardembed.training import priorities
 
@@ -43,20 +44,16 @@ class RequestHop:
 
 
 class RequestNodes:
-    """`replies` and `gradients` are the arguments of the owners' and the requesters' lists.
-
-    `relayed` exists only if the plan uses the grid.
-    """
+    """`replies` and `gradients` are the arguments of the owners' and the requesters' lists."""
 
     def __init__(self, graph: ExchangeGraph, replies: Argument, gradients: Argument) -> None:
         routing = self._routing = graph.routing
         hosts = range(routing.host_count)
         self._first_hops, self._last_hops = [], []
-        self.relayed: Node[RelayIndex] | None = None
         for route in routing.route_names:
             if route == "grid" and (relay := routing.relay):
                 first = self._to_relays = RequestHop(graph, relay.column_hosts, relay.column_hosts)
-                self.relayed = relayed = graph.add_node(
+                relayed: Node = graph.add_node(
                     "index_relayed_requests",
                     [first.received],
                     self._index_relayed_requests,
@@ -65,7 +62,7 @@ class RequestNodes:
                 last = self._to_owners = RequestHop(graph, relay.owner_relays, relay.served_owners)
                 self._replies, self._gradients = graph.create_argument(), graph.create_argument()
                 for ends, own in ((replies, self._replies), (gradients, self._gradients)):
-                    graph.relay_lists[ends] = RelayLists(own, relayed, own, relayed)
+                    graph.relay_lists[ends] = RelayLists(own, relayed)
             else:
                 first = last = RequestHop(graph, hosts, hosts)
             self._first_hops.append(first)
@@ -81,11 +78,15 @@ class RequestNodes:
         """Return the message of each channel."""
         return Ranges(*np.hstack([hop.get_messages(task) for hop in self._last_hops]))
 
-    def _index_relayed_requests(self, task: Task) -> RelayIndex:
+    def _index_relayed_requests(self, task: Task) -> None:
         routing, messages = self._routing, self._to_relays.get_messages(task)
         assert routing.relay
         index = build_relay_index(routing.relay, routing.round_count, *messages, task.scope)
         self._to_owners.send_messages(task, index.message_ranges)
-        set_vector_lists(task, self._replies, index.replies, index.owner_replies)
-        set_vector_lists(task, self._gradients, index.gradients, index.requester_gradients)
-        return index
+        for argument, outgoing, incoming in (
+            (self._replies, index.replies, index.owner_replies),
+            (self._gradients, index.gradients, index.requester_gradients),
+        ):
+            parts = create_relay_parts(task.scope, routing.round_count, outgoing.group_starts[-1])
+            lists = create_vector_lists(task.scope, outgoing, incoming, **parts._asdict())
+            task.set_argument(argument, lists)

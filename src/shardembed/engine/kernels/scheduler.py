@@ -52,20 +52,26 @@ def release_if_ready(worker: Record, instance: Record, finished: int) -> int:
     return finished
 
 
+@inline_kernel
+def release_successors(worker: Record, instance: Record, source_count: int, finished: int) -> int:
+    """Follow the edges that have this `source_count`. Return as `release_if_ready`."""
+    node, slot = view_record(instance.node, NODE), view_record(instance.slot, SLOT)
+    for address in range(node.edge_start, node.edge_stop, EDGE_BYTES):
+        edge = view_record(address, EDGE)
+        if slot.flags & edge.flag_mask == edge.flag_value and edge.source_count == source_count:
+            target = view_record(edge.target, NODE)
+            successor = get_instance(target, slot.iteration + edge.distance)
+            successor.satisfied_count += 1
+            finished = release_if_ready(worker, successor, finished)
+    return finished
+
+
 @kernel
 def follow_edges(worker: Record, finished: int) -> None:
     """Release the successors of the list `finished`. The caller holds the scheduler's lock."""
     while finished:
         instance = view_record(finished, INSTANCE)
-        node, slot = view_record(instance.node, NODE), view_record(instance.slot, SLOT)
-        finished = instance.next
-        for address in range(node.edge_start, node.edge_stop, EDGE_BYTES):
-            edge = view_record(address, EDGE)
-            if slot.flags & edge.flag_mask == edge.flag_value:
-                target = view_record(edge.target, NODE)
-                successor = get_instance(target, slot.iteration + edge.distance)
-                successor.satisfied_count += 1
-                finished = release_if_ready(worker, successor, finished)
+        finished = release_successors(worker, instance, 0, instance.next)
 
 
 @kernel
@@ -109,7 +115,10 @@ def deliver_frame(worker: Record, frame: Record) -> bool:
         instance.frame_count += 1
         instance.source_count += frame.frame_count > 0
         instance.missing_frame_count += frame.frame_count - 1
-        follow_edges(worker, release_if_ready(worker, instance, 0))
+        finished = release_if_ready(worker, instance, 0)
+        if frame.frame_count and instance.source_count > 0:
+            finished = release_successors(worker, instance, instance.source_count, finished)
+        follow_edges(worker, finished)
     release_lock(engine.scheduler_lock)
     return is_expected
 

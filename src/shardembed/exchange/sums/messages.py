@@ -161,7 +161,7 @@ def locate_vectors(
 ) -> bool:
     """Fill in the references to a result of `encode_sums`, and return whether it is valid.
 
-    A negative width allows a vector to be absent once, and becomes positive when it is.
+    The reference of an absent vector is unchanged.
     """
     position = offset + 2 * len(widths)
     if length < 2 * len(widths):
@@ -176,9 +176,7 @@ def locate_vectors(
             is_gradient and is_expansion(header) and 2 <= header >> EXPONENT_SHIFT <= MAX_TERM_COUNT
         ):
             references[index] = position << HEADER_BITS | header
-            position += get_encoded_size(header, abs(width))
-        elif header == ABSENT_HEADER and width < 0:
-            widths[index] = -width
-        else:
+            position += get_encoded_size(header, width)
+        elif header != ABSENT_HEADER:
             return False
     return position == offset + length
