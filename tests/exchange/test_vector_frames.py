@@ -18,7 +18,7 @@ from shardembed.exchange.graph import (
 from shardembed.exchange.requester import create_incoming, create_outgoing
 from shardembed.exchange.sums.lists import HEADER_BITS
 from shardembed.jit.compilation import load_kernel
-from shardembed.numerics.codec import FLOAT32_HEADER
+from shardembed.numerics.codec import ABSENT_HEADER, FLOAT32_HEADER
 from shardembed.system.arena import Scope
 from tests.support.raw_peer import connect_to_host, encode_frame, start_host
 
@@ -65,14 +65,14 @@ def receive_ranges():
             peer.sendall(
                 b"".join(
                     encode_frame(
-                        encode_vectors(start, stop),
+                        encode_vectors(start, stop, *present),
                         generation=generation,
                         node=graph.received.index,
                         frame_count=0 if index else len(ranges),
                         first_item=start,
                         item_count=stop - start,
                     )
-                    for index, (start, stop) in enumerate(ranges)
+                    for index, (start, stop, *present) in enumerate(ranges)
                 )
             )
             return engine.get_result(graph.copied, engine.take_request("output").iteration)
@@ -81,9 +81,10 @@ def receive_ranges():
         yield send_and_receive
 
 
-def encode_vectors(start, stop):
-    vectors = [VECTORS[index % len(VECTORS)] for index in range(start, stop)]
-    return b"".join([np.full(len(vectors), FLOAT32_HEADER, np.uint16), *vectors])
+def encode_vectors(start, stop, present_indices=None):
+    indices = range(start, stop) if present_indices is None else present_indices
+    headers = np.where(np.isin(range(start, stop), indices), FLOAT32_HEADER, ABSENT_HEADER)
+    return b"".join([headers.astype(np.uint16), *(VECTORS[x % len(VECTORS)] for x in indices)])
 
 
 def draw_ranges(generator):
@@ -96,6 +97,15 @@ def test_frames_of_random_lengths_give_every_vector(receive_ranges):
     generator = random.Random(0)
     for _ in range(200):
         assert receive_ranges(draw_ranges(generator)) == [each.tobytes() for each in VECTORS]
+
+
+def test_each_vector_must_be_in_exactly_one_part(receive_ranges):
+    indices = range(len(VECTORS))
+    parts = [(0, len(VECTORS), indices[part::3]) for part in range(3)]
+    assert receive_ranges(parts) == [each.tobytes() for each in VECTORS]
+    for invalid_parts in (parts[1:], [*parts, parts[0]], [*parts[:2], (0, 40, indices[1::3])]):
+        with pytest.raises(PeerError, match="vectors that do not match"):
+            receive_ranges(invalid_parts)
 
 
 def test_frames_with_a_gap_or_an_overlap_are_rejected(receive_ranges):
