@@ -31,7 +31,7 @@ def has_early_replies(job: Job, plan: Plan) -> bool:
     return (
         plan.host_count >= MIN_EARLY_REPLY_HOST_COUNT
         and any(table.scheme == "dedup" for table in tables)
-        and all(table.route == "host" and not table.is_relocated for table in tables)
+        and all(table.route != "direct" and not table.is_relocated for table in tables)
     )
 
 
