@@ -37,10 +37,13 @@ def split_replies(
         byte, bit = hash_offset(offset, len(row_filter))
         row_filter[byte] |= bit
     starts, sources, early_starts, early_sources = replies[:2] + early[:2]
-    late_count = early_count = 0
+    targets, early_targets = replies.targets, early.targets
+    late_count = early_count = late_words = early_words = 0
     for index in range(reply_count):
         start, stop, updated_bits = starts[index], starts[index + 1], 0
+        word_count = targets[index + 1] - targets[index]
         starts[index], early_starts[index] = late_count, early_count
+        targets[index], early_targets[index] = late_words, early_words
         for position in range(start, stop):  # Writing to both lists avoids unpredictable branches.
             source = sources[position]
             byte, bit = hash_offset(source >> HEADER_BITS, len(row_filter))
@@ -49,4 +52,7 @@ def split_replies(
             early_sources[early_count + position - start] = source
         late_count += (stop - start) * (updated_bits != 0)
         early_count += (stop - start) * (updated_bits == 0)
+        late_words += word_count * (updated_bits != 0)
+        early_words += word_count * (updated_bits == 0)
+    targets[reply_count], early_targets[reply_count] = late_words, early_words
     starts[reply_count], early_starts[reply_count] = late_count, early_count

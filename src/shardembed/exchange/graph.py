@@ -401,13 +401,15 @@ class ExchangeGraph(Graph):
         if hop.peers:
             hosts = sorted(hop.peers.destinations, key=lambda host: (host <= host_index, host))
             destinations = self.scope.copy_array(np.array(hosts, np.int64))
+        relay_arguments = {lists.argument for lists in self.relay_lists.values()}
         send = self._create_kernel(
             (vector_tasks.send_vectors, vector_tasks.count_send_tasks),
             end,
             hop.encoding,
             peers=destinations,
             peer_count=len(destinations),
-            frame_bytes=FRAME_BYTES,
+            # The targets of a relay's sums allow for float64, which few of them need.
+            frame_bytes=FRAME_BYTES * (2 if end.argument in relay_arguments else 1),
             # The baseline route emulates one message per pair of workers.
             min_frame_count=self.worker_count**2 if hop.route == "direct" else 1,
             receiver_distance=receiver_distance,

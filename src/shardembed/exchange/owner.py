@@ -118,6 +118,7 @@ def take_early_replies(
     early = sums._replace(
         starts=scope.create_array(np.int32, reply_count + 1),
         sources=scope.create_array(np.int64, sums.starts[reply_count]),
+        targets=scope.create_array(np.int64, reply_count + 1),
     )
     row_filter = scope.create_array(
         np.uint8, FILTER_BYTES_PER_ROW << len(updated_keys).bit_length()

@@ -19,19 +19,21 @@ from shardembed.system.arena import Scope
 
 LAST_PART, EARLY_PART, FIRST_OPTIONAL_PART = range(3)
 MAX_PART_COUNT = 8
+WHOLE_SHARE = 255
 # An optional part has at least this many bytes per destination, twice the cost of a message.
 MIN_PART_BYTES = 2**15
 
 
 class RelayParts(NamedTuple):
     sum_parts: NDArray[np.uint8]  # LAST_PART until an earlier one takes the sum.
-    is_part_sent: NDArray[np.bool_]  # [round_count, MAX_PART_COUNT]
+    # [round_count, MAX_PART_COUNT], in 1/WHOLE_SHARE of a round's sums. 0 if a part is not sent.
+    part_shares: NDArray[np.uint8]
 
 
 def create_relay_parts(scope: Scope, round_count: int, sum_count: int) -> RelayParts:
     return RelayParts(
         scope.create_zeros(np.uint8, sum_count),
-        scope.create_zeros(np.bool_, round_count, MAX_PART_COUNT),
+        scope.create_zeros(np.uint8, round_count, MAX_PART_COUNT),
     )
 
 
@@ -42,18 +44,20 @@ def list_missing_counts(grid_width: int) -> list[int]:
 
 
 @inline_kernel
-def view_sent_parts(instance: int, lists: Record, first_group: int) -> NDArray[np.bool_]:
+def view_part_shares(instance: int, lists: Record, first_group: int) -> NDArray[np.uint8]:
     round_index = first_group // get_engine(instance).host_count
-    return view_array(instance, lists.is_part_sent + MAX_PART_COUNT * round_index, np.bool_)
+    return view_array(instance, lists.part_shares + MAX_PART_COUNT * round_index, np.uint8)
 
 
 @inline_kernel
-def count_sent_parts(instance: int, lists: Record, first_group: int) -> int:
-    """Return the count of optional parts."""
-    is_sent, count = view_sent_parts(instance, lists, first_group), 0
-    for part in range(FIRST_OPTIONAL_PART, MAX_PART_COUNT if lists.sum_parts else 0):
-        count += is_sent[part]
-    return count
+def get_part_share(instance: int, lists: Record, first_group: int, part: int) -> int:
+    """A list without parts has only LAST_PART."""
+    shares, remainder = view_part_shares(instance, lists, first_group), WHOLE_SHARE
+    if part != LAST_PART:
+        return int(np.int64(shares[part]))
+    for other in range(EARLY_PART, MAX_PART_COUNT if lists.sum_parts else 0):
+        remainder -= int(np.int64(shares[other]))
+    return max(remainder, 1)
 
 
 @inline_kernel
@@ -85,16 +89,19 @@ def assign_complete_sums(
     stop: int,
     part: int,
     min_byte_count: int,
-) -> bool:
-    """Give `part` the complete sums that no earlier one has, unless they are too few bytes."""
-    byte_count = 0
+) -> int:
+    """Give `part` the complete sums that no earlier one has, unless they are too few bytes.
+
+    Return its share.
+    """
+    byte_count = sum_count = 0
     for index in range(start, stop):
         if sum_parts[index] == LAST_PART and is_sum_complete(sums, references, index):
             sum_parts[index] = part
-            byte_count += 4 * abs(sums.widths[index])
+            byte_count, sum_count = byte_count + 4 * abs(sums.widths[index]), sum_count + 1
     for index in range(start, stop if byte_count < min_byte_count else start):
         sum_parts[index] = LAST_PART if sum_parts[index] == part else sum_parts[index]
-    return byte_count >= min_byte_count
+    return (byte_count >= min_byte_count) * max(WHOLE_SHARE * sum_count // max(stop - start, 1), 1)
 
 
 @kernel

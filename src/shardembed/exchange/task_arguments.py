@@ -13,7 +13,7 @@ from shardembed.system.addresses import Address, ArenaOffset
 # An `Outgoing`, and the `Incoming` whose vectors it reads or that arrives in exchange for it.
 VECTOR_LISTS = define_record(
     *(*SumList._fields, "group_starts", "references", "incoming_widths", "incoming_group_starts"),
-    *("sum_parts", "is_part_sent"),  # A relay's `RelayParts`, or 0.
+    *("sum_parts", "part_shares"),  # A relay's `RelayParts`, or 0.
 )
 # A `CopyList`.
 COPY_LIST = define_record("sources", "copies", "copy_count", "float_count")

@@ -26,14 +26,16 @@ from shardembed.exchange.relay_parts import (
     EARLY_PART,
     FIRST_OPTIONAL_PART,
     LAST_PART,
+    MAX_PART_COUNT,
+    WHOLE_SHARE,
     assign_complete_sums,
-    count_sent_parts,
     get_nearby_instance,
+    get_part_share,
     has_all_messages,
     select_part,
-    view_sent_parts,
+    view_part_shares,
 )
-from shardembed.exchange.sums.lists import SumList, get_task_range
+from shardembed.exchange.sums.lists import get_task_range
 from shardembed.exchange.sums.messages import (
     CAPACITY_EXCEEDED,
     Encoding,
@@ -80,9 +82,16 @@ def get_all_to_all(instance: int) -> Record:
 
 
 @inline_kernel
-def count_frames(settings: Record, sums: SumList, start: int, stop: int) -> int:
-    byte_count = 4 * (sums.targets[stop] - sums.targets[start])
-    count = max(get_cost(sums, start, stop) // TASK_COST, byte_count // settings.frame_bytes) + 1
+def count_frames(instance: int, settings: Record, start: int, stop: int, part: int) -> int:
+    """Return the frames that `part` of the sums in `[start, stop)` needs."""
+    lists = get_vector_lists(instance, settings.argument)
+    sums = view_sums(instance, lists)
+    share = get_part_share(instance, lists, settings.first_group, part)
+    if not share or (part >= FIRST_OPTIONAL_PART and start == stop):
+        return 0
+    cost = get_cost(sums, start, stop) * share // WHOLE_SHARE
+    byte_count = 4 * (sums.targets[stop] - sums.targets[start]) * share // WHOLE_SHARE
+    count = max(cost // TASK_COST, byte_count // settings.frame_bytes) + 1
     return max(count, settings.min_frame_count)
 
 
@@ -91,21 +100,31 @@ def count_peer_sets(instance: int, settings: Record, lists: Record) -> int:
     """A task sends one frame to each peer of a set. Sets are larger where messages are small."""
     host_count = get_engine(instance).host_count
     start, stop = get_group_range(instance, lists.group_starts, settings.first_group, host_count)
-    return min(count_frames(settings, view_sums(instance, lists), start, stop), settings.peer_count)
+    return min(count_frames(instance, settings, start, stop, settings.part), settings.peer_count)
 
 
 @kernel
 def count_send_tasks(instance: int) -> int:
     settings, frame_count = get_all_to_all(instance), 0
     lists = get_vector_lists(instance, settings.argument)
-    part = settings.part
-    if part != LAST_PART and not view_sent_parts(instance, lists, settings.first_group)[part]:
+    set_count = count_peer_sets(instance, settings, lists)
+    for index in range(settings.peer_count if set_count else 0):
+        group = settings.first_group + view_array(instance, settings.peers, np.int64)[index]
+        start, stop = get_group_range(instance, lists.group_starts, group, 1)
+        frame_count = max(frame_count, count_frames(instance, settings, start, stop, settings.part))
+    return frame_count * set_count
+
+
+@inline_kernel
+def count_message_frames(instance: int, settings: Record, start: int, stop: int) -> int:
+    """The last part counts the frames of the optional ones too."""
+    if settings.part >= FIRST_OPTIONAL_PART:
         return 0
-    for host in range(get_engine(instance).host_count):
-        start, stop = get_group_range(instance, lists.group_starts, settings.first_group + host, 1)
-        host_frame_count = count_frames(settings, view_sums(instance, lists), start, stop)
-        frame_count = max(frame_count, host_frame_count)
-    return frame_count * count_peer_sets(instance, settings, lists)
+    count = count_frames(instance, settings, start, stop, settings.part)
+    if settings.part == LAST_PART and get_vector_lists(instance, settings.argument).sum_parts:
+        for part in range(FIRST_OPTIONAL_PART, MAX_PART_COUNT):
+            count += count_frames(instance, settings, start, stop, part)
+    return count
 
 
 @kernel
@@ -122,9 +141,6 @@ def send_vectors(worker_address: Address) -> int:
         settings.row_bit_count,
         settings.is_gradient != 0,
     )
-    is_optional = settings.part >= FIRST_OPTIONAL_PART
-    earlier_part_count = count_sent_parts(instance, lists, settings.first_group)
-    earlier_part_count *= settings.part == LAST_PART
     frame_index, set_index = divmod(worker.task, set_count)
     first_peer = max(set_index * peer_count // set_count, load_word(worker.task_progress))
     for index in range(first_peer, (set_index + 1) * peer_count // set_count):
@@ -132,8 +148,8 @@ def send_vectors(worker_address: Address) -> int:
         set_task_resumable(worker, True)
         peer = view_array(instance, settings.peers, np.int64)[index]
         first, last = get_group_range(instance, lists.group_starts, settings.first_group + peer, 1)
-        frame_count = count_frames(settings, sums, first, last)
-        if frame_index >= frame_count or (is_optional and first == last):
+        frame_count = count_frames(instance, settings, first, last, settings.part)
+        if frame_index >= frame_count:
             continue
         start, stop = get_task_range(sums.starts, first, last, frame_index, frame_count)
         selected, first_item = sums, start - first
@@ -153,8 +169,8 @@ def send_vectors(worker_address: Address) -> int:
         frame.first_item, frame.item_count = first_item, stop - start
         frame.byte_count = byte_count
         # In the last frame, the count tells the receiver that the message is nearly complete.
-        has_count = frame_index == frame_count - 1 and not is_optional
-        frame.frame_count = has_count * frame_count * (1 + earlier_part_count * (first < last))
+        is_last = frame_index == frame_count - 1
+        frame.frame_count = count_message_frames(instance, settings, first, last) if is_last else 0
         set_task_resumable(worker, False)
         send_frame(worker, frame, get_node_index(instance) + settings.receiver_distance, peer)
     return TASK_FINISHED
@@ -245,7 +261,7 @@ def choose_part(worker_address: Address) -> int:
         return ~invalid_host
     groups = (lists.group_starts, settings.first_group, engine.host_count)
     start, stop = get_group_range(instance, *groups)
-    view_sent_parts(instance, lists, settings.first_group)[settings.part] = assign_complete_sums(
+    view_part_shares(instance, lists, settings.first_group)[settings.part] = assign_complete_sums(
         view_sums(instance, lists),
         view_array(instance, lists.references, np.int64),
         view_array(instance, lists.sum_parts, np.uint8),
