@@ -61,14 +61,18 @@ class ModelNodes:
             node = graph.add_node(
                 name,
                 [index.requester, *dependencies],
-                functools.partial(self._run_micro_batch, round_index),
+                functools.partial(self._run_task, round_index),
                 priority=priorities.MODEL + round_index,
                 task_count=0,
             )
             index.model_nodes.append((round_index, node))
             self.rounds.append(graph.add_node("round_finished", [node, *self.rounds[-1:]]))
 
-    def _run_micro_batch(self, round_index: int, task: Task) -> None:
+    def _run_task(self, round_index: int, task: Task) -> None:
+        with task.context.rotation.mark_long_task(task.context.worker_index):
+            self._run_micro_batches(round_index, task)
+
+    def _run_micro_batches(self, round_index: int, task: Task) -> None:
         requester: RequesterIndex = task.get_result(self._index.requester)
         first, last = requester.round_starts[round_index : round_index + 2]
         program = task.context.runner.program
