@@ -125,10 +125,14 @@ def test_flipped_dense_bit_names_its_host(cluster, monkeypatch, host, is_packed)
         cluster.train(plan, lambda step, _: CommitFlags(requests_commit=step % 3 == 2))
 
 
-def test_diverging_table_ends_the_job_before_a_snapshot(tmp_path):
-    job = create_job(tmp_path, optimizer={"sparse": {"name": "adagrad", "lr": 1e4}})
+@pytest.mark.parametrize(
+    ("kind", "rate", "subject"),
+    [("sparse", 1e4, r"table '\w+'"), ("dense", 1e39, "the dense model")],
+)
+def test_diverging_table_ends_the_job_before_a_snapshot(tmp_path, kind, rate, subject):
+    job = create_job(tmp_path, optimizer={kind: {"name": "adagrad", "lr": rate}})
     with ThreadCluster(job, [1, 1]) as cluster:
-        with pytest.raises(NumericError, match=r"step 0: the update of table '\w+'"):
+        with pytest.raises(NumericError, match=f"step 0: the update of {subject}"):
             cluster.train(
                 build_plan(cluster.layouts, 2), lambda *_: CommitFlags(requests_commit=True)
             )

@@ -16,6 +16,7 @@ from shardembed import faults
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.listing import list_dataset
 from shardembed.errors import WorkerError
+from shardembed.exchange.dense import routing as dense_routing
 from shardembed.exchange.routing import list_routes
 from shardembed.numerics.digest import format_digest
 from shardembed.training import split_rows
@@ -161,6 +162,8 @@ def test_crash_in_each_task_is_undone(tmp_path, monkeypatch, trigger_directory, 
         job = replace(job, tables=tuple(replace(t, weight_dtype="block16") for t in job.tables))
     expected_digests, expected_evaluations = compute_reference(job)
     monkeypatch.setattr(split_rows, "MIN_LATE_UPDATE_HOST_COUNT", HOST_COUNT)
+    if seed < 2:
+        monkeypatch.setattr(dense_routing, "MIN_PART_ROW_COUNT", 1)
     known_names, used_names, outcomes = {""}, {""}, []
 
     def choose_task(names):

@@ -1,8 +1,7 @@
 """The nodes that compute and send a step's gradients.
 
 Model tasks and gradients of different rounds overlap. Once its dense sums are complete, a host
-sends a summary. From the summaries all hosts learn whether the gradients are finite, before any row
-is written.
+sends a summary. From the summaries all hosts learn whether the gradients are finite.
 """
 
 from typing import TYPE_CHECKING, NamedTuple
@@ -71,7 +70,7 @@ class GradientNodes:
         self._state, index = state, state.indexing
         started, products = index.indexed, state.deferred_products
         model_rounds, summed = self._add_model(graph, inputs)
-        self.model_finished = model_rounds[-1]
+        self.model_finished, self.replicas_read = model_rounds[-1], summed
         self.rounds: list[Transfer] = []
         # Its gradients tell all hosts that the rows are marked, a round before workers become idle.
         marked_round = max(len(model_rounds) - 2, 0)

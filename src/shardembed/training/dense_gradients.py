@@ -8,7 +8,7 @@ import numpy as np
 
 from shardembed.config.tables import DENSE_ROW_WIDTH
 from shardembed.data.batch import SampleBatch
-from shardembed.engine.graph import Messages, Node, TaskKernel
+from shardembed.engine.graph import Argument, Messages, Node, TaskKernel
 from shardembed.engine.task import Task, create_record
 from shardembed.exchange.dense import frames
 from shardembed.exchange.dense.ranges import DenseSchedule, get_matrix_rows
@@ -31,7 +31,7 @@ from shardembed.training.micro_batches import GradientSums
 
 
 class DenseGradientNodes:
-    """After `received`, the list of the argument `updates` has the sums of this host's rows."""
+    """After `received[i]`, group `i` of the argument `updates` has the sums of that part."""
 
     def __init__(
         self,
@@ -92,27 +92,32 @@ class DenseGradientNodes:
     ) -> None:
         encoding = Encoding(self._is_packed, frames.MIN_DENSE_BIT_COUNT, is_gradient=True)
 
-        def add_receiver(name: str, hop: DenseHop, end: HopEnd) -> Node:
-            messages = Messages(
-                len(hop.sources), "host", self._priorities.frame, sources=hop.sources
-            )
-            return graph.add_receiver(name, end, encoding, messages)
+        parts, host_count = range(routing.part_count), graph.routing.host_count
+        orders = [self._priorities._replace(frame=self._priorities.frame + part) for part in parts]
 
-        owner_hop, owner = routing.build_owner_hop(graph.scope), HopEnd(self.updates, 0, described)
-        self.owned_sums = owner_hop
+        def add_receiver(hop: DenseHop, argument: Argument, part: int) -> Node:
+            sources, end = hop.sources[part], HopEnd(argument, part * host_count, described)
+            messages = Messages(len(sources), "host", orders[part].frame, sources=sources)
+            return graph.add_receiver("dense_gradients", end, encoding, messages)
+
+        self.owned_sums = owner_hop = routing.build_owner_hop(graph.scope)
         self._lists = {self.updates: create_vector_lists(graph.scope, *owner_hop[1:])}
         if not routing.relay:
-            self.received = self._first_hop = add_receiver("dense_gradients", owner_hop, owner)
+            self.received = [add_receiver(owner_hop, self.updates, part) for part in parts]
+            self._first_hop = self.received[0]
             return
         relay_hop, argument = routing.build_relay_hop(graph.scope), graph.create_argument()
         self._lists[argument] = create_vector_lists(graph.scope, *relay_hop[1:])
-        self._first_hop = add_receiver("dense_gradients", relay_hop, HopEnd(argument, 0, described))
-        peers = Peers([block.owner for block in routing.list_served_blocks()], owner_hop.sources)
-        relay = HopEnd(argument, 0, [self._first_hop])
-        hop = Hop("grid", encoding, self._priorities, peers)
-        second_hop = graph.add_hop("relayed_dense_gradients", hop, relay, owner)
-        graph.second_hops.add(second_hop.received)
-        self.received = graph.add_node("dense_gradients_relayed", [self._first_hop, *second_hop])
+        first_hops = [add_receiver(relay_hop, argument, part) for part in parts]
+        self._first_hop, self.received = first_hops[0], []
+        for part, first_hop in enumerate(first_hops):
+            owners = [block.owner for block in routing.list_served_blocks(part)]
+            hop = Hop("grid", encoding, orders[part], Peers(owners, owner_hop.sources[part]))
+            relay = HopEnd(argument, part * host_count, [first_hop])
+            owner = HopEnd(self.updates, part * host_count, described)
+            second_hop = graph.add_hop("relayed_dense_gradients", hop, relay, owner)
+            graph.second_hops.add(second_hop.received)
+            self.received.append(graph.add_node("dense_part_relayed", [first_hop, *second_hop]))
 
     def _describe_sums(self, task: Task) -> None:
         sample_count = np.array([task.get_result(self._batch).sample_count], np.int64)

@@ -103,7 +103,7 @@ class StepGraph:
             index.assembled.add_dependencies(balanced.get_earlier(balancer.lead_step_count))
         self.model_finished.add_dependencies(gradients.model_finished)
         updates = UpdateNodes(
-            graph, job, dense_layout, progress, index, gradients, self.dense_routing.part_keys
+            graph, job, dense_layout, progress, index, gradients, self.dense_routing
         )
         self._model_reusable.add_dependencies(
             gradients.dense.sums_sent,

@@ -10,12 +10,12 @@ from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import DENSE_TABLE_NAME, TableLayout
 from shardembed.engine.task import Task
 from shardembed.exchange.block_sums import BlockSumLayout
+from shardembed.exchange.dense.routing import DenseRouting
 from shardembed.exchange.graph import ExchangeGraph
 from shardembed.exchange.routing import Routing
 from shardembed.models.layout import DenseLayout
 from shardembed.models.parameter_groups import assign_row_groups, list_group_layouts
 from shardembed.numerics import optimizers
-from shardembed.storage.row_keys import RowKeys
 from shardembed.system.arena import Scope
 from shardembed.training import priorities
 from shardembed.training.backward import GradientNodes
@@ -86,7 +86,7 @@ class UpdateNodes:
         progress: TrainingProgress,
         index: IndexNodes,
         gradients: GradientNodes,
-        dense_keys: list[RowKeys],
+        dense_routing: DenseRouting,
     ) -> None:
         routing = self._routing = graph.routing
         self._training, self._first_step, self._input = job.training, progress.step, index.input
@@ -102,26 +102,29 @@ class UpdateNodes:
             "scale_buffers", [begun, decided], self._scale_buffers, task_count=int(has_buffers)
         )
         dense = gradients.dense
-        dense_scales, dense_writable = state.scales, [writable, dense.received]
+        dense_scales, dense_writable = state.scales, [begun]
         if (max_norm := job.training.max_gradient_norm) is not None:
             clipping = ClippingNodes(
-                graph, state, dense.owned_sums, index.input, max_norm, dense_writable
+                graph, state, dense.owned_sums, index.input, max_norm, [writable, *dense.received]
             )
             dense_scales, dense_writable = clipping.scales, [clipping.clipped]
 
-        dense_parts = []
-        for part, keys in enumerate(dense_keys):
-            rows = (dense.updates, part, state.rules, dense_scales, self._build_error)
-            priority = priorities.DENSE_UPDATE + part
-            dense_parts.append((keys, graph.add_row_updates(*rows, priority, dense_writable)))
         groups, failure = [], graph.scope.create_zeros(np.int64, 1)
+        for part, dense_rows in enumerate(dense_routing.owned_parts):
+            rows = (dense.updates, part, state.rules, dense_scales, self._build_error)
+            inputs = [*dense_writable, dense.received[part]]
+            inputs += [writable] * (dense_rows.stop > dense_layout.buffer_row_start)
+            groups.append(
+                graph.add_row_updates(*rows, priorities.DENSE_UPDATE + part, inputs, failure)
+            )
+        dense_parts = list(zip(dense_routing.part_keys, groups, strict=True))
         for group, transfer in enumerate(gradients.rounds):
             rows = (index.updates, group, state.rules, state.scales, self._build_error)
             priority = priorities.ROW_UPDATE + group
             groups.append(graph.add_row_updates(*rows, priority, [begun, *transfer], failure))
         # A gradient that is not finite also puts a row out of range. `decided` names that cause.
-        checked = graph.add_failure_report(failure, self._build_error, [decided, *groups])
-        groups = [checked, *(node for _, node in dense_parts)]
+        checked = graph.add_failure_report(failure, self._build_error, [writable, *groups])
+        groups = [checked]
         if index.resets:
             groups.append(index.resets.add_updates(graph, state.rules, writable))
         # All but those that need block sums.
@@ -139,7 +142,12 @@ class UpdateNodes:
             self.gradients_read = split_rows.gradients_read
             self.finished = graph.add_node("updates_finished", [self.updated, split_rows.finished])
         self.replicas_installed = PublicationNodes(
-            graph, index.indexed, dense_parts, self.updated, decided, dense.replica_priorities
+            graph,
+            index.indexed,
+            dense_parts,
+            self.updated,
+            gradients.replicas_read,
+            dense.replica_priorities,
         ).installed
 
     def _begin_updates(self, task: Task) -> None:

@@ -42,8 +42,11 @@ from shardembed.system.addresses import Address
 # Up to a fifth of the dense gradients' rows are zero, since they belong to inactive units.
 MIN_DENSE_BIT_COUNT = ABSENT_HEADER + 1
 
-# Frame `index` of the `count` in the message for `destination`, where its rows are `first_item`.
-DENSE_FRAME = define_record("row_start", "row_stop", "destination", "first_item", "index", "count")
+# Frame `index` of the `count` in the message of `part` for `destination`. Its rows begin at
+# `first_item` of that message.
+DENSE_FRAME = define_record(
+    "row_start", "row_stop", "destination", "part", "first_item", "index", "count"
+)
 # Task `i` sends `frames[task_starts[i] : task_starts[i + 1]]`. Arrays are arena offsets.
 DENSE_SENDER = define_record(
     "frames",
@@ -104,14 +107,17 @@ def send_dense_frame(
     node_index: int,
     is_packed: bool,
 ) -> None:
-    """Send a DENSE_FRAME from `sums`, whose row 0 is the dense row `first_row`."""
+    """Send a DENSE_FRAME from `sums`, whose row 0 is the dense row `first_row`.
+
+    `node_index` is the receiver of part 0, which those of the other parts follow.
+    """
     worker, record = view_record(worker_address, WORKER), view_record(record_address, DENSE_FRAME)
     start, stop = record.row_start - first_row, record.row_stop - first_row
     frame = create_frame(worker, get_frame_capacity(sums, start, stop), record.index, record.count)
     frame.byte_count = encode_dense_rows(sums, start, stop, locate_payload(frame), is_packed)
     frame.first_item, frame.item_count = record.first_item, stop - start
     set_task_resumable(worker, False)
-    send_frame(worker, frame, node_index, record.destination)
+    send_frame(worker, frame, node_index + record.part, record.destination)
 
 
 @kernel
@@ -121,7 +127,7 @@ def count_dense_send_tasks(instance: int) -> int:
 
 @kernel
 def send_dense_sums(worker_address: Address) -> int:
-    """Send and clear rows of the shared sums. The receiving node is the one after this node."""
+    """Send and clear rows of the shared sums. The receiving nodes are those after this node."""
     worker = view_record(worker_address, WORKER)
     instance, base = worker.instance, get_engine(worker.instance).base
     settings = view_record(locate_settings(instance), DENSE_SENDER)

@@ -62,8 +62,8 @@ def cut_matrix(tensor: DenseTensor, max_value_count: int) -> Iterator[range]:
 class DenseSchedule:
     """The `shared` ranges of the host's sums, and the `deferred` ones of `tensors`, in task order.
 
-    Each range has a part of one or more `blocks`. A host serves the hosts after it in turn, so that
-    not all send to the same peer, and itself last.
+    Each range has rows of one or more `blocks`. For one part after the other, a host serves the
+    hosts after it in turn, so that not all send to the same peer, and itself last.
     """
 
     def __init__(
@@ -101,25 +101,26 @@ class DenseSchedule:
 
     def list_frames(self) -> tuple[NDArray[Any], list[int]]:
         """Return the DENSE_FRAME of all ranges, and the bounds of those of each deferred one."""
-        records, bounds, counts = [], [0], collections.Counter[int]()
+        records, bounds, counts = [], [0], collections.Counter[tuple[int, int]]()
         for item in itertools.chain(self.shared, self.deferred):
-            for _, block_rows, hop, first_item in self._select_blocks(item.rows):
+            for _, block_rows, hop, first_item, part in self._select_blocks(item.rows):
                 for rows in cut_for_frames(intersect_ranges(item.rows, block_rows)):
-                    position = first_item + rows.start - block_rows.start
-                    records.append((rows.start, rows.stop, hop, position, counts[hop], 0))
-                    counts[hop] += 1
+                    position, index = first_item + rows.start - block_rows.start, counts[hop, part]
+                    records.append((rows.start, rows.stop, hop, part, position, index, 0))
+                    counts[hop, part] += 1
             bounds.append(len(records))
         frames = np.array(records, DENSE_FRAME)
-        frames["count"] = [counts[hop] for hop in frames["destination"].tolist()]
+        frames["count"] = [counts[key] for key in frames[["destination", "part"]].tolist()]
         return frames, bounds[len(self.shared) :]
 
     def _select_blocks(self, rows: range) -> list[DenseBlock]:
         start = bisect.bisect_right(self._block_starts, rows.start) - 1
         return self._blocks[start : bisect.bisect_left(self._block_starts, rows.stop)]
 
-    def _get_position(self, item: DenseRange) -> tuple[bool, int, bool, int]:
+    def _get_position(self, item: DenseRange) -> tuple[int, bool, int, bool, int]:
         blocks = self._select_blocks(item.rows)
         block = blocks[len(blocks) // 2]
         is_local = all(each.first_hop == self._host_index for each in blocks)
         position = max(0, block.first_item + item.rows.start - block.rows.start)
-        return is_local, position, block.first_hop < self._host_index, block.first_hop
+        part = min(each.part for each in blocks)
+        return part, is_local, position, block.first_hop < self._host_index, block.first_hop
