@@ -4,8 +4,8 @@ import numpy as np
 
 from shardembed.engine.kernels.state import INSTANCE, TASK_FINISHED, WORKER, set_task_resumable
 from shardembed.engine.kernels.tasks import get_engine, locate_settings
+from shardembed.exchange.sums.installs import install_vectors
 from shardembed.exchange.sums.lists import get_task_range
-from shardembed.exchange.sums.outputs import write_sums
 from shardembed.exchange.sums.updates import update_rows
 from shardembed.exchange.task_arguments import (
     TASK_COST,
@@ -95,7 +95,5 @@ def report_failure(worker_address: Address) -> int:
 def install_row_group(worker_address: Address) -> int:
     """Copy received rows to their targets, which index the floats of the whole arena."""
     worker = view_record(worker_address, WORKER)
-    base, scratch, sums, references, start, stop = select_task_sums(worker)
-    row_bit_count = int(np.int64(0))  # Moves are exact. A literal 0 would compile the kernel again.
-    write_sums(base, scratch, sums, references, start, stop, base, row_bit_count)
+    install_vectors(*select_task_sums(worker))
     return TASK_FINISHED

@@ -54,8 +54,8 @@ UPDATE_RULE = np.dtype(
         ("optimizer", np.int64),
         ("buffer_row_start", np.int64),  # Later rows are module buffers, updated by BUFFER_MEAN.
         ("is_dense", np.int32),
-        # Row-wise Adagrad whose step size needs no weight.
-        ("has_early_step", np.int32),
+        # Row-wise Adagrad of a table, without weight decay.
+        ("is_plain_rowwise", np.int32),
         ("adam_step_offset", np.int64),
         ("learning_rate", np.float64),
         ("epsilon", np.float64),
@@ -108,7 +108,7 @@ def build_update_rule(
         optimizer=OPTIMIZER_CODES[optimizer.name],
         buffer_row_start=buffer_row_start,
         is_dense=is_dense,
-        has_early_step=is_rowwise and not (weight_decay or is_dense),
+        is_plain_rowwise=is_rowwise and not (weight_decay or is_dense),
         adam_step_offset=adam_step_offset,
         learning_rate=layout.learning_rate,
         epsilon=optimizer.eps,
@@ -284,26 +284,30 @@ def close_weights(
 
 
 @inline_kernel
-def apply_rowwise_step(
+def update_rowwise_row(
     lanes: simd.Vector,
     base: Address,
     rule: Any,
     row: int,
     column_count: int,
     gradient: int,
-    moment: np.float32,
-    step_size: np.float32,
-) -> bool:
-    """Do as `update_row` with a result of `compute_rowwise_step`, if `rule.has_early_step`."""
-    weights, largest = open_weights(lanes, base, rule, row, column_count, gradient), lanes
-    quantization_step, lane_count = rule.quantization_step, simd.count_lanes(lanes)
+    square_sum: np.float32,
+    largest: simd.Vector,
+) -> tuple[simd.Vector, np.float32]:
+    """Do as `update_row` if `rule.is_plain_rowwise`.
+
+    Return the lane-wise maximum of `largest` and the bits of the new magnitudes, and the moment.
+    """
+    moment, step_size = compute_rowwise_step(base, rule, row, column_count, gradient, square_sum)
+    weights = open_weights(lanes, base, rule, row, column_count, gradient)
+    quantization_step = rule.quantization_step
     simd.store(base + rule.state + 4 * row, moment)
-    for column in range(0, column_count, lane_count):
-        change = simd.load_block(lanes, gradient + 4 * column, np.float32, lane_count) * step_size
-        block = (weights + 4 * column, column_count - column, change, quantization_step)
-        largest = simd.maximum(subtract_change(lanes, *block), largest)
+    for column in range(0, column_count, LANE_COUNT):
+        change = simd.load(gradient + 4 * column, np.float32) * step_size
+        group = (weights + 4 * column, column_count - column, change, quantization_step)
+        largest = simd.maximum(subtract_change(simd.get_narrow_lanes(), *group), largest)
     close_weights(lanes, base, rule, row, column_count, weights)
-    return is_in_range(rule, largest, simd.reinterpret(abs(moment), np.int32))
+    return largest, moment
 
 
 @inline_kernel

@@ -95,7 +95,13 @@ def encode_sum(
             call_mempcpy(target, read_source(sources, start, width)[0], size)
             return header
     if stop - start == 1 and (header == FLOAT32_HEADER) | (header == FACTORED_HEADER):
-        source = read_gradient(lanes, sources, start, width, scratch)[0]
+        if is_gradient:
+            source = read_gradient(lanes, sources, start, width, scratch)[0]
+        else:
+            source = read_source(sources, start, width)[0]
+        if width == 1 and not row_bit_count:  # The state of a moved row. Packing cannot shrink it.
+            simd.store(target, simd.load_scalar(source, np.uint32))
+            return FLOAT32_HEADER
     else:
         # A constant argument gives each case a loop of its own.
         if not is_gradient:

@@ -1,4 +1,4 @@
-"""Writes sums as float32: the inputs of the model, and moved rows."""
+"""Writes sums as float32: the inputs of the model."""
 
 import numpy as np
 from numpy.typing import NDArray

@@ -44,6 +44,8 @@ from shardembed.system.addresses import Address
 # only if they start together, so this many rows get their first prefetch in one short loop.
 PAGE_WALK_COUNT = 32
 SOURCE_PREFETCH_DISTANCE = 12
+# Gradients lie in few pages, so one prefetch per source is faster than those loops.
+GRADIENT_PREFETCH_DISTANCE, FIRST_LINE_PREFETCH_DISTANCE = 8, 24
 
 get_half_lanes = simd.define_lanes(WIDE_LANE_COUNT // 2)  # Two terms of them fit in the registers.
 
@@ -85,9 +87,7 @@ def get_source(sources: Sources, index: int) -> tuple[int, int]:
 @inline_kernel
 def prefetch_reference(base: Address, reference: int, width: int) -> None:
     address, header = base + (reference >> HEADER_BITS), reference & HEADER_MASK
-    if header == FACTORED_HEADER:
-        prefetch_factored(base, address, width)
-    elif header == BLOCK16_HEADER:
+    if header == BLOCK16_HEADER:
         prefetch_range(address, 2 * width + simd.CACHE_LINE_BYTES)
     else:
         prefetch_range(address, 4 * width)
@@ -103,6 +103,19 @@ def read_source(sources: Sources, index: int, width: int) -> tuple[int, int]:
             simd.prefetch(get_source(sources, ahead)[0])
     later = get_reference(sources, min(index + SOURCE_PREFETCH_DISTANCE, sources.end - 1))
     prefetch_reference(sources.base, later, width)
+    return get_source(sources, index)
+
+
+@inline_kernel
+def read_gradient_source(sources: Sources, index: int, width: int) -> tuple[int, int]:
+    """Do as `read_source` for a gradient, which may be factored."""
+    last = sources.end - 1
+    simd.prefetch(get_source(sources, min(index + FIRST_LINE_PREFETCH_DISTANCE, last))[0])
+    later = get_reference(sources, min(index + GRADIENT_PREFETCH_DISTANCE, last))
+    if later & HEADER_MASK == FACTORED_HEADER:
+        prefetch_factored(sources.base, sources.base + (later >> HEADER_BITS), width)
+    else:
+        prefetch_reference(sources.base, later, width)
     return get_source(sources, index)
 
 
@@ -132,7 +145,7 @@ def read_gradient(
     lanes: simd.Vector, sources: Sources, index: int, width: int, scratch: int
 ) -> tuple[int, int]:
     """Do as `read_source`. The result may be overwritten by the next call."""
-    address, header = read_source(sources, index, width)
+    address, header = read_gradient_source(sources, index, width)
     return expand_source(lanes, sources.base, address, header, width, scratch)
 
 
@@ -160,7 +173,7 @@ def add_bounded_sources(
     # Of the float32 addends: the largest magnitude, and 2**31 less the smallest lowest set bit.
     group_lanes = largest = finest = simd.get_narrow_lanes()
     for index in range(start, stop):
-        address, header = read_source(sources, index, width)
+        address, header = read_gradient_source(sources, index, width)
         if header == FACTORED_HEADER:
             target = locate_addend(scratch, width)
             bits, exponent = expand_gradient(lanes, sources.base, address, width, target)
@@ -224,11 +237,12 @@ def add_sources(
     total = simd.convert(lanes, np.float64)
     is_in_registers = width <= (LANE_COUNT if is_gradient else simd.count_lanes(lanes))
     for index in range(start, stop):
-        address, header = read_source(sources, index, width)
-        if is_gradient and is_expansion(header):
-            return False
         if is_gradient:
-            address, header = expand_source(lanes, sources.base, address, header, width, scratch)
+            address, header = read_gradient(lanes, sources, index, width, scratch)
+            if is_expansion(header):
+                return False
+        else:
+            address, header = read_source(sources, index, width)
         is_local = simd.load_scalar(sources.sources + 8 * index, np.int64) >= 0
         row_bit_count = sources.row_bit_count * is_local
         if is_in_registers:
@@ -260,7 +274,7 @@ def build_expansion(
     terms, term_count = allocate_terms(width), int(np.int64(0))
     addend = np.empty(width, np.float32)
     for index in range(start, stop):
-        (address, header), vector_count = read_source(sources, index, width), 1
+        (address, header), vector_count = read_gradient_source(sources, index, width), 1
         if is_expansion(header):
             vector_count, header = header >> EXPONENT_SHIFT, FLOAT64_HEADER
         elif header == FACTORED_HEADER:

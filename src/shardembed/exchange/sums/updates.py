@@ -1,11 +1,12 @@
 """Applies the sums of gradients to rows."""
 
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.config.tables import COLUMN_BLOCK_WIDTH, ROW_KEY_BITS, ROW_MASK
+from shardembed.config.tables import COLUMN_BLOCK_WIDTH, FLOAT32_PRECISION, ROW_KEY_BITS, ROW_MASK
+from shardembed.exchange.sums.factored import FACTORED_HEADER, expand_gradient
 from shardembed.exchange.sums.lists import SumList
 from shardembed.exchange.sums.sources import (
     PAGE_WALK_COUNT,
@@ -13,32 +14,57 @@ from shardembed.exchange.sums.sources import (
     finish_gradient_sum,
     get_source,
     open_sources,
-    read_gradient,
+    read_gradient_source,
 )
 from shardembed.jit import simd
+from shardembed.jit.addresses import load_word
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.records import locate_record, view_element, view_record
 from shardembed.jit.simd import CACHE_LINE_BYTES, LANE_COUNT, WIDE_LANE_COUNT
 from shardembed.jit.unsigned_views import view_unsigned
-from shardembed.numerics.codec import FLOAT64_HEADER, is_expansion, prefetch_row_values
+from shardembed.numerics.codec import (
+    BIT_COUNT_MASK,
+    FLOAT32_HEADER,
+    FLOAT64_HEADER,
+    MIN_BIT_COUNT,
+    decode_float32,
+    is_expansion,
+    load_floats,
+    prefetch_range,
+    prefetch_row_values,
+)
 from shardembed.numerics.optimizers import (
     UPDATE_RULE,
-    apply_rowwise_step,
-    compute_rowwise_step,
-    prefetch_row,
+    is_in_range,
     scale_gradient,
     sum_block_squares,
     update_row,
+    update_rowwise_row,
 )
 from shardembed.storage.pre_image_kernels import begin_row, open_block, resume_rows
 from shardembed.system.addresses import Address
 
-# A row is written this many rows after its step size was begun, which hides that latency.
-STEP_DISTANCE = 2
-SLOT_COUNT = 4
-PREFETCH_DISTANCE = 4
-# It fills the cache line before a row's gradient, which is a scratch buffer.
-SLOT = np.dtype([("moment", np.float32), ("step_size", np.float32), ("square_sum", np.float32)])
+PREFETCH_DISTANCE = 6
+# Rows that are closer than this many bytes on average share the cache lines of their page tables.
+MIN_PAGE_WALK_STRIDE = 2**16
+MAX_FLOAT32_BIT_COUNT = FLOAT32_PRECISION + 1  # With the sign.
+
+
+class UpdateTask(NamedTuple):
+    """What the rows of one call of `update_rows` share. Arrays are addresses."""
+
+    sources: Sources
+    starts: Address
+    keys: Address
+    start: int
+    stop: int
+    # The addresses of the weights and the state of each row, by the index of its sum.
+    addresses: Address
+    scratch: int
+    gradient: Address  # The scaled gradient of the current row, and then its decoded weights.
+    square_sums: int  # By the index of the sum, or 0.
+    progress: int
+    block: Address
 
 
 @inline_kernel
@@ -46,79 +72,145 @@ def get_rule(rules: Address, key: int) -> Any:
     return view_element(rules, key >> ROW_KEY_BITS, UPDATE_RULE)
 
 
-@inline_kernel
-def write_gradient(
-    lanes: simd.Vector,
-    sources: Sources,
-    start: int,
-    stop: int,
-    width: int,
-    scratch: int,
-    scale: float,
-    target: int,
+@kernel
+def write_summed_gradient(
+    sources: Sources, start: int, stop: int, width: int, scratch: int, scale: float, target: int
 ) -> None:
     """Call `scale_gradient` for the exact sum of the sources in `[start, stop)`."""
-    if stop - start == 1 and not is_expansion(get_source(sources, start)[1]):
-        address, header = read_gradient(lanes, sources, start, width, scratch)
-        scale_gradient(lanes, address, header, width, scale, target)
+    header = np.int64(FLOAT64_HEADER)
+    if width == WIDE_LANE_COUNT:
+        lanes, wide = simd.get_wide_lanes(), np.int64(WIDE_LANE_COUNT)
+        finish_gradient_sum(lanes, sources, start, stop, wide, scratch)
+        scale_gradient(lanes, scratch, header, wide, scale, target)
     else:
-        finish_gradient_sum(lanes, sources, start, stop, width, scratch)
-        scale_gradient(lanes, scratch, np.int64(FLOAT64_HEADER), width, scale, target)
+        finish_gradient_sum(simd.get_narrow_lanes(), sources, start, stop, width, scratch)
+        scale_gradient(simd.get_narrow_lanes(), scratch, header, width, scale, target)
+
+
+@inline_kernel
+def write_gradient(task: UpdateTask, index: int, width: int, scale: float) -> None:
+    """Do as `write_summed_gradient`, without float64 if one float32 operation has its result."""
+    lanes, sources, target = simd.get_narrow_lanes(), task.sources, task.gradient
+    start = int(np.int64(simd.load_scalar(task.starts + 4 * index, np.int32)))
+    stop = int(np.int64(simd.load_scalar(task.starts + 4 * index + 4, np.int32)))
+    header = get_source(sources, start)[1]
+    if stop - start > 1 or is_expansion(header):
+        write_summed_gradient(sources, start, stop, width + 0, task.scratch, scale, target)
+        return
+    address = read_gradient_source(sources, start, width)[0]
+    if header == FACTORED_HEADER:
+        expand_gradient(lanes, sources.base, address, width, target)
+        address, header = target, FLOAT32_HEADER
+    elif MIN_BIT_COUNT <= header & BIT_COUNT_MASK <= MAX_FLOAT32_BIT_COUNT and decode_float32(
+        lanes, address, header, target, width
+    ):
+        address, header = target, FLOAT32_HEADER
+    if header != FLOAT32_HEADER or np.float32(scale) != scale:
+        scale_gradient(lanes, address, header, width, scale, target)
+        return
+    for column in range(0, width, LANE_COUNT):
+        simd.store(target + 4 * column, load_floats(lanes, address, column, width) * scale)
+
+
+@inline_kernel
+def load_row_addresses(task: UpdateTask, index: int) -> tuple[int, int]:
+    address = task.addresses + 16 * min(index, task.stop - 1)
+    return load_word(address), load_word(address + 8)
+
+
+@inline_kernel
+def prefetch_rows(task: UpdateTask, index: int, rule: Any, width: int) -> None:
+    """Prefetch the rows after `index`, which usually have the format of its own."""
+    if (index - task.start) % PAGE_WALK_COUNT == 0:
+        first, last = index + PAGE_WALK_COUNT * (index > task.start), index + 2 * PAGE_WALK_COUNT
+        distance = load_row_addresses(task, last)[0] - load_row_addresses(task, first)[0]
+        if index == task.start or abs(distance) >= PAGE_WALK_COUNT * MIN_PAGE_WALK_STRIDE:
+            for ahead in range(first, min(last, task.stop)):
+                for address in load_row_addresses(task, ahead):
+                    simd.prefetch(address)
+    weights, state = load_row_addresses(task, index + PREFETCH_DISTANCE)
+    if rule.weight_header == FLOAT32_HEADER:
+        prefetch_row_values(weights, width, width)
+    else:
+        prefetch_range(weights, rule.weight_bytes + CACHE_LINE_BYTES - 4)
+    if rule.state_width > 1:
+        prefetch_row_values(state, rule.state_width, width)
+    else:
+        simd.prefetch(load_row_addresses(task, index + 2 * PREFETCH_DISTANCE)[1])
 
 
 @inline_kernel
 def prepare_row(
-    lanes: simd.Vector,
-    width: int,
-    sources: Sources,
-    start: int,
-    stop: int,
-    scratch: int,
-    scale: float,
-    rules: Address,
-    key: int,
-    next_key: int,
-    slot_address: Address,
-) -> None:
-    base, rule, slot = sources.base, get_rule(rules, key), view_record(slot_address, SLOT)
-    gradient = slot_address + CACHE_LINE_BYTES
-    next_rule, next_row = get_rule(rules, next_key), next_key & ROW_MASK
-    if next_rule.has_early_step and not next_rule.weight_header:  # The page walk had its state.
-        prefetch_row_values(
-            base + next_rule.weights + next_row * next_rule.weight_bytes, width, width
-        )
-    else:
-        prefetch_row(base, next_rule, next_row, width)
-    write_gradient(lanes, sources, start, stop, width, scratch, scale, gradient)
-    if rule.has_early_step:
-        row = (base, rule, key & ROW_MASK, width, gradient, slot.square_sum)
-        slot.moment, slot.step_size = compute_rowwise_step(*row)
+    task: UpdateTask, index: int, rule: Any, row: int, width: int, scale: float
+) -> np.float32:
+    """Write the gradient and save the row. Return the `square_sum` of `update_row`."""
+    prefetch_rows(task, index, rule, width)
+    write_gradient(task, index, width, scale)
+    saved = (task.sources.base, task.progress, task.block, index - task.start, rule, row)
+    if rule.weight_header:
+        begin_row(*saved, rule.weight_bytes >> 2)
+    else:  # A constant width unrolls the copy.
+        begin_row(*saved, width)
+    if task.square_sums:
+        return simd.load_scalar(task.square_sums + 4 * index, np.float32)
+    return np.float32(-1)
 
 
 @inline_kernel
-def write_row(
-    lanes: simd.Vector,
-    width: int,
-    base: Address,
-    progress: Address,
-    block: Address,
-    index: int,
-    rule: Any,
-    row: int,
-    slot_address: Address,
+def update_rowwise_rows(
+    lanes: simd.Vector, width: int, task: UpdateTask, rule: Any, start: int, stop: int, scale: float
 ) -> bool:
-    slot, gradient = view_record(slot_address, SLOT), slot_address + CACHE_LINE_BYTES
-    if rule.weight_header:
-        begin_row(base, progress, block, index, rule, row, rule.weight_bytes >> 2)
-    else:  # A constant width unrolls the copy.
-        begin_row(base, progress, block, index, rule, row, width)
-    if rule.has_early_step:
-        step = (gradient, slot.moment, slot.step_size)
-        return apply_rowwise_step(lanes, base, rule, row, width, *step)
+    base, largest_weights, largest_moment = task.sources.base, simd.get_narrow_lanes(), np.int32(0)
+    for index in range(start, stop):
+        row = load_word(task.keys + 8 * index) & ROW_MASK
+        square_sum = prepare_row(task, index, rule, row, width, scale)
+        largest_weights, moment = update_rowwise_row(
+            lanes, base, rule, row, width, task.gradient, square_sum, largest_weights
+        )
+        largest_moment = max(largest_moment, simd.reinterpret(abs(moment), np.int32))
+    return is_in_range(rule, largest_weights, largest_moment)
+
+
+@kernel
+def update_rowwise_shard(
+    task: UpdateTask, rule_address: Address, start: int, stop: int, scale: float
+) -> bool:
+    """Do as `update_shard` if the rule `is_plain_rowwise`."""
+    rule = view_record(rule_address, UPDATE_RULE)
+    rest = (task, rule, start, stop, scale)
+    if rule.column_count == WIDE_LANE_COUNT:
+        return update_rowwise_rows(simd.get_wide_lanes(), WIDE_LANE_COUNT, *rest)
+    if rule.column_count == LANE_COUNT:
+        return update_rowwise_rows(simd.get_narrow_lanes(), LANE_COUNT, *rest)
+    return update_rowwise_rows(simd.get_narrow_lanes(), rule.column_count, *rest)
+
+
+@inline_kernel
+def update_any_row(
+    lanes: simd.Vector, width: int, task: UpdateTask, rule: Any, index: int, scales: Any
+) -> bool:
+    base, row = task.sources.base, load_word(task.keys + 8 * index) & ROW_MASK
+    scale = scales[1] if row >= rule.buffer_row_start else scales[0]
+    square_sum = prepare_row(task, index, rule, row, width, scale)
     if rule.rule_distances:  # Dense parameter groups.
         distance = simd.load_scalar(base + rule.rule_distances + 4 * row, np.int32)
         rule = view_element(locate_record(rule), np.int64(distance), UPDATE_RULE)
-    return update_row(lanes, base, rule, row, width, gradient, slot.square_sum)
+    return update_row(lanes, base, rule, row, width, task.gradient, square_sum)
+
+
+@kernel
+def update_shard(
+    task: UpdateTask, rule_address: Address, start: int, stop: int, scales: tuple[float, float]
+) -> bool:
+    """Update the rows of the sums in `[start, stop)`. Return whether the results are in range."""
+    rule, is_valid = view_record(rule_address, UPDATE_RULE), True
+    for index in range(start, stop):
+        rest = (task, rule, index, scales)
+        if rule.column_count == WIDE_LANE_COUNT:
+            is_valid &= update_any_row(simd.get_wide_lanes(), WIDE_LANE_COUNT, *rest)
+        else:
+            is_valid &= update_any_row(simd.get_narrow_lanes(), rule.column_count, *rest)
+    return is_valid
 
 
 @kernel
@@ -142,47 +234,41 @@ def update_rows(
     `pre_images` is the offset of the host's `PreImageLog`. A call with the same `progress`, the
     address of a task's progress, continues one that was interrupted or has ended.
     """
-    starts, keys = view_unsigned(sums.starts), view_unsigned(sums.targets)
-    sources = open_sources(base, sums, references, stop)
-    resumed = resume_rows(base, progress, sums.targets, start, rule_array)
-    block, max_width = open_block(base, pre_images, sums.targets, resumed, stop), 0
-    rules = simd.get_address(rule_array)
-    for index in range(resumed, stop):
-        max_width = max(max_width, get_rule(rules, keys[index]).column_count)
-    slot_bytes = CACHE_LINE_BYTES + 8 * (max_width + 2 * LANE_COUNT & -LANE_COUNT)
-    memory = np.empty(SLOT_COUNT * slot_bytes + CACHE_LINE_BYTES, np.uint8)
-    slots = simd.get_address(memory) + CACHE_LINE_BYTES - 1 & -CACHE_LINE_BYTES
-    wide_lanes, narrow_lanes, failed_shard = simd.get_wide_lanes(), simd.get_narrow_lanes(), -1
-    for index in range(resumed, stop + STEP_DISTANCE):
-        if (index - resumed) % PAGE_WALK_COUNT == 0:
-            first_ahead = index + PAGE_WALK_COUNT * (index > resumed)
-            for ahead in range(first_ahead, min(index + 2 * PAGE_WALK_COUNT, stop)):
-                prefetch_row(base, get_rule(rules, keys[ahead]), keys[ahead] & ROW_MASK, 1)
-        if index < stop:
-            key, slot = keys[index], slots + (index & SLOT_COUNT - 1) * slot_bytes
-            rule, next_key = get_rule(rules, key), keys[min(index + PREFETCH_DISTANCE, stop - 1)]
-            scale = scales[1] if key & ROW_MASK >= rule.buffer_row_start else scales[0]
-            square_sum = square_sums[index - start] if len(square_sums) else np.float32(-1)
-            view_record(slot, SLOT).square_sum = square_sum
-            first, last = np.int64(starts[index]), np.int64(starts[index + 1])
-            inputs = (sources, first, last, scratch, scale, rules, key, next_key, slot)
-            if rule.column_count == WIDE_LANE_COUNT:
-                prepare_row(wide_lanes, WIDE_LANE_COUNT, *inputs)
-            else:
-                prepare_row(narrow_lanes, rule.column_count, *inputs)
-        earlier = index - STEP_DISTANCE
-        if earlier >= resumed:
-            key, slot = keys[earlier], slots + (earlier & SLOT_COUNT - 1) * slot_bytes
-            rule = get_rule(rules, key)
-            row = (base, progress, block, earlier - start, rule, key & ROW_MASK, slot)
-            if rule.column_count == WIDE_LANE_COUNT:
-                is_in_range = write_row(wide_lanes, WIDE_LANE_COUNT, *row)
-            else:
-                is_in_range = write_row(narrow_lanes, rule.column_count, *row)
-            if not is_in_range:
-                failed_shard = key >> ROW_KEY_BITS
-                break
-    memory[0] = 0  # Numba frees an array after its last use.
+    keys, rules = view_unsigned(sums.targets), simd.get_address(rule_array)
+    first = resume_rows(base, progress, sums.targets, start, rule_array)
+    address_array, max_width = np.empty(2 * (stop - start), np.int64), 0
+    addresses = view_unsigned(address_array)
+    for index in range(start, stop):
+        rule, row, word = get_rule(rules, keys[index]), keys[index] & ROW_MASK, 2 * (index - start)
+        addresses[word] = base + rule.weights + row * rule.weight_bytes
+        addresses[word + 1] = base + rule.state + 4 * row * rule.state_width
+        max_width = max(max_width, rule.column_count)
+    memory = np.empty(8 * (max_width + 2 * LANE_COUNT) + CACHE_LINE_BYTES, np.uint8)
+    task = UpdateTask(
+        open_sources(base, sums, references, stop),
+        simd.get_address(sums.starts),
+        simd.get_address(sums.targets),
+        start,
+        stop,
+        simd.get_address(address_array) - 16 * start,
+        scratch,
+        simd.get_address(memory) + CACHE_LINE_BYTES - 1 & -CACHE_LINE_BYTES,
+        simd.get_address(square_sums) - 4 * start if len(square_sums) else 0,
+        progress,
+        open_block(base, pre_images, sums.targets, first, stop),
+    )
+    failed_shard = -1
+    while first < stop and failed_shard < 0:
+        shard, last = keys[first] >> ROW_KEY_BITS, first + 1
+        while last < stop and keys[last] >> ROW_KEY_BITS == shard:
+            last += 1
+        rule = get_rule(rules, keys[first])
+        if rule.is_plain_rowwise:
+            is_valid = update_rowwise_shard(task, locate_record(rule), first, last, scales[0])
+        else:
+            is_valid = update_shard(task, locate_record(rule), first, last, (scales[0], scales[1]))
+        first, failed_shard = last, -1 if is_valid else shard
+    memory[0] = address_array[:1].sum()  # Numba frees an array after its last use.
     return failed_shard
 
 
@@ -202,9 +288,9 @@ def write_block_squares(
     starts = sums.starts
     sources = open_sources(base, sums, references, stop)
     for index in range(start, stop):
-        width, position = np.int64(sums.widths[index]), output_starts[index - start]
-        addends = (sources, np.int64(starts[index]), np.int64(starts[index + 1]), width)
-        write_gradient(simd.get_narrow_lanes(), *addends, scratch, scale, scratch)
+        width, position = int(np.int64(sums.widths[index])), output_starts[index - start]
+        addends = (sources, int(np.int64(starts[index])), int(np.int64(starts[index + 1])), width)
+        write_summed_gradient(*addends, scratch, scale, scratch)
         for column in range(0, width, COLUMN_BLOCK_WIDTH):
             output[position] = sum_block_squares(scratch, column, width)
             position += 1
