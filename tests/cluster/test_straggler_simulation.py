@@ -153,3 +153,10 @@ def test_a_change_must_repay_its_pause():
     assert decide_reaction("cpu", build_speeds([4], 49), [1], 30.0) == Reaction()
     assert decide_reaction("cpu", build_speeds([4], 51), [1], 30.0) == Reaction([0])
     assert not decide_reaction("cpu", build_speeds([4], 51), [1], 30.0, 49.0).leaving_indices
+
+
+def test_a_host_with_less_evidence_joins_a_change_that_is_due():
+    first, second, *others = build_speeds([5, 2.8])
+    for later in (second._replace(slow_seconds=5.0), HostSpeed(2.8, is_reported=True)):
+        assert decide_reaction("cpu", [first, later, *others], [1, 1], 20.0) == Reaction([0, 1])
+        assert decide_reaction("cpu", [later, *others], [1, 1], 20.0) == Reaction()

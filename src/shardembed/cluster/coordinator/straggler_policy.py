@@ -28,6 +28,7 @@ class HostSpeed(NamedTuple):
     busy_fraction: float = 0.0
     # For how long it has been suspect, or 0 if that evidence does not suffice yet.
     slow_seconds: float = 0.0
+    is_reported: bool = False  # Then it joins a change that other hosts justify.
 
 
 class Reaction(NamedTuple):
@@ -53,7 +54,7 @@ def predict_gains(
         removed_count = max(count - len(spare_slowdowns), 0)
         if removed_count and not is_removable(resource, host.slowdown, len(descending)):
             break
-        if not host.slow_seconds:
+        if not (host.slow_seconds or host.is_reported):
             break
         next_slowdown = max(next_host.slowdown, spares[count - removed_count], 1.0)
         next_slowdown *= len(descending) / (len(descending) - removed_count)
@@ -78,15 +79,15 @@ def decide_reaction(
     degraded_count = sum(host.slowdown >= MIN_DEGRADED_SLOWDOWN for host in hosts)
     gains = predict_gains(resource, descending, spare_slowdowns)[:degraded_count]
     durations = itertools.accumulate((host.slow_seconds for host in descending), min)
-    choices = [
-        (gain * seconds >= pause_seconds, gain, -count)
-        for count, (gain, seconds) in enumerate(zip(gains, durations, strict=False), 1)
-        if gain >= max(MIN_DELAY_FRACTION, pause_seconds / max(remaining_seconds, 1.0))
+    min_gain = max(MIN_DELAY_FRACTION, pause_seconds / max(remaining_seconds, 1.0))
+    lost_times = [
+        gain * seconds for gain, seconds in zip(gains, durations, strict=False) if gain >= min_gain
     ]
-    if choices:  # Until the change is due, another plan would only add a pause.
-        is_due, _, negative_count = max(choices)
-        return Reaction(leaving_indices=order[:-negative_count] if is_due else ())
-    gains = predict_gains(resource, descending, [1.0] * len(hosts))
+    if lost_times:  # Until the change is due, another plan would only add a pause.
+        is_due = any(seconds and seconds >= pause_seconds for seconds in lost_times)
+        return Reaction(leaving_indices=order[: gains.index(max(gains)) + 1] if is_due else ())
+    confirmed = [host._replace(is_reported=False) for host in descending]
+    gains = predict_gains(resource, confirmed, [1.0] * len(hosts))
     if resource == "cpu" and max(gains, default=0.0) >= MIN_DELAY_FRACTION:
         return Reaction(relieved_indices=order[: len(gains)])
     return Reaction()

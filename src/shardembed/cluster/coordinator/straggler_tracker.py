@@ -81,7 +81,8 @@ def is_action_due(resource: Resource, evidence: Evidence) -> bool:
 def build_host_speed(resource: Resource, evidence: Evidence) -> HostSpeed:
     if is_action_due(resource, evidence):
         return HostSpeed(evidence.mean_slowdown, evidence.busy_fraction, evidence.suspect_seconds)
-    return HostSpeed(math.exp(evidence.log_slowdown))
+    is_reported = resource == "cpu" and evidence.score >= REPORT_SCORE
+    return HostSpeed(math.exp(evidence.log_slowdown), is_reported=is_reported)
 
 
 class ChangeConditions(NamedTuple):
