@@ -41,9 +41,9 @@ def test_bytes_pass_at_the_rate_until_the_pace_expires(clock):
 
 
 @pytest.mark.parametrize(
-    ("rate", "expected_bytes"), [(1e3, 2**18), (3e7, 2**19), (1e9, 2**22), (math.inf, 2**22)]
+    ("rate", "expected_bytes"), [(1e3, 2**18), (3e7, 2**20), (1e9, 2**22), (math.inf, 2**22)]
 )
-def test_burst_is_a_quarter_of_the_bytes_of_a_step(rate, expected_bytes):
+def test_burst_is_a_part_of_the_bytes_of_a_step(rate, expected_bytes):
     pacer = CommitPacer(Cancellation())
     pacer.pace = CommitPace(math.inf, rate, 0.1, time.monotonic() + 1000)
     assert pacer.get_burst_bytes(2**22) == expected_bytes

@@ -180,6 +180,12 @@ def test_cost_is_predicted_in_proportion_to_the_changed_bytes():
     assert predict_commit_cost(CommitHistory(costs=costs), changed_bytes) == pytest.approx(0.2)
 
 
+def test_commit_of_a_similar_size_predicts_the_cost():
+    history = CommitHistory(costs=(CommitCost(10**9, 2), CommitCost(10**8, 0.6)))
+    assert predict_commit_cost(history, 10**8) == pytest.approx(0.6, rel=0.05)
+    assert predict_commit_cost(history, 10**9) == pytest.approx(2, rel=0.05)
+
+
 def test_large_first_commit_does_not_delay_a_small_second_one(tmp_path, monkeypatch):
     history = CommitHistory(costs=(CommitCost(2 * 10**9, 5.6),), interval_seconds=10)
     host = SimulatedHost(tmp_path, monkeypatch, "auto", 100, 1, history, changed_bytes=2 * 10**8)

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from shardembed.system.buffers import acquire_buffer
+from shardembed.system.buffers import acquire_buffer, release_free_buffers
 
 
 @pytest.mark.parametrize("byte_count", [1, 2**17, 2**21 + 1, 3 * 2**21, 2**23])
@@ -16,3 +16,11 @@ def test_buffer_is_reused_only_after_its_last_view_is_gone():
     assert not np.shares_memory(acquire_buffer(2**20), view)
     del view
     assert acquire_buffer(2**20).ctypes.data == address
+
+
+def test_smallest_sufficient_free_buffer_is_reused():
+    release_free_buffers()
+    arrays = [acquire_buffer(size * 2**21) for size in (4, 3, 1)]
+    address = arrays[1].ctypes.data
+    del arrays
+    assert acquire_buffer(2 * 2**21).ctypes.data == address

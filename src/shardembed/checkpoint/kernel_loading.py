@@ -12,6 +12,7 @@ from shardembed.checkpoint.redundancy.stripes import encode_block
 from shardembed.checkpoint.relocation.slot_assignment import SLOT, fill_slots
 from shardembed.checkpoint.relocation.slot_loader import copy_rows_to_slots
 from shardembed.checkpoint.relocation.slot_permutation import load_permutation_kernels
+from shardembed.checkpoint.snapshot.slot_contents import freeze_slots
 from shardembed.checkpoint.snapshot.tracker import RowTracker, hash_local_rows
 from shardembed.config.job import DataConfig, Job, TableConfig
 from shardembed.config.tables import build_table_layouts
@@ -38,6 +39,8 @@ def load_checkpoint_kernels() -> None:
     tracker.mark_rows(build_row_keys(0, rows))
     tracker.allocate_buffer(1, None)
     tracker.begin_snapshot([])
+    no_slots = np.zeros(0, np.int32)
+    freeze_slots(no_slots, no_slots, no_slots, 0, tracker.row_hashes, tracker.row_hashes)
     stream = BlockStream(BLOCK_BYTES, lambda block: None)
     output = stream.get_free_space()
     for entry in tracker.sweep_snapshot(stream):

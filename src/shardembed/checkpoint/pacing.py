@@ -10,8 +10,8 @@ from typing import NamedTuple
 
 from shardembed.system.cancellation import Cancellation
 
-# A burst has at most this part of one step's bytes, unless that is less than the smallest call.
-BURST_STEP_FRACTION = 1 / 4
+# A call has about this part of one step's bytes, unless that is less than the smallest call.
+BURST_STEP_FRACTION = 0.4
 MIN_BURST_BYTES = 2**18
 
 
@@ -47,7 +47,7 @@ class CommitPacer:
         burst_bytes = BURST_STEP_FRACTION * pace.step_seconds * pace.send_bytes_per_second
         if time.monotonic() >= pace.expiry_time or burst_bytes >= max_bytes:
             return max_bytes
-        return max(MIN_BURST_BYTES, 2 ** int(math.log2(max(burst_bytes, 1))))
+        return min(max_bytes, 2 ** round(math.log2(max(burst_bytes, MIN_BURST_BYTES))))
 
     def wait_for_cpu(self, row_bytes: int, is_urgent: Callable[[], bool]) -> None:
         """Call it after the sweep has read `row_bytes`."""

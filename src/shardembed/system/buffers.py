@@ -19,7 +19,7 @@ MIN_POOLED_BYTES = 2**17
 # Larger buffers are unmapped when they are released.
 MAX_POOLED_BYTES = 2**25
 MAX_FREE_BUFFER_COUNT = 32
-# When a buffer is mapped, this is what remains of the free ones, which all have other sizes.
+# When a buffer is mapped, this is what remains of the free ones, which are all too small.
 MAX_UNUSED_BYTES = 2**25
 
 # The most recently released buffer is on the right. Finalizers append to it without the lock.
@@ -37,16 +37,16 @@ def map_huge_pages(byte_count: int) -> memoryview:
 
 
 def take_free_buffer(capacity: int) -> memoryview | None:
+    """Return the smallest with at least `capacity` bytes that was most recently released.
+
+    A file's short last block then maps no buffer, which would unmap those of the next file.
+    """
     with lock:
-        match = None
-        others = []
-        while free_buffers and match is None:
-            buffer = free_buffers.pop()
-            if len(buffer) == capacity:
-                match = buffer
-            else:
-                others.append(buffer)
-        free_buffers.extend(reversed(others))
+        buffers = [free_buffers.pop() for _ in range(len(free_buffers))]
+        candidates = (index for index, each in enumerate(buffers) if len(each) >= capacity)
+        index = min(candidates, key=lambda each: len(buffers[each]), default=None)
+        match = None if index is None else buffers.pop(index)
+        free_buffers.extendleft(buffers)
     return match
 
 

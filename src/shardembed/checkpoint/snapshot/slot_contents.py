@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from shardembed.jit.compilation import kernel
 from shardembed.storage.plan import Shard
 from shardembed.storage.slots import SlotLayout
 
@@ -16,6 +17,28 @@ class HeldRows(NamedTuple):
     shard: Shard
     rows: NDArray[np.int32]
     local_slots: NDArray[np.int32]
+
+
+@kernel
+def freeze_slots(
+    entries: NDArray[np.int32],
+    snapshot_entries: NDArray[np.int32],
+    versions: NDArray[np.int32],
+    empty_slot_version: int,
+    hashes: NDArray[np.uint64],
+    seeded_hashes: NDArray[np.uint64],
+) -> np.uint64:
+    """Update `snapshot_entries`, and clear the hashes of the rows that have left their slots.
+
+    Return the sum of the cleared `hashes`. Training waits for this pass.
+    """
+    total = np.uint64(0)
+    for slot in range(len(entries)):
+        if entries[slot] != snapshot_entries[slot]:
+            snapshot_entries[slot], seeded_hashes[slot] = entries[slot], 0
+        if versions[slot] == empty_slot_version:
+            total, hashes[slot] = total + hashes[slot], 0
+    return total
 
 
 class SlotContents:
@@ -32,12 +55,6 @@ class SlotContents:
     def find_foreign_rows(self) -> NDArray[np.bool_]:
         """Return whether each local slot was last filled with a row of another owner slot."""
         return self.entries != self.layout.list_initial_entries()
-
-    def begin_snapshot(self) -> NDArray[np.bool_]:
-        """Return whether each local slot has the same row as in the previous snapshot."""
-        is_same = self.snapshot_entries == self.entries
-        self.snapshot_entries[:] = self.entries
-        return is_same
 
     def group_by_shard(self, parts: Iterable[NDArray[np.int64]]) -> list[HeldRows]:
         """Sort the local slots in `parts` by the rows that they hold in the snapshot."""

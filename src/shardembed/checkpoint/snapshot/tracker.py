@@ -29,7 +29,7 @@ from shardembed.checkpoint.snapshot.dirty_rows import (
     SnapshotArrays,
     mark_rows,
 )
-from shardembed.checkpoint.snapshot.slot_contents import SlotContents
+from shardembed.checkpoint.snapshot.slot_contents import SlotContents, freeze_slots
 from shardembed.checkpoint.snapshot.sweep import ShardSweep, list_snapshot_rows, sweep_chunk
 from shardembed.config.tables import ROW_KEY_BITS, TableLayout
 from shardembed.numerics.digest import DIGEST_MODULUS, RowHasher, create_row_hasher, hash_rows
@@ -304,13 +304,11 @@ class RowTracker:
             is_pending[[self.segment_versions[name] for name in retired_segments]] = True
             live_bytes = np.append(self.arrays.live_bytes, [0, 0])
             self.arrays = self.arrays._replace(is_pending=is_pending, live_bytes=live_bytes)
-        if self.slot_contents:
-            has_same_row = self.slot_contents.begin_snapshot()
-            self._seeded_hashes[: len(has_same_row)] *= has_same_row
-            versions = self.arrays.versions[: len(has_same_row)]
-            empty_slots = np.flatnonzero(versions == self.empty_slot_version)
-            self.digest = (self.digest - int(self.row_hashes[empty_slots].sum())) % DIGEST_MODULUS
-            self.row_hashes[empty_slots] = 0
+        if contents := self.slot_contents:
+            slots = contents.entries, contents.snapshot_entries, self.arrays.versions
+            hashes = self.row_hashes, self._seeded_hashes
+            removed = freeze_slots(*slots, self.empty_slot_version, *hashes)
+            self.digest = (self.digest - int(removed)) % DIGEST_MODULUS
 
     def sweep_snapshot(self, stream: BlockStream) -> Iterator[ChunkEntry]:
         """Append the snapshot's rows to `stream`, one chunk at a time, and update `digest`."""

@@ -1,6 +1,7 @@
 """The automatic interval and the pace of commits. See journal/commit-interval.md."""
 
 import math
+import statistics
 from collections.abc import Iterable
 from dataclasses import dataclass
 
@@ -93,10 +94,12 @@ def estimate_commit_cost(
 
 def predict_commit_cost(history: CommitHistory, changed_bytes: int) -> float:
     """Return the seconds of training that a commit of `changed_bytes` per host will cost."""
-    if costs := history.costs:
-        measured_bytes = sum(each.changed_bytes + EMPTY_COMMIT_BYTES for each in costs)
-        seconds_per_byte = sum(each.seconds for each in costs) / measured_bytes
-        return seconds_per_byte * (changed_bytes + EMPTY_COMMIT_BYTES)
+    if history.costs:
+        size = changed_bytes + EMPTY_COMMIT_BYTES
+        ratios = [size / (each.changed_bytes + EMPTY_COMMIT_BYTES) for each in history.costs]
+        costs = [each.seconds * ratio for each, ratio in zip(history.costs, ratios, strict=True)]
+        # A part of the cost is fixed, so commits of a similar size are the better evidence.
+        return statistics.fmean(costs, [min(ratio, 1 / ratio) ** 2 for ratio in ratios])
     link_seconds_per_byte = LINK_BYTES_PER_BYTE / history.link_bytes_per_second
     return changed_bytes * max(link_seconds_per_byte, CPU_SECONDS_PER_BYTE / history.worker_count)
 
