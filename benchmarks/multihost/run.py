@@ -13,6 +13,7 @@ report.py summarizes the files `CASE.json.gz` of all hosts.
 import argparse
 import gzip
 import json
+import math
 import os
 import shutil
 import subprocess
@@ -33,6 +34,7 @@ def read_resources(interface: str) -> dict[str, float]:
         "sent_bytes": network.bytes_sent,
         "received_bytes": network.bytes_recv,
         "idle_seconds": round((cpu.idle + cpu.iowait) / psutil.cpu_count(), 2),
+        "steal_seconds": round(cpu.steal / psutil.cpu_count(), 2),
         "memory_mib": (memory.total - memory.available) >> 20,
     }
 
@@ -57,6 +59,8 @@ def run_case(arguments: argparse.Namespace, case: str) -> int:
         while agent.poll() is None:
             time.sleep(SAMPLE_INTERVAL_SECONDS)
             samples.append(read_resources(arguments.interface))
+            if samples[-1]["time"] > samples[0]["time"] + arguments.timeout:
+                agent.kill()
     lines = (state_directory / "events.jsonl").read_text().splitlines()
     record = {
         "cpu": read_cpu_name(),
@@ -82,6 +86,7 @@ def main() -> None:
     add_option("--state-directory", type=Path, required=True, help="gets one directory per case")
     add_option("--result-directory", type=Path, required=True)
     add_option("--interface", default="eth0", help="the interface that reaches the other hosts")
+    add_option("--timeout", type=float, default=math.inf, help="seconds until a case is killed")
     add_option("agent_arguments", nargs="+")
     arguments = parser.parse_intermixed_args()
     arguments.result_directory.mkdir(parents=True, exist_ok=True)
