@@ -4,6 +4,16 @@ The [last section](#the-runs-of-release-010) has the conditions and results of r
 [the one before it](#the-task-graph-on-16-and-64-hosts) has later runs. Those of 0.1.0 on up to 256 hosts used an earlier cost
 model than the run on 1,000, and the model was refitted on one machine again after all of them.
 
+## Commits of their real size
+
+Every run on more than 64 machines has repeated one batch, so a host's commit had a few MB and replaced the previous one.
+One machine cannot answer these questions, because its processes share cores, memory and one disk:
+
+1. On 64 one-core machines with fresh input from S3: what sets the step, the commit and the recovery when each host has its
+   own core, tunnel and disk, and machines differ in speed? Do the redundancy groups survive real destroyed machines?
+2. On the largest cluster available: the committed rate and the step's p99 against 0.4.1 on the same machines, and the time to
+   train again after a tenth of the machines is destroyed. Slow hosts appear only among hundreds, and so does a saturated coordinator.
+
 ## Memory: fixed
 
 The planner took a host's physical memory as its limit, and fills some hosts to the limit because it
