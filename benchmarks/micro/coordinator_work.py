@@ -36,7 +36,6 @@ from shardembed.checkpoint.format.records import (
 )
 from shardembed.checkpoint.redundancy.piece_copier import CopyResult
 from shardembed.checkpoint.redundancy.remote import DiskResult
-from shardembed.cluster.common.rpc import ControlRpcClient
 from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import build_table_layouts
 from shardembed.planner.search import create_plan
@@ -45,6 +44,7 @@ from shardembed.redundancy.regrouping import update_groups
 from shardembed.replication import commands, events
 from shardembed.replication.machine import apply_events
 from shardembed.replication.state import ReplicationState
+from shardembed.transport.call_tree import TreeRouter
 from shardembed.transport.methods import register_method
 from shardembed.transport.rpc import RpcClient
 from shardembed.transport.server import Server
@@ -63,7 +63,7 @@ def serve_agents(pipe, host_count, cores):
     os.sched_setaffinity(0, cores)
     servers = [Server("127.0.0.1:0", JOB_ID, None) for _ in range(host_count)]
     for server in servers:
-        ControlRpcClient(server, RpcClient(JOB_ID, None))
+        TreeRouter(server.methods, RpcClient(JOB_ID, None))
         for name in ("START_METHOD", "HEAD_METHOD", "VIEW_METHOD"):
             register_method(server, getattr(checkpoint_host, name), msgspec.Raw, accept_request)
     pipe.send([server.address for server in servers])
@@ -99,7 +99,6 @@ class SyntheticCluster:
         self._checkpointer = checkpoint_host.HostCheckpointer(
             JOB_ID, self._job.commit, directory, server, self._client
         )
-        self._checkpointer.locations.router = ControlRpcClient(server, self._client).router
         self._checkpointer.create_writer = self._create_writer
         self._checkpointer.create_reader = lambda: types.SimpleNamespace(
             read_verified=lambda file, *_: self._contents[file.name]
@@ -250,7 +249,8 @@ def measure_cluster(cluster, arguments):
             cluster.generation, cluster.plan, cluster.addresses
         )
     with cluster.measure_work("repair"):
-        print("      longest pass of the repair: {:.2f} s; {} copies".format(*cluster.repair_files()))
+        seconds, copy_count = cluster.repair_files()
+    print(f"      {copy_count} copies, and a longest pass of {seconds:.2f} s")
 
 
 def main():

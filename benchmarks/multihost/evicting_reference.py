@@ -73,7 +73,9 @@ def iterate_digests(job):
     with ThreadPoolExecutor(MAX_THREAD_COUNT) as executor:
         for step, batch in enumerate(iterate_batches(job, listing, "train"), 1):
             trainer.run_step(batch)
-            digests = executor.map(EvictingTable.finish_step, trainer.tables, itertools.repeat(step))
+            digests = executor.map(
+                EvictingTable.finish_step, trainer.tables, itertools.repeat(step)
+            )
             index, _, row_ids, weights, state = trainer.get_chunks()[-1]
             dense_hashes = hash_rows(trainer.layouts[index], index, row_ids, 0, weights, state)
             yield step, format_digest(sum(digests) + int(dense_hashes.sum()))

@@ -15,6 +15,7 @@ from shardembed.checkpoint.format.chunks import (
     encode_index,
 )
 from shardembed.checkpoint.format.records import (
+    MAX_PLAIN_MANIFEST_BYTES,
     CommitHead,
     Manifest,
     decode_record,
@@ -30,7 +31,8 @@ from shardembed.numerics.rows import initialize_rows
 from shardembed.storage.plan import Shard
 from shardembed.storage.shards import LocalShard
 from shardembed.system.cancellation import Cancellation
-from tests.support.checkpoints import build_job
+from shardembed.system.compression import FRAME_MAGIC
+from tests.support.checkpoints import CheckpointCluster, build_job, check_commit
 
 
 def mutate_bytes(content, rng):
@@ -174,3 +176,16 @@ def test_digest_depends_on_every_value_and_on_its_position(optimizer):
     values.view(np.uint32)[np.diag_indices(value_count)] ^= 1
     hashes = hash_values(0, row_ids) + hash_values(1, row_ids) + hash_values(0, row_ids + 1)
     assert len(set(hashes) - {0}) == 3 * value_count
+
+
+def test_large_manifest_is_compressed_and_restores(tmp_path):
+    with CheckpointCluster(tmp_path) as cluster:
+        cluster.cluster_state = bytes(2 * MAX_PLAIN_MANIFEST_BYTES)
+        cluster.begin_generation(range(3))
+        cluster.train()
+        assert cluster.head.manifest.byte_count < MAX_PLAIN_MANIFEST_BYTES / 10
+        check_commit([tmp_path], cluster.head)
+        cluster.begin_generation(range(2), spares=[2])
+        assert cluster.coordinator.manifest.cluster_state == cluster.cluster_state
+    with pytest.raises(CorruptFileError, match="not a valid record"):
+        decode_record(FRAME_MAGIC + bytes(range(64)), Manifest, "manifest")

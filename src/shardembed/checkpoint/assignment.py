@@ -14,7 +14,7 @@ from shardembed.checkpoint.format.records import (
     Segment,
     StoredFile,
 )
-from shardembed.checkpoint.redundancy.stripes import get_piece_size
+from shardembed.checkpoint.redundancy.stripes import list_piece_sizes
 from shardembed.storage.plan import Plan, Shard, TablePlan
 from shardembed.storage.slots import has_relocation
 
@@ -37,7 +37,10 @@ class PieceIndex:
         pieces = []
         for piece in file.pieces:
             addresses, _ = self._entries.get(piece.name, ([], 0))
-            pieces.append(piece.move_to(sorted(addresses, key=piece.address.__ne__)))
+            is_unmoved = (*addresses,) == piece.addresses
+            pieces.append(
+                piece if is_unmoved else piece.move_to(sorted(addresses, key=piece.address.__ne__))
+            )
         return replace(file, pieces=tuple(pieces))
 
     def locate_segments(self, manifest: Manifest) -> Manifest:
@@ -48,9 +51,8 @@ class PieceIndex:
         return {
             piece.name
             for file in files
-            for index, piece in enumerate(file.pieces)
-            if piece.name in self._entries
-            and self._entries[piece.name][1] != get_piece_size(file, index)
+            for piece, size in zip(file.pieces, list_piece_sizes(file), strict=True)
+            if piece.name in self._entries and self._entries[piece.name][1] != size
         }
 
 
@@ -135,7 +137,7 @@ def group_pieces(files: Iterable[StoredFile]) -> defaultdict[str, dict[str, int]
     """Return the size of each existing piece, by address and name."""
     sizes: defaultdict[str, dict[str, int]] = defaultdict(dict)
     for file in files:
-        for index, piece in enumerate(file.pieces):
+        for piece, size in zip(file.pieces, list_piece_sizes(file), strict=True):
             for address in piece.addresses:
-                sizes[address][piece.name] = get_piece_size(file, index)
+                sizes[address][piece.name] = size
     return sizes

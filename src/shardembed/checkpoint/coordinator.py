@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from shardembed.checkpoint.assignment import (
     assign_segments,
     build_piece_index,
-    group_pieces,
     merge_segments,
 )
 from shardembed.checkpoint.degraded_files import DegradedFiles, RepairFunction
@@ -21,7 +20,12 @@ from shardembed.checkpoint.errors import (
 )
 from shardembed.checkpoint.fencing import RunFence
 from shardembed.checkpoint.format.ancestry import extend_ancestry, is_conflicting
-from shardembed.checkpoint.format.names import MANIFEST_LABEL, FileName, get_move_marker_name
+from shardembed.checkpoint.format.names import (
+    HEAD_LABEL,
+    MANIFEST_LABEL,
+    FileName,
+    get_move_marker_name,
+)
 from shardembed.checkpoint.format.records import (
     SHARED_ADDRESS,
     CommitHead,
@@ -32,7 +36,7 @@ from shardembed.checkpoint.format.records import (
     Manifest,
     Segment,
     StoredFile,
-    encode_record,
+    encode_manifest,
     get_next_sequence,
 )
 from shardembed.checkpoint.host import HEAD_METHOD, START_METHOD, VIEW_METHOD, HostCheckpointer
@@ -44,6 +48,7 @@ from shardembed.checkpoint.redundancy.retention import (
     select_job_files,
     write_head,
 )
+from shardembed.checkpoint.referenced_pieces import ReferencedPieces
 from shardembed.checkpoint.shared_location import check_mount, find_mount, list_absent_files
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_job
@@ -57,12 +62,9 @@ from shardembed.redundancy.regrouping import update_groups
 from shardembed.storage.plan import Plan
 from shardembed.storage.slots import has_relocation
 from shardembed.system.cancellation import Cancellation
-from shardembed.system.threads import map_in_threads, start_thread
-from shardembed.transport.methods import (
-    call_method,
-)
+from shardembed.system.threads import start_thread
+from shardembed.transport.call_tree import Call
 
-THREAD_COUNT = 32
 # A spare that does not reply in this time is left out for the rest of the generation.
 SPARE_TIMEOUT_SECONDS = 3
 # A smaller manifest is stored as copies, which need fewer fsyncs and are readable from one disk.
@@ -122,6 +124,7 @@ class CommitCoordinator:
             )
         self._corrupt_files = set().union(*(item.corrupt_files for item in inventories))
         self._manifest_file: StoredFile | None = None
+        self._referenced = ReferencedPieces()
         self._proposal: tuple[CommitHead, Manifest, list[list[Segment]]] | None = None
         if head:
             index = build_piece_index(inventories, self._shared_names)
@@ -239,7 +242,7 @@ class CommitCoordinator:
             sample_count=progress.sample_count,
             model_digest=format_digest(sum(commit.digest for commit in commits)),
             time=time.time(),
-            manifest=self._write_manifest_file(sequence, encode_record(manifest)),
+            manifest=self._write_manifest_file(sequence, encode_manifest(manifest)),
             host_count=len(self._members),
             run_id=run_id,
             ancestry=extend_ancestry(self.head, self._nonce),
@@ -299,7 +302,9 @@ class CommitCoordinator:
 
     def _check_head_is_latest(self, listings: dict[str, dict[str, int]]) -> None:
         for address, sizes in listings.items():
-            names = select_job_files(sizes, self._checkpointer.job_tag).values()
+            # One file per sequence suffices, besides the heads. `sizes` has only the job's files.
+            samples = {(name.partition("-g")[0], name.endswith(HEAD_LABEL)): name for name in sizes}
+            names = select_job_files(samples.values(), self._checkpointer.job_tag).values()
             if (sequence := get_proven_sequence(names)) >= get_next_sequence(self.head):
                 head_text = f"commit {self.head.sequence}" if self.head else "no commit"
                 raise CommitUnavailableError(
@@ -367,9 +372,11 @@ class CommitCoordinator:
 
     def _send_views(self, assignments: Sequence[Sequence[Segment]], is_first: bool = False) -> None:
         files = self.list_files()
-        referenced = group_pieces(files)
-        piece_names = {piece.name for file in files for piece in file.pieces}
-        self._corrupt_files &= piece_names
+        self._referenced.set_files(files)
+        referenced, piece_names = self._referenced.sizes, set()
+        if is_first or self._corrupt_files:
+            piece_names = {piece.name for file in files for piece in file.pieces}
+            self._corrupt_files &= piece_names
         degraded = {file.name for file in files if self._repair.is_degraded(file)}
         self.is_redundant = not degraded
         rewritten: set[str] = set()
@@ -379,7 +386,9 @@ class CommitCoordinator:
             piece.is_missing for file in files if file.name in degraded for piece in file.pieces
         )
         has_slots = is_first and has_relocation(self._plan)
-        non_member_addresses = frozenset(referenced.keys() - self._member_set - {SHARED_ADDRESS})
+        non_member_addresses = frozenset(
+            address for address, sizes in referenced.items() if sizes and address != SHARED_ADDRESS
+        ).difference(self._member_set)
         host_indices = {address: index for index, address in enumerate(self._members)}
 
         def build_view(address: str) -> HostView:
@@ -407,30 +416,17 @@ class CommitCoordinator:
         is_own_head = self.head and self.head.generation not in self._other_generations
         allows_shared_deletion = is_own_head and allows_deletion and self._is_head_stored
         if self._shared_store and self.head and allows_shared_deletion:
-            maintainer = self._checkpointer.maintainer
-            maintainer.schedule_deletion(self._shared_store, self.head, referenced[SHARED_ADDRESS])
+            names = frozenset(referenced[SHARED_ADDRESS])
+            self._checkpointer.maintainer.schedule_deletion(self._shared_store, self.head, names)
         self._call_agents(VIEW_METHOD, build_view)
 
     def _call_agents(self, method: str, build_request: Callable[[str], object]) -> dict[str, str]:
         """Send a request to every agent. Return the error messages of their disks."""
-
-        def call_agent(address: str) -> DiskResult | None:
-            is_member = address in self._member_set
-            timeout = WRITE_TIMEOUT_SECONDS if is_member else SPARE_TIMEOUT_SECONDS
-            request = build_request(address)
-            try:
-                return call_method(client, address, method, request, DiskResult, timeout)
-            except PeerError:
-                if is_member:
-                    raise
-                return None
-
-        client, addresses = self._checkpointer.locations.router, list(self._inventories)
-        replies = map_in_threads(call_agent, addresses, THREAD_COUNT, self._cancellation)
-        failures = {}
-        for address, reply in zip(addresses, replies, strict=True):
-            if reply is None:
-                del self._inventories[address]
-            elif reply.error_message:
-                failures[address] = reply.error_message
-        return failures
+        members = [Call(a, build_request(a), WRITE_TIMEOUT_SECONDS) for a in self._members]
+        spare_addresses = (a for a in self._inventories if a not in self._member_set)
+        spares = [Call(a, build_request(a), SPARE_TIMEOUT_SECONDS) for a in spare_addresses]
+        replies = self._checkpointer.call_tree.gather_replies(
+            method, members, spares, DiskResult, self._cancellation
+        )
+        self._inventories = {a: each for a, each in self._inventories.items() if a in replies}
+        return {a: reply.error_message for a, reply in replies.items() if reply.error_message}

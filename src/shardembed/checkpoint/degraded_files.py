@@ -4,6 +4,7 @@ See journal/piece-repair.md.
 """
 
 import functools
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
@@ -19,7 +20,9 @@ from shardembed.checkpoint.format.records import (
 )
 from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.checkpoint.redundancy.copy_planning import CopyPlanner
+from shardembed.checkpoint.redundancy.stripes import get_piece_size
 from shardembed.checkpoint.redundancy.tolerance import (
+    FileLayout,
     drop_surplus_copies,
     get_layout,
     has_full_redundancy,
@@ -79,16 +82,24 @@ class DegradedFiles:
         degraded = [segment for segment in manifest.segments if self.is_degraded(segment.file)]
         if not self._has_peers or head == self._checkpointer.unrepairable_head:
             return {segment.name for segment in degraded}
-        listings = group_pieces(segment.file for segment in degraded)
-        members = {address: listings[address] for address in self._members}
-        planner, names = CopyPlanner(members, (), self._members, self._domains), set()
+        names = {segment.name for segment in degraded if self._has_corrupt_piece(segment.file)}
+        # The copies of files with one layout are in proportion to their sizes.
+        layouts: defaultdict[tuple[FileLayout, str], list[Segment]] = defaultdict(list)
         for segment in degraded:
-            file = segment.file
+            if segment.name not in names:
+                layouts[get_layout(segment.file), segment.file.code].append(segment)
+        listings = group_pieces(segments[0].file for segments in layouts.values())
+        members = {address: listings[address] for address in self._members}
+        planner = CopyPlanner(members, (), self._members, self._domains)
+        for segments in layouts.values():
+            file = segments[0].file
             # See `has_full_redundancy` for a file that is degraded despite its tolerance.
-            is_copyable = not (self._has_corrupt_piece(file) or self._has_tolerance(file))
-            copy_bytes = planner.repair_file(file) if is_copyable else None
-            if copy_bytes is None or copy_bytes >= self._estimate_rewrite_bytes(segment, manifest):
-                names.add(segment.name)
+            copy_bytes = None if self._has_tolerance(file) else planner.repair_file(file)
+            for segment in segments:
+                scale = get_piece_size(segment.file, 0) / get_piece_size(file, 0)
+                rewrite_bytes = self._estimate_rewrite_bytes(segment, manifest)
+                if copy_bytes is None or scale * copy_bytes >= rewrite_bytes:
+                    names.add(segment.name)
         return names
 
     def repair_segments(self, segments: Sequence[Segment], head: CommitHead) -> list[Segment]:
@@ -124,7 +135,8 @@ class DegradedFiles:
         return self.policy.is_satisfied(file.data_stripe_count, holders)
 
     def _has_corrupt_piece(self, file: StoredFile) -> bool:
-        return any(piece.name in self._corrupt_names for piece in file.pieces)
+        names = self._corrupt_names
+        return bool(names) and any(piece.name in names for piece in file.pieces)
 
     def _trim_segment(self, segment: Segment, file: StoredFile) -> Segment:
         if not (self._is_shared or self._has_corrupt_piece(file)):

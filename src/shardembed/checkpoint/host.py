@@ -101,6 +101,7 @@ from shardembed.storage.shards import LocalShard, ShardStore, count_shard_bytes
 from shardembed.storage.slots import SlotChanges, SlotLayout
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
+from shardembed.transport.call_tree import TreeRouter
 from shardembed.transport.methods import (
     register_bulk_method,
     register_method,
@@ -132,6 +133,7 @@ class HostCheckpointer:
         sharing_host_count: int = 1,
         failure_domain: str | None = None,
         instance_id: str | None = None,
+        router: TreeRouter | None = None,
     ) -> None:
         self.job_id = job_id
         self.job_tag = get_job_tag(job_id)
@@ -148,6 +150,8 @@ class HostCheckpointer:
         if shared_store:
             check_separate_location(shared_store, Path(state_directory))
         self.locations = Locations(server.address, self._directory, shared_store, client)
+        self.call_tree = router or TreeRouter(server.methods, client)
+        self.locations.router = router or client
         self.suspension = CommitSuspension()
         self.maintainer = FileMaintainer(self._directory)
         self.local_snapshots = LocalSnapshotStore(

@@ -4,6 +4,7 @@ The policy does not refer to groups. A file that satisfies it stays where it is,
 join or leave.
 """
 
+import functools
 import math
 from bisect import bisect_left
 from collections.abc import Collection, Iterable, Iterator, Mapping
@@ -31,6 +32,10 @@ class LossPolicy:
     domains: tuple[frozenset[str], ...] = ()
     ranks: Mapping[str, int] = field(default_factory=dict)  # From `rank_hosts`.
 
+    @functools.cached_property
+    def _ranked_addresses(self) -> list[str]:
+        return sorted(self.ranks, key=self.ranks.__getitem__)
+
     def is_satisfied(self, data_stripe_count: int, holders: Holders) -> bool:
         return self.find_fatal_loss(data_stripe_count, holders) is None
 
@@ -48,7 +53,7 @@ class LossPolicy:
                 return domain
         for ranks, loss in self.iterate_thirds(addresses):
             if is_fatal(loss):
-                return frozenset(address for address, rank in self.ranks.items() if rank in ranks)
+                return frozenset(self._ranked_addresses[ranks.start : ranks.stop])
         return smallest_loss if len(smallest_loss) <= self.loss_count else None
 
     def iterate_thirds(self, addresses: Iterable[str]) -> Iterator[tuple[range, list[str]]]:

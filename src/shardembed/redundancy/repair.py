@@ -1,7 +1,8 @@
 """The pieces to add to one file, so that it satisfies a loss policy."""
 
+import math
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from shardembed.redundancy.policy import LossPolicy
@@ -29,18 +30,20 @@ def plan_repair(
         return None
     planned = [set(addresses) for addresses in holders]
     additions: list[PieceAddition] = []
-    receivers = sorted(receivers, key=lambda address: loads.get(address, 0) if loads else 0)
+    if loads:
+        receivers = sorted(receivers, key=(dict.fromkeys(receivers, 0.0) | dict(loads)).__getitem__)
     while (loss := policy.find_fatal_loss(data_stripe_count, planned)) is not None:
-        candidates = [address for address in receivers if address not in loss]
         index = choose_piece(data_stripe_count, planned, loss)
-        if not candidates:
-            return None
         # Pieces that share a host are lost together.
         piece_counts = Counter(address for addresses in planned for address in addresses)
-        if unused := [address for address in candidates if address not in piece_counts]:
-            receiver = find_least_correlated_host(unused, list(piece_counts), policy)
-        else:
-            receiver = min(candidates, key=piece_counts.__getitem__)
+        unused = (each for each in receivers if each not in loss and each not in piece_counts)
+        receiver = find_least_correlated_host(unused, list(piece_counts), policy) or min(
+            (each for each in receivers if each not in loss),
+            key=piece_counts.__getitem__,
+            default=None,
+        )
+        if receiver is None:
+            return None
         planned[index].add(receiver)
         additions.append(PieceAddition(index, receiver))
     return additions
@@ -63,16 +66,20 @@ def choose_piece(data_stripe_count: int, holders: Holders, loss: frozenset[str])
 
 
 def find_least_correlated_host(
-    candidates: Sequence[str], holder_addresses: Sequence[str], policy: LossPolicy
-) -> str:
-    """Return the candidate that shares a domain, and then a third, with the fewest holders."""
+    candidates: Iterable[str], holder_addresses: Sequence[str], policy: LossPolicy
+) -> str | None:
+    """Return the first candidate that shares a domain, then a third, with the fewest holders."""
     domain_counts: dict[str, int] = {}
     for domain in policy.domains:
         domain_counts |= dict.fromkeys(domain, len(domain.intersection(holder_addresses)))
     third_counts = [0] * (len(policy.ranks) + 1)  # The last is for hosts without a rank.
     for ranks, hosts in sorted(policy.iterate_thirds(holder_addresses), key=lambda e: len(e[1])):
         third_counts[ranks.start : ranks.stop] = [len(hosts)] * len(ranks)
-    return min(
-        candidates,
-        key=lambda each: (domain_counts.get(each, 0), third_counts[policy.ranks.get(each, -1)]),
-    )
+    best, best_counts, min_counts = None, (math.inf, 0), (0, min(third_counts[:-1], default=0))
+    for each in candidates:
+        counts = domain_counts.get(each, 0), third_counts[policy.ranks.get(each, -1)]
+        if counts < best_counts:
+            best, best_counts = each, counts
+            if counts <= min_counts:
+                break
+    return best

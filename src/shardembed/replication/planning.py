@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from shardembed.checkpoint.assignment import PieceIndex
 from shardembed.checkpoint.format.ancestry import is_conflicting
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, Inventory, StoredFile
-from shardembed.checkpoint.redundancy.copy_planning import CopyPlanner, get_piece_key
+from shardembed.checkpoint.redundancy.copy_planning import CopyPlanner, list_file_keys
 from shardembed.checkpoint.redundancy.piece_copier import CopyRequest, PieceCopy
 from shardembed.replication.state import MAX_RECEIVER_CHANGE_COUNT, Goal, ReplicationState
 
@@ -35,7 +35,7 @@ def list_inventories(state: ReplicationState) -> dict[str, Inventory]:
 
 
 def list_piece_keys(files: Iterable[StoredFile]) -> set[tuple[str, int]]:
-    return {get_piece_key(file, index) for file in files for index in range(len(file.pieces))}
+    return {key for file in files for key in list_file_keys(file)}
 
 
 def select_avoided_addresses(state: ReplicationState, goal: Goal) -> set[str]:
@@ -221,7 +221,7 @@ def list_suspects(
     for address, inventory in locations.inventories.items():
         names.update(inventory.corrupt_files)
         names.update(piece.name for piece in state.records[address].replaced_pieces)
-    keys = {key for key in list_piece_keys(files) if key[0] in names}
+    keys = {key for key in list_piece_keys(files if names else ()) if key[0] in names}
     pieces = (
         PieceCopy(name, size, address)
         for address in locations.holders

@@ -6,12 +6,13 @@ See journal/control-plane.md.
 """
 
 import asyncio
+import contextlib
 import itertools
 import random
 import secrets
 import time
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -26,6 +27,8 @@ from shardembed.transport.streams import Stream
 
 DELIVER_METHOD = "routing.deliver"
 FORWARD_METHOD = "routing.forward"
+# A call without a reply after this time is also sent through another host.
+DETOUR_DELAY_SECONDS = 1.0
 INTERMEDIARY_COUNT = 3
 # A call with this timeout has time for more routes. Between two racks, most of them are broken too.
 LONG_CALL_SECONDS = 20.0
@@ -53,7 +56,9 @@ class SenderRecord:
 class Router:
     """Has the `call` and `call_async` of an RpcClient. Only the event loop accesses its state."""
 
-    def __init__(self, methods: MethodTable, client: RpcClient, delay_seconds: float) -> None:
+    def __init__(
+        self, methods: MethodTable, client: RpcClient, delay_seconds: float = DETOUR_DELAY_SECONDS
+    ) -> None:
         """`delay_seconds` is the time after which a call may also be sent on the next route."""
         self._methods, self._client, self._delay_seconds = methods, client, delay_seconds
         self._sender_id = secrets.token_hex(8)
@@ -76,15 +81,27 @@ class Router:
     async def call_async(
         self, address: str, method: str, header: bytes, payload: Buffer = b"", timeout: float = 30.0
     ) -> tuple[bytes, memoryview]:
+        with self.open_call(address, method, header, timeout) as call:
+            return await self.send_call(call, payload)
+
+    @contextlib.contextmanager
+    def open_call(
+        self, address: str, method: str, header: bytes, timeout: float
+    ) -> Iterator[RoutedCall]:
+        """Until the context ends, the destination answers each copy of the call with one reply."""
         index, open_indices = next(self._indices), self._open_indices[address]
         open_indices.add(index)
         request = Envelope(method, header)
-        call = RoutedCall(self._sender_id, index, min(open_indices), address, timeout, request)
+        try:
+            yield RoutedCall(self._sender_id, index, min(open_indices), address, timeout, request)
+        finally:
+            open_indices.remove(index)
+
+    async def send_call(self, call: RoutedCall, payload: Buffer) -> tuple[bytes, memoryview]:
         attempts: dict[asyncio.Task[tuple[bytes, memoryview]], str | None] = {}
         try:
             return await self._try_routes(call, payload, attempts)
         finally:
-            open_indices.remove(index)
             for attempt in attempts:
                 attempt.cancel()
 

@@ -1,5 +1,6 @@
 """The records in commit files and in messages between hosts. See docs/commit-format.md."""
 
+import functools
 from collections.abc import Iterable, Sequence
 from typing import Annotated, Any, Literal, TypeVar
 
@@ -17,15 +18,18 @@ from shardembed.config.table_source import SnapshotPin
 from shardembed.models.layout import DenseLayout
 from shardembed.redundancy.groups import RedundancyGroup
 from shardembed.storage.plan import Plan
+from shardembed.system.compression import FRAME_MAGIC, compress_bytes, decompress_bytes
 
 Count = Annotated[int, Meta(ge=0)]
 Record = TypeVar("Record")
 
 # The address of a piece that is stored at `commit.url`.
 SHARED_ADDRESS = "commit.url"
+# A larger manifest is stored as a Zstandard frame.
+MAX_PLAIN_MANIFEST_BYTES = 2**20
 
 
-class Piece(Struct, frozen=True):
+class Piece(Struct, frozen=True, gc=False):
     """One physical file."""
 
     name: str
@@ -45,7 +49,7 @@ class Piece(Struct, frozen=True):
         return Piece(self.name, address, not addresses, tuple(copy_addresses))
 
 
-class StoredFile(Struct, frozen=True):
+class StoredFile(Struct, frozen=True, dict=True):
     """A sequence of bytes with its redundancy.
 
     `pieces` has a full copy, then `data_stripe_count` data stripes, then any parity stripes.
@@ -67,6 +71,10 @@ class StoredFile(Struct, frozen=True):
     @property
     def name(self) -> str:
         return self.pieces[0].name
+
+    @functools.cached_property
+    def piece_addresses(self) -> tuple[tuple[str, ...], ...]:
+        return tuple(piece.addresses for piece in self.pieces)
 
 
 class SlotMapInfo(Struct, frozen=True):
@@ -236,7 +244,14 @@ def encode_record(record: object) -> bytes:
     return msgspec.msgpack.encode(record)
 
 
+def encode_manifest(manifest: Manifest) -> bytes:
+    content = encode_record(manifest)
+    return compress_bytes(content) if len(content) > MAX_PLAIN_MANIFEST_BYTES else content
+
+
 def migrate_manifest(content: bytes | memoryview) -> bytes:
+    if bytes(content[: len(FRAME_MAGIC)]) == FRAME_MAGIC:
+        content = decompress_bytes(content)
     fields: dict[str, Any] = msgspec.msgpack.decode(content, type=dict[str, msgspec.Raw])
     if "job" in fields:
         fields["job"] = msgspec.msgpack.decode(fields["job"])
@@ -252,6 +267,6 @@ def decode_record(content: bytes | memoryview, record_type: type[Record], source
         if record_type is Manifest:
             content = migrate_manifest(content)
         return msgspec.msgpack.decode(content, type=record_type)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, TypeError) as error:
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, TypeError, OSError) as error:
         # msgspec raises TypeError for an unhashable key in an untyped map.
         raise CorruptFileError(f"{source} is not a valid record: {error}") from error

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from shardembed.checkpoint.format.names import parse_file_name
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, Piece, StoredFile
 from shardembed.checkpoint.redundancy.piece_copier import PieceCopy, StripeRebuild
-from shardembed.checkpoint.redundancy.stripes import get_piece_size
+from shardembed.checkpoint.redundancy.stripes import get_piece_size, list_piece_sizes
 from shardembed.checkpoint.redundancy.tolerance import count_missing_stripes
 from shardembed.redundancy.groups import Domains
 from shardembed.redundancy.policy import LossPolicy, build_loss_policy
@@ -20,6 +20,10 @@ from shardembed.redundancy.tolerance import list_remaining_pieces
 
 def get_piece_key(file: StoredFile, piece_index: int) -> tuple[str, int]:
     return file.pieces[piece_index].name, get_piece_size(file, piece_index)
+
+
+def list_file_keys(file: StoredFile) -> list[tuple[str, int]]:
+    return list(zip([piece.name for piece in file.pieces], list_piece_sizes(file), strict=True))
 
 
 def is_shared(holders: Iterable[Collection[str]]) -> bool:
@@ -51,10 +55,7 @@ class CopyPlanner:
         self._domains = domains or {}
         self._leaving_addresses = set(leaving_addresses)
         self._receivers = receivers
-        self._sources: defaultdict[tuple[str, int], list[str]] = defaultdict(list)
-        for address, sizes in listings.items():
-            for key in sizes.items():
-                self._sources[key].append(address)
+        self._listings = listings
         self._sent_bytes: Counter[str] = Counter()
         self._received_bytes: Counter[str] = Counter()
         self._shared_plans: dict[tuple[object, ...], list[PieceAddition]] = {}
@@ -69,6 +70,14 @@ class CopyPlanner:
     def policy(self) -> LossPolicy:
         """That of the remaining hosts, unless the caller assigns another."""
         return build_loss_policy(self._remaining_addresses, self._domains)
+
+    @functools.cached_property
+    def _sources(self) -> defaultdict[tuple[str, int], list[str]]:
+        sources = defaultdict(list)
+        for address, sizes in self._listings.items():
+            for key in sizes.items():
+                sources[key].append(address)
+        return sources
 
     @property
     def max_link_bytes(self) -> int:
@@ -150,7 +159,7 @@ class CopyPlanner:
         return checks
 
     def _list_sources(self, file: StoredFile) -> list[set[str]]:
-        return [set(self._sources.get(get_piece_key(file, i), ())) for i in range(len(file.pieces))]
+        return [set(self._sources.get(key, ())) for key in list_file_keys(file)]
 
     def _list_holders(self, file: StoredFile) -> list[set[str]]:
         return [addresses - self._leaving_addresses for addresses in self._list_sources(file)]

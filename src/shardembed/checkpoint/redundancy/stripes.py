@@ -34,6 +34,10 @@ def get_piece_size(file: StoredFile, piece_index: int) -> int:
     return -(-file.byte_count // divisor) + TRAILER.size
 
 
+def list_piece_sizes(file: StoredFile) -> list[int]:
+    return [get_piece_size(file, 0), *[get_piece_size(file, 1)] * (len(file.pieces) - 1)]
+
+
 def encode_block(block: ByteArray, data_stripe_count: int, stripe_count: int) -> list[ByteArray]:
     """Return each stripe's part of consecutive rows. Only a file's last row may be short."""
     if data_stripe_count == 1:

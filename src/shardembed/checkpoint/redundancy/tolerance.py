@@ -25,6 +25,8 @@ class FileLayout(NamedTuple):
 
 
 def get_layout(file: StoredFile, corrupt_names: Collection[str] = ()) -> FileLayout:
+    if not corrupt_names:
+        return FileLayout(file.data_stripe_count, file.piece_addresses)
     addresses = (() if piece.name in corrupt_names else piece.addresses for piece in file.pieces)
     return FileLayout(file.data_stripe_count, tuple(addresses))
 

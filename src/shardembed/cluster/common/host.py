@@ -130,9 +130,9 @@ class Host:
             sharing_host_count=settings.local_agent_count or 1,
             failure_domain=settings.failure_domain,
             instance_id=self.member.agent_id,
+            router=self.control_rpc.router,
         )
         self.deadline_time = parse_deadline(job.training.deadline, datetime.datetime.now())
-        self.checkpointer.locations.router = self.control_rpc.router
         self.training_records = TrainingRecords(self.control_rpc, self.timeouts.command_seconds)
         self.prepared: PreparedJob | None = None
         self.preloader = ShardPreloader(
@@ -144,9 +144,6 @@ class Host:
         self.status_write_time = math.inf  # The start of the running write of the status file.
         # What delays `prepare_job`. Heartbeats carry it to the job's status.
         self.startup_wait_reason = ""
-        self.control_rpc.register_method(
-            "inventory", type(None), lambda _: self.checkpointer.get_inventory()
-        )
         self.control_rpc.register_method("location", LocationSetting, self.report_location)
 
     def prepare_job(self, workers: Workers) -> PreparedJob:

@@ -11,16 +11,14 @@ import psutil
 from shardembed.cluster.common.messages import Command, CommandHeader
 from shardembed.errors import PeerError
 from shardembed.transport import methods
+from shardembed.transport.call_tree import TreeRouter
 from shardembed.transport.event_loop import start_coroutine
 from shardembed.transport.handlers import ThreadPool
-from shardembed.transport.routing import Router
 from shardembed.transport.rpc import Caller, RpcClient
 from shardembed.transport.server import Server
 
 # A command reaches 1,000 hosts in three hops, and no host sends it more than this many times.
 BROADCAST_FANOUT = 16
-# A call without a reply after this time is also sent through another host.
-DETOUR_DELAY_SECONDS = 1.0
 MAX_CONCURRENT_CALLS = 128
 # More pings would wait for each other, and time out although their links work.
 MAX_CONCURRENT_PINGS = 32
@@ -51,7 +49,7 @@ class ControlRpcClient:
         self._server = server
         self._client = client
         self._ping_payload = build_ping_payload()
-        self.router = Router(server.methods, client, DETOUR_DELAY_SECONDS)
+        self.router = TreeRouter(server.methods, client)
         self.register_method("ping", bytes | None, self._handle_ping)
         self.register_method("probe", dict[str, float], self._handle_probe)
 

@@ -23,6 +23,7 @@ from shardembed.checkpoint.format.records import (
     StoredFile,
 )
 from shardembed.checkpoint.reader import ALL_SEQUENCES, CommitPin, StoredCommit
+from shardembed.checkpoint.redundancy.piece_copier import INVENTORY_METHOD
 from shardembed.cluster.common.cluster_state import ClusterState, decode_cluster_state
 from shardembed.cluster.common.commit_interval import merge_histories
 from shardembed.cluster.common.heap_memory import release_heap_memory
@@ -97,6 +98,7 @@ from shardembed.telemetry.events import (
 from shardembed.telemetry.outcome import Outcome
 from shardembed.telemetry.status import Phase
 from shardembed.telemetry.summary import HostTotals, StopReason
+from shardembed.transport.call_tree import Call
 
 
 @dataclass(frozen=True)
@@ -669,16 +671,11 @@ class GenerationDriver:
         self._load_cluster_state(manifest)
 
     def _collect_inventories(self) -> list[Inventory]:
-        start_calls, timeouts = self._host.control_rpc.start_calls, self._host.timeouts
-        members = dict.fromkeys(self.addresses)
-        spares = dict.fromkeys(beat.member.address for beat in self.request.spares)
-        member_calls = start_calls("inventory", members, Inventory, timeouts.progress_seconds)
-        spare_calls = start_calls("inventory", spares, Inventory, timeouts.host_seconds)
-        inventories = list(self._cancellation.get_result(member_calls).values())
-        if error := next((each for each in inventories if isinstance(each, PeerError)), None):
-            raise error
-        inventories += self._cancellation.get_result(spare_calls).values()
-        return [each for each in inventories if isinstance(each, Inventory)]
+        router, timeouts = self._host.control_rpc.router, self._host.timeouts
+        members = [Call(address, None, timeouts.progress_seconds) for address in self.addresses]
+        spares = [Call(b.member.address, None, timeouts.host_seconds) for b in self.request.spares]
+        arguments = INVENTORY_METHOD, members, spares, Inventory, self._cancellation
+        return list(router.gather_replies(*arguments).values())
 
     def _publish_head(self, head: CommitHead) -> None:
         self._update_state(store_call_time=time.monotonic(), proposed_head=head)

@@ -1,10 +1,11 @@
-"""Executes the commands of the replication state machine, each in its own thread."""
+"""Executes the commands of the replication state machine. No call waits in a thread."""
 
-import contextlib
+import functools
 import queue
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future
+from typing import Any
 
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, CommitHead, Inventory, StoredFile
 from shardembed.checkpoint.host import HostCheckpointer
@@ -23,10 +24,31 @@ from shardembed.replication import commands, events
 from shardembed.replication.machine import apply_events
 from shardembed.replication.state import ReplicationState
 from shardembed.system.threads import start_thread
-from shardembed.transport.methods import call_method
+from shardembed.transport.call_tree import Call
 
 # A receiver ends its copies by itself if they stall.
 COPY_TIMEOUT_SECONDS = 1800
+
+
+def build_inventory_event(
+    command: commands.FetchInventory, get_inventory: Callable[[], Inventory]
+) -> events.InventoryReceived:
+    try:
+        return events.InventoryReceived(command.request_id, command.address, get_inventory())
+    except RecoverableError as error:
+        return events.InventoryReceived(command.request_id, command.address, None, str(error))
+
+
+def build_copy_event(
+    command: commands.CopyPieces, get_result: Callable[[], CopyResult]
+) -> events.CopyFinished:
+    try:
+        result = get_result()
+    except PeerError as error:
+        result = CopyResult(error_message=str(error))
+    if command.request.copies or command.request.rebuilds:
+        reach_fault_point("commit.pieces_copied", is_rebuild=bool(command.request.rebuilds))
+    return events.CopyFinished(command.request_id, command.address, result)
 
 
 class Replicator:
@@ -54,6 +76,7 @@ class Replicator:
         """Apply `event` and the queued replies. Return the commands that concern the caller."""
         replies = [self._replies.get().result() for _ in range(self._replies.qsize())]
         self.state, results = apply_events(self.state, [event, *replies], now)
+        self._fetch_inventories(results)
         return [command for command in results if not self._execute_command(command)]
 
     def request_repair(self, request: events.RepairRequested) -> Future[tuple[StoredFile, ...]]:
@@ -73,14 +96,18 @@ class Replicator:
                 self.cancel_fence()
                 canceled = self._fence_canceled = threading.Event()
                 self._start_call(lambda: self._call_fence(request_id, canceled))
-            case commands.FetchInventory():
-                self._start_call(lambda: self._fetch_inventory(command))
+            case commands.FetchInventory(_, address):
+                if address == SHARED_ADDRESS:
+                    self._start_call(
+                        lambda: build_inventory_event(command, self._list_shared_store)
+                    )
             case commands.ReadManifest():
                 self._start_call(lambda: self._read_manifest(command))
-            case commands.CopyPieces():
-                self._start_call(lambda: self._copy_pieces(command))
+            case commands.CopyPieces(_, address, request):
+                reply = self._send_request(address, request)
+                self._follow_reply(reply, functools.partial(build_copy_event, command))
             case commands.StopCopies(address):
-                start_thread("replication", self._stop_copies, address)
+                self._send_request(address, CopyRequest([], [], None, 0))
             case commands.CompleteRepair(request, files):
                 self._repairs.pop(request.generation_key).set_result(files)
             case commands.RecordLocations(head, files):
@@ -106,17 +133,24 @@ class Replicator:
         except RecoverableError as error:
             return events.GenerationFenced(request_id, error_message=str(error))
 
-    def _fetch_inventory(self, command: commands.FetchInventory) -> events.InventoryReceived:
-        address, router = command.address, self._checkpointer.locations.router
-        try:
-            if address == SHARED_ADDRESS:
-                inventory = self._list_shared_store()
-            else:
-                arguments = (INVENTORY_METHOD, None, Inventory, WRITE_TIMEOUT_SECONDS)
-                inventory = call_method(router, address, *arguments)
-        except RecoverableError as error:
-            return events.InventoryReceived(command.request_id, address, error_message=str(error))
-        return events.InventoryReceived(command.request_id, address, inventory)
+    def _follow_reply(
+        self, reply: Future[Any], build_event: Callable[[Callable[[], Any]], events.Event]
+    ) -> None:
+        reply.add_done_callback(lambda _: self._start_call(lambda: build_event(reply.result)))
+
+    def _fetch_inventories(self, results: Sequence[commands.Command]) -> None:
+        fetches = [
+            each
+            for each in results
+            if isinstance(each, commands.FetchInventory) and each.address != SHARED_ADDRESS
+        ]
+        addresses = dict.fromkeys(each.address for each in fetches)
+        calls = [Call(address, None, WRITE_TIMEOUT_SECONDS) for address in addresses]
+        replies = self._checkpointer.call_tree.start_calls(INVENTORY_METHOD, calls, Inventory)
+        for each in fetches:
+            self._follow_reply(
+                replies[each.address], functools.partial(build_inventory_event, each)
+            )
 
     def _list_shared_store(self) -> Inventory:
         assert self._checkpointer.locations.shared_store
@@ -143,20 +177,6 @@ class Replicator:
             return events.ManifestRead(head, error_message=str(error))
         return events.ManifestRead(head, (head.manifest, *(s.file for s in manifest.segments)))
 
-    def _copy_pieces(self, command: commands.CopyPieces) -> events.CopyFinished:
-        request = command.request
-        try:
-            result = self._send_request(command.address, request)
-        except PeerError as error:
-            result = CopyResult(error_message=str(error))
-        if request.copies or request.rebuilds:
-            reach_fault_point("commit.pieces_copied", is_rebuild=bool(request.rebuilds))
-        return events.CopyFinished(command.request_id, command.address, result)
-
-    def _stop_copies(self, address: str) -> None:
-        with contextlib.suppress(PeerError):
-            self._send_request(address, CopyRequest([], [], None, 0))
-
-    def _send_request(self, address: str, request: CopyRequest) -> CopyResult:
-        router = self._checkpointer.locations.router
-        return call_method(router, address, COPY_METHOD, request, CopyResult, COPY_TIMEOUT_SECONDS)
+    def _send_request(self, address: str, request: CopyRequest) -> Future[CopyResult]:
+        calls = [Call(address, request, COPY_TIMEOUT_SECONDS)]
+        return self._checkpointer.call_tree.start_calls(COPY_METHOD, calls, CopyResult)[address]
