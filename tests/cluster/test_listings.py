@@ -9,7 +9,8 @@ import pyarrow.parquet as pq
 
 from shardembed.cluster.common.listing_cache import ListingCache
 from shardembed.cluster.common.listing_queue import GroupReply, GroupRequest, ListingQueue
-from shardembed.data.description import MAX_GROUP_FILE_COUNT
+from shardembed.cluster.common.listings import is_small_input
+from shardembed.data.description import MAX_GROUP_FILE_COUNT, FileEntry
 from tests.support.clusters import wait_until
 
 
@@ -91,3 +92,30 @@ def test_rewritten_parquet_file_with_the_same_footer_is_refused(harness):
     pq.write_table(table.set_column(index, table.field(index), labels), path, **options)
     assert pq.read_metadata(path).equals(metadata)
     assert "part-00001.parquet has changed" in harness.start_train(2).wait_for_exit(2).stderr
+
+
+def test_resume_names_a_missing_file_of_a_listing_that_is_stored_once(harness):
+    write_job_with_groups(harness, 4)
+    options = ("--set", "commit.interval_steps=1")
+    harness.start_train(2, *options, "--set", "training.max_steps=3").wait_for_exit()
+    names = {path.name for path in harness.state_directory.glob("*/commits/*-listing-*.full")}
+    assert len(names) == 1 and "-c000000-" in min(names)
+    path = harness.job_path.parent / "train/part-00001.parquet"
+    path.rename(hidden_path := harness.job_path.parent / "hidden")
+    assert "part-00001.parquet is missing" in harness.start_train(2).wait_for_exit(2).stderr
+    hidden_path.rename(path)
+    harness.check_result(harness.start_train(2))
+
+
+def test_each_host_lists_a_small_input_by_itself(harness):
+    harness.write_job(step_count=2)
+    harness.check_result(harness.start_train(2))
+    events = harness.read_events("input_listed")
+    assert [event["opened_file_count"] for event in events] == [events[0]["file_count"]] * 2
+
+
+def test_remote_files_count_once_per_host():
+    entries = [FileEntry("s3://bucket", 0, "part", 2**20, 0, "s3://bucket/part")]
+    assert is_small_input(entries * 16, host_count=16)
+    assert not is_small_input(entries * 16, host_count=17)
+    assert not is_small_input(entries * 17, host_count=1)

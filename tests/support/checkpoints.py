@@ -189,6 +189,7 @@ class CheckpointCluster:
         self.generation = 0
         self.fence = None
         self.cluster_state, self.run_id = b"attachment", secrets.token_hex(8)
+        self.listing = b""
         self.step = 0
         self.model = Model(self.layouts)
         self.committed_model = self.model.copy()
@@ -220,7 +221,7 @@ class CheckpointCluster:
         return sorted(self.directory.glob(f"host-{host}/commits/{pattern}"))
 
     def list_unreferenced_files(self):
-        files = [self.head.manifest, *(item.file for item in self.coordinator.manifest.segments)]
+        files = [self.head.manifest, *self.coordinator.manifest.list_files()]
         referenced = {piece.name for file in files for piece in file.pieces}
         names = {path.name for path in self.list_files()}
         return sorted(names - referenced - {get_head_name(self.head)})
@@ -301,7 +302,7 @@ class CheckpointCluster:
         self.host_commits = [future.result() for future in self.futures]
         self.run_id = self.head.run_id if self.head else self.run_id
         self.head = self.coordinator.write_manifest(
-            self.host_commits, self.job, DENSE_LAYOUT, self.cluster_state, self.run_id
+            self.host_commits, self.job, DENSE_LAYOUT, self.cluster_state, self.run_id, self.listing
         )
         self.committed_model = self.models[self.head] = self.snapshot_model
         assert self.head.model_digest == self.committed_model.get_digest()

@@ -45,7 +45,8 @@ class PieceIndex:
 
     def locate_segments(self, manifest: Manifest) -> Manifest:
         segments = (replace(item, file=self.locate_file(item.file)) for item in manifest.segments)
-        return replace(manifest, segments=tuple(segments))
+        listing_file = manifest.listing_file and self.locate_file(manifest.listing_file)
+        return replace(manifest, segments=tuple(segments), listing_file=listing_file)
 
     def find_truncated_pieces(self, files: Iterable[StoredFile]) -> set[str]:
         return {

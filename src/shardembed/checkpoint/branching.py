@@ -11,6 +11,7 @@ from shardembed.checkpoint.errors import CommitUnavailableError, CorruptFileErro
 from shardembed.checkpoint.files import ManagedFileStore, PieceWriter
 from shardembed.checkpoint.format.names import (
     COPY_LABEL_PREFIX,
+    LISTING_LABEL,
     MANIFEST_LABEL,
     FileName,
     get_job_tag,
@@ -21,7 +22,7 @@ from shardembed.checkpoint.format.records import (
     CommitHead,
     Piece,
     StoredFile,
-    encode_record,
+    encode_manifest,
 )
 from shardembed.checkpoint.reader import StoredCommit, check_readable
 from shardembed.checkpoint.redundancy.retention import select_job_files, write_head
@@ -83,10 +84,15 @@ def write_copy(commit: StoredCommit, store: ManagedFileStore, job_id: str, job: 
         stored_job.training, epochs=job.training.epochs, max_steps=job.training.max_steps
     )
     stored_job = replace(stored_job, training=training)
-    content = encode_record(replace(commit.manifest, job=stored_job, segments=tuple(segments)))
-    manifest = write_file(MANIFEST_LABEL, lambda writer: writer.append(content))
+    listing_file = commit.manifest.listing_file
+    if listing_file:
+        listing_file = write_file(LISTING_LABEL, functools.partial(append_file, listing_file))
+    copy = replace(
+        commit.manifest, job=stored_job, segments=tuple(segments), listing_file=listing_file
+    )
+    manifest = write_file(MANIFEST_LABEL, lambda writer: writer.append(encode_manifest(copy)))
     # Another job deletes the files of a copy that is suspended until its pin has expired.
-    names = {file.pieces[-1].name for file in (manifest, *(each.file for each in segments))}
+    names = {file.pieces[-1].name for file in (manifest, *copy.list_files())}
     if deleted_names := names - store.list_files().keys():
         raise FileNotFoundError(f"{min(deleted_names)} was deleted during the copy")
     run_id = secrets.token_hex(8)

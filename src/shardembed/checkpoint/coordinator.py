@@ -22,6 +22,7 @@ from shardembed.checkpoint.fencing import RunFence
 from shardembed.checkpoint.format.ancestry import extend_ancestry, is_conflicting
 from shardembed.checkpoint.format.names import (
     HEAD_LABEL,
+    LISTING_LABEL,
     MANIFEST_LABEL,
     FileName,
     get_move_marker_name,
@@ -40,7 +41,7 @@ from shardembed.checkpoint.format.records import (
     get_next_sequence,
 )
 from shardembed.checkpoint.host import HEAD_METHOD, START_METHOD, VIEW_METHOD, HostCheckpointer
-from shardembed.checkpoint.reader import check_readable, read_manifest
+from shardembed.checkpoint.reader import check_readable, read_listing, read_manifest
 from shardembed.checkpoint.redundancy.remote import WRITE_TIMEOUT_SECONDS, DiskResult
 from shardembed.checkpoint.redundancy.retention import (
     delete_abandoned_files,
@@ -62,6 +63,7 @@ from shardembed.redundancy.regrouping import update_groups
 from shardembed.storage.plan import Plan
 from shardembed.storage.slots import has_relocation
 from shardembed.system.cancellation import Cancellation
+from shardembed.system.compression import compress_bytes
 from shardembed.system.threads import start_thread
 from shardembed.transport.call_tree import Call
 
@@ -130,8 +132,13 @@ class CommitCoordinator:
             index = build_piece_index(inventories, self._shared_names)
             file = self._manifest_file = index.locate_file(head.manifest)
             reader = checkpointer.create_reader()
-            future = start_thread("commit-manifest", lambda: read_manifest(reader, head, file))
-            self.manifest = index.locate_segments(self._cancellation.get_result(future))
+
+            def read_files(head: CommitHead) -> Manifest:
+                manifest = index.locate_segments(read_manifest(reader, head, file))
+                return read_listing(reader, head, manifest)
+
+            future = start_thread("commit-manifest", read_files, head)
+            self.manifest = self._cancellation.get_result(future)
             self._record_locations(head)
             if not has_rows_in_memory:
                 self._check_readable(head, self.manifest.job.commit.url)
@@ -206,6 +213,7 @@ class CommitCoordinator:
         dense_layout: DenseLayout,
         cluster_state: bytes,
         run_id: str,
+        listing: bytes = b"",
     ) -> CommitHead:
         """Store the manifest of the members' `commits`. Return the head to compare and swap."""
         sequence, progress = get_next_sequence(self.head), commits[0].progress
@@ -221,6 +229,7 @@ class CommitCoordinator:
             segments, assignments = merge_segments(repaired, commits)
         plans = (previous.plans if previous else {}) | {self._generation: self._plan}
         generations = {self._generation, *(segment.generation for segment in segments)}
+        shared_sizes = self._check_shared_segments(segments)
         manifest = Manifest(
             version=3,
             generation=self._generation,
@@ -232,8 +241,9 @@ class CommitCoordinator:
             cluster_state=cluster_state,
             failure_domains=self._domains,
             redundancy_groups=self._groups,
+            listing_file=self._store_listing(sequence, listing, shared_sizes) if listing else None,
+            listing=listing,
         )
-        self._check_shared_segments(segments)
         head = CommitHead(
             job_id=self._checkpointer.job_id,
             sequence=sequence,
@@ -242,7 +252,7 @@ class CommitCoordinator:
             sample_count=progress.sample_count,
             model_digest=format_digest(sum(commit.digest for commit in commits)),
             time=time.time(),
-            manifest=self._write_manifest_file(sequence, encode_manifest(manifest)),
+            manifest=self._write_file(sequence, MANIFEST_LABEL, encode_manifest(manifest)),
             host_count=len(self._members),
             run_id=run_id,
             ancestry=extend_ancestry(self.head, self._nonce),
@@ -267,7 +277,7 @@ class CommitCoordinator:
         """Return the files of `head`, its manifest first."""
         if self.manifest is None or self._manifest_file is None:
             return []
-        return [self._manifest_file, *(segment.file for segment in self.manifest.segments)]
+        return [self._manifest_file, *self.manifest.list_files()]
 
     def _set_members(self, generation: int, plan: Plan, member_addresses: Sequence[str]) -> None:
         self._generation = generation
@@ -312,10 +322,10 @@ class CommitCoordinator:
                     f"that commit {sequence} was made; refusing to restore an older state"
                 )
 
-    def _check_shared_segments(self, segments: Sequence[Segment]) -> None:
-        """Raise CommitWriteError unless `commit.url`, if it is set, has all of `segments`."""
+    def _check_shared_segments(self, segments: Sequence[Segment]) -> dict[str, int]:
+        """Return the files at `commit.url`. Raise CommitWriteError if a segment is missing."""
         if (store := self._shared_store) is None:
-            return
+            return {}
         sizes = self._checkpointer.list_shared_files()
         self._check_head_is_latest({SHARED_ADDRESS: sizes})  # Another run may use the URL.
         check_mount(store, sizes, self.head)
@@ -328,10 +338,26 @@ class CommitCoordinator:
                 f"{lost[0].pieces[-1].name}. The URL must be the same location on that host and "
                 f"on {self._checkpointer.locations.address}"
             )
+        return sizes
 
-    def _write_manifest_file(self, sequence: int, content: bytes) -> StoredFile:
+    def _store_listing(
+        self, sequence: int, listing: bytes, shared_sizes: dict[str, int]
+    ) -> StoredFile:
+        """Reuse this generation's file of `listing`, unless it has lost redundancy."""
+        previous, store = self.manifest, self._shared_store
+        if (
+            previous
+            and (file := previous.listing_file)
+            and (previous.generation, previous.listing) == (self._generation, listing)
+            and not self._repair.is_degraded(file)
+            and not (store and list_absent_files(store, shared_sizes, [file]))
+        ):
+            return file
+        return self._write_file(sequence, LISTING_LABEL, compress_bytes(listing))
+
+    def _write_file(self, sequence: int, label: str, content: bytes) -> StoredFile:
         checkpointer = self._checkpointer
-        name = FileName(checkpointer.job_tag, sequence, self._generation, MANIFEST_LABEL)
+        name = FileName(checkpointer.job_tag, sequence, self._generation, label)
         address = checkpointer.locations.address
         group = self._host_groups.get(address, self._host_groups[self._members[0]])
         is_striped = len(content) > MAX_COPIED_MANIFEST_BYTES

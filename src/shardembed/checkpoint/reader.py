@@ -8,6 +8,8 @@ import threading
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from shardembed.checkpoint.assignment import PieceIndex
 from shardembed.checkpoint.directory import CommitDirectory
 from shardembed.checkpoint.errors import CommitReplacedError, CommitUnavailableError
@@ -37,6 +39,7 @@ from shardembed.config.tables import TableLayout, build_table_layouts
 from shardembed.errors import InvalidInputError
 from shardembed.export.provenance import decode_provenance
 from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME, IDENTITY_FILE_NAME
+from shardembed.system.compression import decompress_bytes
 
 ALL_SEQUENCES = 2**62
 MAX_LISTED_FILE_COUNT = 3
@@ -59,6 +62,15 @@ def read_manifest(reader: FileReader, head: CommitHead, located_file: StoredFile
     check_readable(head, [located_file])
     content = reader.read_verified(located_file, 0, located_file.byte_count, located_file.checksum)
     return decode_record(content, Manifest, located_file.name)
+
+
+def read_listing(reader: FileReader, head: CommitHead, located: Manifest) -> Manifest:
+    """Return `located` with the contents of its `listing_file`."""
+    if (file := located.listing_file) is None:
+        return located
+    check_readable(head, [file])
+    frame = reader.read_verified(file, 0, file.byte_count, file.checksum)
+    return replace(located, listing=decompress_bytes(frame))
 
 
 def find_stores(location: str | os.PathLike[str]) -> list[ManagedFileStore]:
@@ -170,13 +182,13 @@ class StoredCommit:
         index = PieceIndex(self.listings.items())
         self.manifest_file = index.locate_file(head.manifest)
         manifest = read_manifest(self.reader, head, self.manifest_file)
-        self.manifest = index.locate_segments(manifest)
+        self.manifest = read_listing(self.reader, head, index.locate_segments(manifest))
         # Like `files`, with the addresses that the pieces had when the commit was made.
-        self.stored_files = [head.manifest, *(segment.file for segment in manifest.segments)]
+        self.stored_files = [head.manifest, *manifest.list_files()]
 
     @property
     def files(self) -> list[StoredFile]:
-        return [self.manifest_file, *(segment.file for segment in self.manifest.segments)]
+        return [self.manifest_file, *self.manifest.list_files()]
 
     def is_replaced(self) -> bool:
         """Return whether a running job has since stored a later head."""

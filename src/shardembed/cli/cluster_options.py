@@ -1,6 +1,7 @@
 """The options that locate a running job, shared by `agent`, `status` and `stop`."""
 
 import os
+import random
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -71,8 +72,9 @@ def open_etcd(
 
     if user and ETCD_PASSWORD_VARIABLE not in os.environ:
         raise InvalidJobError(f"--etcd-user needs the variable {ETCD_PASSWORD_VARIABLE}.")
+    endpoints = [url.strip() for url in urls.split(",") if url.strip()]
     return EtcdStore(
-        [url.strip() for url in urls.split(",") if url.strip()],
+        random.sample(endpoints, len(endpoints)),  # Each agent keeps its first working one.
         EtcdTls(ca_file, certificate_file, key_file),
         (user, os.environ[ETCD_PASSWORD_VARIABLE]) if user else None,
     )

@@ -9,6 +9,7 @@ import xxhash
 NAME_PATTERN = re.compile(r"([0-9a-f]{8})-c([0-9]{6,18})-g([0-9]{1,18})-([a-z0-9][a-z0-9.-]{0,99})")
 HEAD_LABEL = "head"
 MANIFEST_LABEL = "manifest"
+LISTING_LABEL = "listing"
 COPY_LABEL_PREFIX = "copy-"  # Of the files of a commit that was copied from another job.
 
 

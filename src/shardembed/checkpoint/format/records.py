@@ -121,6 +121,10 @@ class Manifest(Struct, frozen=True, kw_only=True):
     cluster_state: bytes = msgspec.field(name="attachment")
     failure_domains: dict[str, str] = {}  # By address, of the agents that declare one.
     redundancy_groups: tuple[RedundancyGroup, ...] = ()  # Those of its latest segments.
+    # A Zstandard frame with the input files that `cluster_state` omits, if they are many. The
+    # commits of one generation share it. `listing` is its contents, and is not stored.
+    listing_file: StoredFile | None = None
+    listing: bytes = b""
 
     def __post_init__(self) -> None:
         generations = {self.generation, *(segment.generation for segment in self.segments)}
@@ -130,6 +134,9 @@ class Manifest(Struct, frozen=True, kw_only=True):
     @property
     def plan(self) -> Plan:
         return self.plans[self.generation]
+
+    def list_files(self) -> list[StoredFile]:
+        return [*filter(None, [self.listing_file]), *(segment.file for segment in self.segments)]
 
 
 class CommitHead(Struct, frozen=True, kw_only=True):
@@ -245,7 +252,7 @@ def encode_record(record: object) -> bytes:
 
 
 def encode_manifest(manifest: Manifest) -> bytes:
-    content = encode_record(manifest)
+    content = encode_record(msgspec.structs.replace(manifest, listing=b""))
     return compress_bytes(content) if len(content) > MAX_PLAIN_MANIFEST_BYTES else content
 
 

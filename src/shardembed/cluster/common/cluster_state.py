@@ -3,11 +3,12 @@
 from msgspec import Struct
 from msgspec.structs import replace
 
-from shardembed.checkpoint.format.records import Manifest, decode_record
+from shardembed.checkpoint.format.records import Manifest, decode_record, encode_record
 from shardembed.cluster.common.identity import JobIdentity
 from shardembed.config.deadline import Deadline
 from shardembed.config.identity import describe_arithmetic
 from shardembed.config.redaction import redact_text
+from shardembed.data.files import InputFile
 from shardembed.data.invalid_rows import SkippedRows
 from shardembed.export.baseline import Baseline
 from shardembed.export.provenance import Provenance
@@ -15,6 +16,9 @@ from shardembed.planner.cluster import KernelTimes, LinkDescription
 from shardembed.planner.correction import Correction
 from shardembed.planner.statistics import Statistics
 from shardembed.telemetry.dynamic_tables import DynamicTables
+
+# A longer listing is a file of its own. Each entry has about 130 bytes.
+MAX_INLINE_FILE_COUNT = 1000
 
 
 class ClusterState(Struct, frozen=True):
@@ -37,12 +41,24 @@ class ClusterState(Struct, frozen=True):
     dynamic_tables: DynamicTables = {}
 
 
+def encode_cluster_state(cluster_state: ClusterState) -> tuple[bytes, bytes]:
+    """Return `Manifest.cluster_state` and `Manifest.listing`."""
+    listing = cluster_state.identity.listing
+    if len(listing.files) <= MAX_INLINE_FILE_COUNT:
+        return encode_record(cluster_state), b""
+    identity = replace(cluster_state.identity, listing=replace(listing, files=()))
+    return encode_record(replace(cluster_state, identity=identity)), encode_record(listing.files)
+
+
 def decode_cluster_state(manifest: Manifest) -> ClusterState:
     """Decode the cluster state, and rebuild `identity.arithmetic` from the migrated job."""
     cluster_state = decode_record(
         manifest.cluster_state, ClusterState, "the manifest's cluster state"
     )
     identity = replace(cluster_state.identity, arithmetic=describe_arithmetic(manifest.job))
+    if manifest.listing_file:
+        files = decode_record(manifest.listing, tuple[InputFile, ...], manifest.listing_file.name)
+        identity = replace(identity, listing=replace(identity.listing, files=files))
     # Releases before 0.4.1 stored the URL of the warm start with its credentials.
     report = tuple(map(redact_text, cluster_state.warm_start_report))
     return replace(cluster_state, identity=identity, warm_start_report=report)

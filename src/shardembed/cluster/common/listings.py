@@ -4,6 +4,7 @@ See journal/listing.md.
 """
 
 import itertools
+import os
 import time
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Future, wait
@@ -47,11 +48,28 @@ MIN_POLL_SECONDS = 0.02
 MAX_POLL_SECONDS = 2.0
 MAX_POLLS_PER_SECOND = 400  # Of all hosts together.
 PROGRESS_INTERVAL_SECONDS = 2.0
+# Each host lists such an input by itself, sooner than a coordinator could assign it.
+MAX_SMALL_FILE_COUNT = 16
+MAX_SMALL_INPUT_BYTES = 2**28
 
 
 class Listings(Struct, frozen=True):
     train: Listing
     eval: Listing
+
+
+def is_on_block_device(entry: FileEntry) -> bool:
+    """Network filesystems have the major device number 0."""
+    try:
+        return os.major(os.stat(entry.real_path).st_dev) > 0
+    except OSError:  # Also that of a URL.
+        return False
+
+
+def is_small_input(entries: Sequence[FileEntry], host_count: int) -> bool:
+    """The bytes of a file that the hosts may share count once per host."""
+    sizes = (each.size * (1 if is_on_block_device(each) else host_count) for each in entries)
+    return len(entries) <= MAX_SMALL_FILE_COUNT and sum(sizes) <= MAX_SMALL_INPUT_BYTES
 
 
 class ListingProvider:
@@ -91,9 +109,9 @@ class ListingProvider:
         self._on_progress("finding input files")
         source_keys = dict.fromkeys(get_source_key(job, split) for split in SPLITS)
         groups = {source_key: self._find_groups(source_key) for source_key in source_keys}
-        results = self._collect_results(
-            {key: group for source in groups.values() for key, group in source.items()}, timeouts
-        )
+        all_groups = {key: group for source in groups.values() for key, group in source.items()}
+        is_alone = is_small_input([*itertools.chain(*all_groups.values())], host_count)
+        results = self._collect_results(all_groups, timeouts, is_alone)
         decoder = msgspec.msgpack.Decoder(tuple[InputFile, ...])
         files = {
             source_key: tuple(file for key in keys for file in decoder.decode(results[key]))
@@ -137,7 +155,7 @@ class ListingProvider:
         }
 
     def _collect_results(
-        self, groups: Mapping[str, Sequence[FileEntry]], timeouts: Timeouts
+        self, groups: Mapping[str, Sequence[FileEntry]], timeouts: Timeouts, is_alone: bool
     ) -> dict[str, bytes]:
         """Describe the groups that the coordinator assigns, and fetch the results of the others."""
         results = self._cache.load_results(groups)
@@ -157,6 +175,8 @@ class ListingProvider:
                 self._cache.save_result(key, results[key])
                 self._listed_file_count += len(missing.pop(key))
 
+        for key in list(missing) if is_alone else ():
+            add_results(self._describe_group(key, groups[key], timeouts))
         while missing:
             if time.monotonic() >= report_time:
                 report_time = time.monotonic() + PROGRESS_INTERVAL_SECONDS

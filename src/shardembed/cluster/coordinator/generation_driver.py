@@ -24,7 +24,11 @@ from shardembed.checkpoint.format.records import (
 )
 from shardembed.checkpoint.reader import ALL_SEQUENCES, CommitPin, StoredCommit
 from shardembed.checkpoint.redundancy.piece_copier import INVENTORY_METHOD
-from shardembed.cluster.common.cluster_state import ClusterState, decode_cluster_state
+from shardembed.cluster.common.cluster_state import (
+    ClusterState,
+    decode_cluster_state,
+    encode_cluster_state,
+)
 from shardembed.cluster.common.commit_interval import merge_histories
 from shardembed.cluster.common.heap_memory import release_heap_memory
 from shardembed.cluster.common.host import Host
@@ -721,7 +725,7 @@ class GenerationDriver:
         provenance = self._record_end_reason(step := host_commits[0].progress.step)
         usages = sum_host_usages(part.table_usage for part in parts)
         tables = summarize_tables(self._host.job, usages, step)
-        content = msgspec.msgpack.encode(
+        content, listing = encode_cluster_state(
             msgspec.structs.replace(
                 cluster_state,
                 skipped_rows=skipped_rows,
@@ -730,7 +734,7 @@ class GenerationDriver:
             )
         )
         head = commits.write_manifest(
-            host_commits, self._host.job, dense_layout, content, self._run_id
+            host_commits, self._host.job, dense_layout, content, self._run_id, listing
         )
         self._update_state(pending_head=head)
         self._cancellation.wait_until(lambda: self._publishable_head == head)

@@ -175,7 +175,7 @@ class Replicator:
             manifest = read_manifest(reader, head, command.located_file)
         except RecoverableError as error:
             return events.ManifestRead(head, error_message=str(error))
-        return events.ManifestRead(head, (head.manifest, *(s.file for s in manifest.segments)))
+        return events.ManifestRead(head, (head.manifest, *manifest.list_files()))
 
     def _send_request(self, address: str, request: CopyRequest) -> Future[CopyResult]:
         calls = [Call(address, request, COPY_TIMEOUT_SECONDS)]
