@@ -168,9 +168,9 @@ class SimulatedCluster:
         return self.list_events("coordinator_elected")[-1]["agent"]
 
     def list_members(self):
-        """Return the live agents of the generation that ran the last step."""
+        """Return the live agents of the generation that ran the last step, or of a later one."""
         generation = self.steps[-1]["generation"]
-        return [index for index in self.pids if self.shared.mesh_generations[index] == generation]
+        return [index for index in self.pids if self.shared.mesh_generations[index] >= generation]
 
     def close(self):
         for index in list(self.pids):
