@@ -175,8 +175,8 @@ class ListingProvider:
                 self._cache.save_result(key, results[key])
                 self._listed_file_count += len(missing.pop(key))
 
-        for key in list(missing) if is_alone else ():
-            add_results(self._describe_group(key, groups[key], timeouts))
+        for item in list(missing.items()) if is_alone else ():
+            add_results(self._describe_group(*item, timeouts))
         while missing:
             if time.monotonic() >= report_time:
                 report_time = time.monotonic() + PROGRESS_INTERVAL_SECONDS
