@@ -73,7 +73,7 @@ from shardembed.replication.events import (
     ManifestRead,
     RepairRequested,
 )
-from shardembed.replication.planning import PieceLocations
+from shardembed.replication.planning import PieceLocations, list_piece_keys
 from shardembed.replication.replies import (
     discard_manifest_errors,
     discard_slow_sources,
@@ -218,6 +218,8 @@ def advance_commit_repair(state: ReplicationState, repair: RepairRequested, now:
         return False
     goal = Goal("repaired", repair.head, addresses, repair=repair)
     records = [state.records[address] for address in addresses]
+    if any(is_repairing_early(record, goal) for record in records):
+        return False
     has_inventories = all(record.inventory for record in records)
     if has_inventories and advance_goal(state, goal, now) is None:
         return False
@@ -229,6 +231,17 @@ def advance_commit_repair(state: ReplicationState, repair: RepairRequested, now:
     files = PieceLocations(state, goal).locate_files(repair.files)
     state.commands.append(CompleteRepair(repair, files))
     return True
+
+
+def is_repairing_early(record: HostRecord, goal: Goal) -> bool:
+    """A new request would cancel these copies, which began during the wait and finish together."""
+    running = record.running
+    if not (running and goal.repair and running.goal.kind == "repaired") or running.goal.repair:
+        return False
+    names = {name for name, _ in list_piece_keys(goal.repair.files)}
+    return set(running.goal.addresses) == set(goal.addresses) and any(
+        copy.name in names for copy in running.request.copies
+    )
 
 
 def check_restorability(state: ReplicationState, now: float) -> bool:
