@@ -39,7 +39,9 @@ def test_steps_are_committed_and_preloaded_before_the_stop(harness, etcd):
     assert finish_job(harness, agents)["recovery_count"] == 0
 
 
-def test_generation_that_begins_during_a_preload_lets_it_finish(harness, etcd):
+def test_generation_lets_a_preload_finish_while_the_other_hosts_restore(
+    harness, etcd
+):
     harness.faults.add_rule("preload", "cluster.preload", "block")
     harness.faults.add_rule("wait", "cluster.preload_wait", "delay")
     agents = start_join(harness, etcd, "--max-hosts", 3)
@@ -48,6 +50,14 @@ def test_generation_that_begins_during_a_preload_lets_it_finish(harness, etcd):
     harness.wait_for_fault("preload")
     agents.pop(name).kill()
     harness.wait_for_fault("wait")
+    paused = harness.read_events("training_paused")[0]
+
+    def list_restored_hosts():
+        return {
+            e["host"] for e in harness.read_events("shards_restored") if e["time"] > paused["time"]
+        }
+
+    wait_until(lambda: list_restored_hosts() == agents.keys() - {"d"}, "the others' restore")
     harness.faults.release("preload")
     harness.wait_for_event("shards_preloaded")
     assert finish_job(harness, agents)["recovery_count"] == 1

@@ -5,7 +5,7 @@ import copy
 import functools
 import secrets
 import threading
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from concurrent.futures import Future
 from pathlib import Path
 
@@ -98,7 +98,7 @@ from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME
 from shardembed.storage.plan import Plan
 from shardembed.storage.row_keys import RowKeys, build_row_keys
 from shardembed.storage.shards import LocalShard, ShardStore, count_shard_bytes
-from shardembed.storage.slots import SlotChanges, SlotLayout
+from shardembed.storage.slots import SlotChanges, SlotLayout, has_relocation
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
 from shardembed.transport.call_tree import TreeRouter
@@ -305,22 +305,29 @@ class HostCheckpointer:
         is_full: bool = False,
         on_allocated: Callable[[PendingSlotMap | None], None] = lambda slot_map: None,
         on_replicable: Callable[[], None] = lambda: None,
+        wait_for_preload: Callable[[], None] | None = None,
     ) -> int:
         """Make `store` hold this host's shards of `plan` as of the head. Return their digest.
 
         Shards that the host already has keep their unchanged rows, and relocated rows their hosts.
         With `is_full`, neither the memory nor a slot map is trusted. With relocation, all members
         must call this at the same time. `on_allocated` is called before any row is loaded, and
-        `on_replicable` once only relocated rows are missing, which have no replicas.
+        `on_replicable` once only relocated rows are missing, which have no replicas. The other
+        members do not wait for `wait_for_preload`, which precedes any change of `store`.
         """
         view, cancellation = self._begin_restore(generation), self.cancellation
+        reader, slot_map = self.create_reader(), None
+        if wait_for_preload:
+            if has_relocation(plan) and not is_full:
+                slots = SlotLayout(plan, store.layouts, host_index)
+                slot_map = self._find_slot_map(view, slots, reader, cancellation)
+            wait_for_preload()
         retained_state = self._take_retained_state(get_next_sequence(view.head) - 1)
         spare_bytes = self._get_spare_bytes(store) if retained_state else 0
         store.assign_shards(plan, host_index, spare_bytes)
-        reader = self.create_reader()
         if is_full:
-            retained_state = slot_map = None
-        else:
+            retained_state = None
+        elif not wait_for_preload:
             slot_map = self._find_slot_map(view, store.slots, reader, cancellation)
         on_allocated(slot_map)
         tracker = self._load_shards(
@@ -394,12 +401,14 @@ class HostCheckpointer:
         segments: Sequence[Segment],
         sequence: int,
         cancellation: Cancellation,
+        absent_addresses: Collection[str] = (),
     ) -> None:
         """Outside a generation, load commit `sequence`, or its unconfirmed successor.
 
         A restore then reads only later ones.
         """
-        retained_state, reader = self._take_retained_state(sequence), self.create_reader()
+        retained_state = self._take_retained_state(sequence)
+        reader = self.create_reader(absent_addresses)
         store.assign_shards(plan, host_index)
         slot_map = read_own_slot_map(reader, segments, store.slots) if store.slots else None
         tracker = self._load_shards(store, segments, slot_map, retained_state, reader, cancellation)
@@ -492,7 +501,7 @@ class HostCheckpointer:
         self.maintainer.close()
         self.local_snapshots.close()
 
-    def create_reader(self) -> FileReader:
+    def create_reader(self, absent_addresses: Collection[str] = ()) -> FileReader:
         """A host that fails a direct read is then read on any route, as a last resort."""
 
         def get_store(locations: Locations, read_timeout: float, address: str) -> FileStore:
@@ -505,7 +514,7 @@ class HostCheckpointer:
             self.locations.address,
             self.maintainer.report_corruption,
             functools.partial(get_store, self.locations, FAST_READ_TIMEOUT_SECONDS),
-            view.non_member_addresses if (view := self._view) else (),
+            {*absent_addresses, *(view.non_member_addresses if (view := self._view) else ())},
         )
 
     def create_writer(

@@ -116,6 +116,7 @@ class CommandHandler:
         self._skipped_samples = SkippedSampleQueue(host.job)
         self._input_counts = CountCollector(host.job)
         self._plan: Plan | None = None
+        self._has_shards = False  # False while a preload has them.
         self.early_evaluation: Future[ScoredSamples] | None = None
         self.prepared = prepared
         self.generation = begin.generation
@@ -139,6 +140,15 @@ class CommandHandler:
             self._submit_commit,
             self._build_snapshot_context,
         )
+
+    def acquire_shards(self) -> None:
+        self._host.preloader.shard_lock.acquire()
+        self._has_shards = True
+
+    def release_shards(self) -> None:
+        if self._has_shards:
+            self._has_shards = False
+            self._host.preloader.shard_lock.release()
 
     def request_stop(self) -> None:
         """Request a final commit after the current step."""
@@ -167,11 +177,13 @@ class CommandHandler:
 
     def run_command(self, command: Command) -> object:
         match command:
+            case Begin() if not self._has_shards:  # The preload has ended any live state.
+                self.prepared.workers.pool.fence_workers()
+                return BeginResult(None, self._offer_snapshots())
             case Begin():
                 self.prepared.workers.pool.fence_workers()
                 self.discard_rows_after_crash()
-                offers = (SnapshotOffer(s.base_id, s.context) for s in self._list_snapshots())
-                return BeginResult(self._offer_live_state(), tuple(offers))
+                return BeginResult(self._offer_live_state(), self._offer_snapshots())
             case MeasureLink(host_count, stream_seconds):
                 return self._measure_link(host_count, stream_seconds)
             case MeasureKernels(vector_rates, host_count) if self.host_index < host_count:
@@ -211,6 +223,15 @@ class CommandHandler:
     def _offer_live_state(self) -> LiveStateOffer | None:
         commit_ids = self._host.checkpointer.list_resumable_commits()
         return self.live_rows.build_offer(commit_ids) if self.live_rows and commit_ids else None
+
+    def _offer_snapshots(self) -> tuple[SnapshotOffer, ...]:
+        return tuple(SnapshotOffer(each.base_id, each.context) for each in self._list_snapshots())
+
+    def _take_over_preload(self, plan: Plan) -> None:
+        """Do what `Begin` has deferred, so that the other hosts need not wait for the preload."""
+        self._host.preloader.finish_preload(plan, self.host_index, self._cancellation)
+        self.acquire_shards()
+        self.discard_rows_after_crash()
 
     def _get_snapshot_fingerprint(self) -> str:
         worker_count = self._host.settings.worker_count
@@ -270,6 +291,8 @@ class CommandHandler:
         self._connect_mesh("steps", plan.host_count, set(list_routes(plan)), plan.excluded_relays)
         connect_time = time.monotonic()
         self._plan, live_progress = plan, command.live_progress
+        if live_progress and not self._has_shards:
+            self._take_over_preload(plan)
         if command.deletes_snapshots:
             host.checkpointer.local_snapshots.delete_snapshots()
         if live_progress and (nonce := command.snapshot_nonce):
@@ -307,7 +330,9 @@ class CommandHandler:
             self._input_counts = CountCollector(self._host.job, command.head_progress.step)
         arguments = (self.generation.number, self.prepared.store, command.plan, self.host_index)
         callbacks = (start_engine, self.engine_starter.report_loaded_rows)
-        digest = self._host.checkpointer.restore_shards(*arguments, command.is_full, *callbacks)
+        wait = None if self._has_shards else lambda: self._take_over_preload(command.plan)
+        checkpointer = self._host.checkpointer
+        digest = checkpointer.restore_shards(*arguments, command.is_full, *callbacks, wait)
         if command.head_progress:
             return RestoreResult(digest)
         result = self._load_initial_values(digest)

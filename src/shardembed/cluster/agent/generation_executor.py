@@ -172,15 +172,18 @@ class GenerationExecutor:
         if self._previous:
             self._previous.join()
             self.handler.live_rows, self._previous = self._previous.handler.live_rows, None
-        self._host.preloader.finish_preload(self.handler.addresses, self._cancellation)
-        with self._host.preloader.shard_lock:
+        try:
             self._run_commands()
+        finally:
+            self.handler.release_shards()
 
     def _run_commands(self) -> None:
         try:
             with self._lock:
                 self._cancellation.raise_if_canceled()
                 self._owns_resources = True
+            if not self._host.preloader.is_loading:
+                self.handler.acquire_shards()
             while command := self._commands.get():
                 self._cancellation.raise_if_canceled()
                 self.command_name = name = type(command).__name__

@@ -1,9 +1,8 @@
 """Loads a host's shards outside a generation. See journal/recovery-time.md."""
 
-import contextlib
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable
 from concurrent.futures import Future
 from typing import NamedTuple
 
@@ -20,9 +19,9 @@ from shardembed.cluster.common.settings import AgentSettings, Timeouts
 from shardembed.cluster.common.workers import Workers
 from shardembed.config.job import Job
 from shardembed.config.tables import TableLayout, build_table_layouts
-from shardembed.errors import AbortedError, PeerError
+from shardembed.errors import PeerError
 from shardembed.faults import reach_fault_point
-from shardembed.storage.plan import Plan
+from shardembed.storage.plan import Plan, Shard
 from shardembed.storage.shards import ShardStore
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import set_niceness, start_thread
@@ -44,6 +43,7 @@ class PreloadRequest(Struct, frozen=True):
     # They let a host load its shards before its workers have described the model.
     dense_row_count: int
     layout_hash: str
+    absent_addresses: tuple[str, ...] = ()  # Their pieces are the last resort.
 
 
 class RunningPreload(NamedTuple):
@@ -51,6 +51,14 @@ class RunningPreload(NamedTuple):
     cancellation: Cancellation
     ended: Future[None]
     has_retained_rows: bool
+
+
+def list_shards(plan: Plan, host_index: int) -> set[Shard]:
+    return {shard for owner, shard in plan.iterate_shards() if owner == host_index}
+
+
+def count_values(shards: Iterable[Shard]) -> int:
+    return sum(shard.row_count * shard.column_count for shard in shards)
 
 
 class ShardPreloader:
@@ -76,6 +84,10 @@ class ShardPreloader:
         control_rpc.register_method(PRELOAD_METHOD, PreloadRequest, self.preload_shards)
         control_rpc.register_method(CANCEL_METHOD, type(None), lambda _: self.cancel_preload())
 
+    @property
+    def is_loading(self) -> bool:
+        return self._preload is not None and not self._preload.ended.done()
+
     def allow_preloads(self, job: Job, workers: Workers) -> None:
         self._startup.set_result((job, workers))
 
@@ -92,6 +104,7 @@ class ShardPreloader:
     def preload_shards(self, request: PreloadRequest) -> None:
         """A generation that begins meanwhile calls `finish_preload`."""
         store = self._find_store(request)
+        self.finish_preload(request.plan, request.host_index, Cancellation())
         if not self.shard_lock.acquire(timeout=self._timeouts.probe_seconds):
             raise PeerError(f"the shards of {self._settings.address} are in use")
         preload = RunningPreload(request, Cancellation(), Future(), bool(store.shards))
@@ -109,15 +122,15 @@ class ShardPreloader:
             preload.cancellation.cancel()
             reach_fault_point("cluster.preload_canceled")
 
-    def finish_preload(self, addresses: Sequence[str], generation: Cancellation) -> None:
-        """Wait for a preload whose rows are of use with these members, and cancel any other."""
-        if preload := self._preload:
-            role = (len(addresses), addresses.index(self._checkpointer.locations.address))
-            request = preload.request
-            if preload.has_retained_rows or role == (request.plan.host_count, request.host_index):
+    def finish_preload(self, plan: Plan, host_index: int, caller: Cancellation) -> None:
+        """Wait for a running preload whose rows are of use in `plan`, and cancel any other."""
+        if (preload := self._preload) and not preload.ended.done():
+            loaded = list_shards(preload.request.plan, preload.request.host_index)
+            kept = loaded & list_shards(plan, host_index)
+            is_useful = preload.has_retained_rows or 2 * count_values(kept) >= count_values(loaded)
+            if is_useful and not preload.cancellation.canceled.is_set():
                 reach_fault_point("cluster.preload_wait")
-                with contextlib.suppress(AbortedError):
-                    generation.get_result(preload.ended)
+                caller.get_result(preload.ended)
             preload.cancellation.cancel()
 
     def release_shards(self) -> None:
@@ -149,23 +162,22 @@ class ShardPreloader:
                 raise PeerError(f"{address} has other tables than the commit")
             byte_count = sum(
                 shard.row_count * layouts[shard.table_index].get_row_bytes(shard.column_count)
-                for owner, shard in (() if self._is_prepared else request.plan.iterate_shards())
-                if owner == request.host_index
+                for shard in list_shards(request.plan, request.host_index)
             )
             # No plan has been checked against the memory of a host that is still starting.
-            if byte_count and byte_count > get_max_early_bytes(self._settings):
+            if not self._is_prepared and byte_count > get_max_early_bytes(self._settings):
                 raise PeerError(f"{address} may lack the memory for {byte_count} bytes of shards")
             return self._get_store(layouts)
 
     def _load_shards(self, store: ShardStore, preload: RunningPreload) -> None:
         start_time, request, checkpointer = time.monotonic(), preload.request, self._checkpointer
-        reach_fault_point("cluster.preload")
         load_checkpoint_kernels()
         if not self._is_prepared:
             set_niceness(STARTUP_NICENESS)  # The threads that it starts inherit this.
         inventory = checkpointer.get_inventory()
         if inventory.generation > request.generation or store is not self._store:
             raise PeerError(f"a preload after generation {request.generation} is obsolete")
+        reach_fault_point("cluster.preload")
         # A predecessor with another disk had this address. A failed read counts as corruption.
         location = (inventory.address, inventory.files)
         checkpointer.preload_shards(
@@ -175,5 +187,6 @@ class ShardPreloader:
             [drop_absent_pieces(segment, *location) for segment in request.segments],
             request.sequence,
             preload.cancellation,
+            request.absent_addresses,
         )
         self._events.append(ShardsPreloadedEvent(load_seconds=time.monotonic() - start_time))

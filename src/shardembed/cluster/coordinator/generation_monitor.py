@@ -97,7 +97,9 @@ class GenerationMonitor:
                     for host_index, beat in enumerate(members)
                     if beat.generation != self.state.generation
                 }
-                self._preloader = Preloader(self._host, self.driver.addresses, addresses, is_join)
+                absent = set(self.driver.addresses) - {beat.member.address for beat in members}
+                arguments = (self.driver.addresses, addresses, is_join, absent)
+                self._preloader = Preloader(self._host, *arguments)
             steps = (self._count_uncommitted_steps(), get_step_seconds(self.get_heartbeats()))
             if not self._preloader.advance_rounds(search.result().plan, self.state, *steps):
                 return

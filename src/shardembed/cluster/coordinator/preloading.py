@@ -5,7 +5,7 @@ left for the commit that stops training. See journal/planned-changes.md.
 """
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 
 from msgspec.structs import replace
@@ -41,6 +41,7 @@ def request_preloads(
     addresses: Mapping[int, str],
     plan: Plan,
     state: GenerationState,
+    absent_addresses: Collection[str],
     added_segments: Sequence[Segment] = (),
     keeps_slots: bool = True,
 ) -> bool:
@@ -57,7 +58,9 @@ def request_preloads(
         segments = (*assignments[host_index], *added_segments)
         if not keeps_slots:
             segments = tuple(replace(segment, slot_map=None) for segment in segments)
-        request = PreloadRequest(plan, host_index, segments, *versions, *model)
+        request = PreloadRequest(
+            plan, host_index, segments, *versions, *model, tuple(absent_addresses)
+        )
         try:
             host.control_rpc.call(
                 addresses[host_index], PRELOAD_METHOD, request, None, host.timeouts.wait_seconds
@@ -80,7 +83,7 @@ def preload_before_restart(host: Host, agents: Sequence[AgentView], state: Gener
         # Each request has the plan. In a large cluster, the tree of `Restore` sends it sooner.
         if not agent.has_trained or plan.host_count <= MAX_CONCURRENT_CALLS
     }
-    start_thread("preload", request_preloads, host, addresses, plan, state)
+    start_thread("preload", request_preloads, host, addresses, plan, state, ())
 
 
 class Preloader:
@@ -92,7 +95,9 @@ class Preloader:
         member_addresses: Sequence[str],
         addresses: Mapping[int, str],
         is_join: bool,
+        absent_addresses: Collection[str] = (),
     ) -> None:
+        self._absent_addresses = absent_addresses
         self._host, self._is_join = host, is_join
         self._member_addresses, self._addresses = member_addresses, addresses
         self._task: Future[bool] | None = None
@@ -192,5 +197,11 @@ class Preloader:
         """Load the head and `parts` of its successor. Return whether all hosts succeeded."""
         added = [part.segment for part in parts if part.segment]
         return not self._is_canceled and request_preloads(
-            self._host, self._addresses, plan, state, added, keeps_slots=not self._is_join
+            self._host,
+            self._addresses,
+            plan,
+            state,
+            self._absent_addresses,
+            added,
+            keeps_slots=not self._is_join,
         )
