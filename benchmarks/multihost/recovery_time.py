@@ -9,6 +9,7 @@ See docs/fault-testing.md.
 
 import contextlib
 import json
+import math
 import os
 import random
 import secrets
@@ -95,7 +96,7 @@ class Cluster:
         elif kind == "join":
             self.start_agent(next(host for host in testbed.hosts if not host.process))
 
-    def run_schedule(self, kinds, interval_seconds, quiet_seconds, report_commits):
+    def run_schedule(self, kinds, interval_seconds, quiet_seconds, deadline, report_commits):
         """Yield one window per fault. A job that is still replaying delays the next fault."""
         self.testbed.wait_until(lambda: self.record.list_events("progress"), "the first step")
 
@@ -106,6 +107,8 @@ class Cluster:
         self.testbed.wait_until(has_all_rows, "a commit of all rows")
         start = self.wait_for_progress()
         for kind in kinds:
+            if time.time() + interval_seconds > deadline:
+                return
             seconds = quiet_seconds if kind == "quiet" else interval_seconds
             self.inject_fault(kind)
             while time.time() < start["time"] + seconds:
@@ -150,6 +153,7 @@ def measure_fault_costs(
     interval_seconds: float = 75,
     quiet_seconds: float = 60,
     suspension_seconds: float = 20,
+    max_seconds: Annotated[float, typer.Option(help="No interval ends later.")] = math.inf,
     checkout: Annotated[Path, typer.Option(help="The agents run its src/.")] = REPOSITORY_DIRECTORY,
     reference: Annotated[bool, typer.Option(help="It needs the model's memory.")] = True,
     reference_cores: Annotated[str | None, typer.Option(help="As for taskset -c.")] = None,
@@ -159,7 +163,7 @@ def measure_fault_costs(
     if "quiet" not in faults or not FAULT_KINDS.keys() >= set(faults):
         raise typer.BadParameter(f"faults needs quiet, and any of {', '.join(FAULT_KINDS)}")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    job_path, overrides = job_path.resolve(), overrides or []
+    job_path, overrides, deadline = job_path.resolve(), overrides or [], time.time() + max_seconds
     arguments = [job_path, "--workers", worker_count, "--min-hosts", host_count]
     arguments += ["--max-hosts", host_count, *(f"--set={each}" for each in overrides)]
     environment = {
@@ -189,7 +193,8 @@ def measure_fault_costs(
             cluster.start_agent(host)
         report_commits = checker.request_digests if checker else lambda: None
         windows = []
-        for window in cluster.run_schedule(faults, interval_seconds, quiet_seconds, report_commits):
+        schedule = (faults, interval_seconds, quiet_seconds, deadline)
+        for window in cluster.run_schedule(*schedule, report_commits):
             windows.append(window)
             (directory / "windows.json").write_text(json.dumps(windows))
         testbed.kill_nodes(testbed.nodes)

@@ -5,7 +5,10 @@ import json
 import pytest
 
 from benchmarks.multihost.fault_costs import Window, compute_fault_cost, format_costs
+from benchmarks.multihost.reference_digests import compute_digest
+from shardembed.reference.trainer import run_reference
 from tests.fault_injection.record import Record
+from tests.support.dynamic_tables import create_keyed_job, draw_keyed_samples
 
 
 def build_progress(time, step, step_seconds=0.5):
@@ -39,3 +42,13 @@ def test_parts_of_a_lost_host(tmp_path, host_count, step_seconds):
     assert parts == pytest.approx(expected)
     lines = list(format_costs(record, [Window("quiet", quiet[0], quiet[-1]), window]))
     assert lines[1].endswith("other 2.0, lost 19.0 s (19.0)")
+
+
+def test_incremental_digests_equal_those_of_all_rows(tmp_path):
+    hashers, pairs = [], []
+    run_reference(
+        create_keyed_job(tmp_path, draw_keyed_samples(8)),
+        None,
+        lambda trainer: pairs.append((compute_digest(trainer, hashers), trainer.get_digest())),
+    )
+    assert len(set(pairs)) == 8 and all(actual == expected for actual, expected in pairs)
