@@ -39,9 +39,7 @@ def test_steps_are_committed_and_preloaded_before_the_stop(harness, etcd):
     assert finish_job(harness, agents)["recovery_count"] == 0
 
 
-def test_generation_lets_a_preload_finish_while_the_other_hosts_restore(
-    harness, etcd
-):
+def test_generation_lets_a_preload_finish_while_the_other_hosts_restore(harness, etcd):
     harness.faults.add_rule("preload", "cluster.preload", "block")
     harness.faults.add_rule("wait", "cluster.preload_wait", "delay")
     agents = start_join(harness, etcd, "--max-hosts", 3)
