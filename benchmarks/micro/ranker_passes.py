@@ -7,6 +7,7 @@ One process does a worker's part of a step: both passes, and the exact sums of t
 
 import argparse
 import collections
+import ctypes
 import itertools
 import os
 import sys
@@ -15,13 +16,18 @@ from collections.abc import Callable
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from shardembed.config.loader import load_job
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
 from shardembed.jit.addresses import allocate_aligned
 from shardembed.models.environment import get_worker_environment
+from shardembed.models.products.blocks import PRODUCT
 from shardembed.models.products.gradients import OperandStore
+from shardembed.models.programs import execution
+from shardembed.models.programs.kernel_library import get_addresses
+from shardembed.models.programs.replay import MULTIPLY
 from shardembed.numerics.dense_sums import DenseSums
 from shardembed.reference.trainer import MicroBatch, ReferenceTrainer
 from shardembed.training.deferred_products import NO_VALUES, select_deferred_tensors
@@ -41,6 +47,28 @@ def time_calls(name: str, function: Callable[..., Any]) -> Callable[..., Any]:
         return result
 
     return call_function
+
+
+def time_tape(replay: Callable[..., int], names: dict[int, str]) -> Callable[..., int]:
+    """Replay each call of a subgraph by itself."""
+
+    def replay_calls(tape: NDArray[np.int64], bases: NDArray[np.int64]) -> int:
+        start = 0
+        while start < len(tape):
+            (operation, count), name = tape[start], "transfer"
+            if operation == MULTIPLY:
+                (product,) = np.frombuffer(
+                    ctypes.string_at(int(tape[start + 1, 1]), PRODUCT.itemsize), PRODUCT
+                )
+                name = (
+                    "batched" if product["outer_count"] * product["inner_count"] > 1 else "tokens"
+                )
+                name = f"multiply {name}"
+            calls, start = tape[start : start + 1 + count], start + 1 + count
+            time_calls(f"  {names.get(operation, name)}", replay)(calls, bases)
+        return 0
+
+    return replay_calls
 
 
 class Worker:
@@ -92,16 +120,26 @@ def main() -> None:
     parser.add_argument("--set", action="append", default=[], metavar="SETTING=VALUE")
     parser.add_argument("--calls", action="store_true", help="time each call of the program")
     parser.add_argument("--rounds", type=int, default=7)
+    parser.add_argument("--steps", type=int, default=0, help="train first, as ReLUs then change")
     arguments = parser.parse_args()
     job = load_job(arguments.job, arguments.set)
     if "MALLOC_MMAP_MAX_" not in os.environ:
         os.execve(sys.executable, sys.orig_argv, os.environ | get_worker_environment(job))
     trainer = ReferenceTrainer(job, sample_count=10**9)
+    batches = iterate_batches(job, list_dataset(job, "train"), "train")
+    for batch in itertools.islice(batches, arguments.steps):
+        trainer.run_step(batch)
     worker, rounds = Worker(trainer), []
     if arguments.calls and (program := trainer.runner.program):
         functions = program._globals
-        for name in [*program._program.kernels, "multiply"]:
-            functions[name] = time_calls(f"  {name[:70]}", functions[name])
+        kernels = {name: functions[name] for name in program._program.kernels}
+        names = {address: name for name, address in get_addresses(kernels).items()}
+        for name in [*kernels, "multiply"]:
+            functions[name] = time_calls(f"  {name}", functions[name])
+
+        vars(execution)["multiply_each"] = time_calls("  shared", vars(execution)["multiply_each"])
+        for subgraph in program._subgraphs:
+            subgraph.replay = time_tape(subgraph.replay, names)
     for _ in range(1 + arguments.rounds):
         seconds.clear()
         worker.run_step()
@@ -110,7 +148,8 @@ def main() -> None:
     print("Median and lowest microseconds per sample")
     for name in rounds[-1]:
         times = [each.get(name, 0) * 1e6 / worker.sample_count for each in rounds[1:]]
-        print(f"{np.median(times):7.1f} {min(times):7.1f} {name}")
+        label = name if len(name) < 70 else name[:60] + name[-8:]
+        print(f"{np.median(times):7.1f} {min(times):7.1f} {label}")
 
 
 if __name__ == "__main__":

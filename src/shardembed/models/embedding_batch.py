@@ -149,7 +149,7 @@ class EmbeddingBatch:
         """Return the vectors of a feature that has `pooling = "none"`."""
         index, selected = self._select_feature(name, table, is_sequence=True)
         feature = self.spec.features[index]
-        mask = self._build_mask(index)
+        mask = self.build_mask(index)
         starts = np.flatnonzero(mask) * feature.embedding_dim
         shape = (*mask.shape, feature.embedding_dim)
         return PaddedSequence(
@@ -232,7 +232,8 @@ class EmbeddingBatch:
         bounds = offsets[start : start + self.sample_count + 1].astype(np.int64)
         return np.diff(bounds), values[bounds[0] : bounds[-1]] != 0
 
-    def _build_mask(self, feature: int) -> NDArray[np.bool_]:
+    def build_mask(self, feature: int) -> NDArray[np.bool_]:
+        """Return the mask of a sequence. Not for models."""
         lengths, is_id = self._get_elements(feature)
         max_length = max(self.spec.features[feature].max_length or 1, int(lengths.max(initial=0)))
         mask = np.zeros((self.sample_count, max_length), np.bool_)

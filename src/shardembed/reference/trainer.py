@@ -277,7 +277,7 @@ class ReferenceTrainer:
         """Yield each micro-batch and its vectors, which stay in memory until the next batch."""
         spec, size = self.runner.spec, self.job.training.micro_batch_size
         memory = self._vector_buffer.get_array(index_engine_vectors(spec, batch).value_starts[-1])
-        # The dense model never reads IDs, so they can carry each lookup's index in the batch.
+        # Until a micro-batch is pooled, its IDs carry each lookup's index in the batch.
         numbered = batch._replace(ids=np.arange(len(batch.ids)))
         features, parts, part_vectors = self.runner.features, [], []
         for start in range(0, batch.sample_count, size):
@@ -290,7 +290,7 @@ class ReferenceTrainer:
             rows, addresses = lookups.row_addresses[part.ids], np.empty_like(part.ids)
             pool_rows(rows, part.offsets, part.sample_count, features, vectors, addresses)
             lookups.vector_addresses[part.ids] = addresses
-            return part, vectors
+            return part._replace(ids=batch.ids[part.ids]), vectors
 
         return self._executor.map(pool_part, parts, part_vectors)
 

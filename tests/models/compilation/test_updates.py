@@ -1,5 +1,7 @@
 """Compiled training has the updates of plain PyTorch."""
 
+from pathlib import Path
+
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
@@ -72,21 +74,26 @@ def check_updates(initial, actual, expected, tolerance):
         np.testing.assert_allclose(values, expected[name], 3e-7, tolerance * scale, err_msg=name)
 
 
-@pytest.mark.parametrize(("name", "loss_name", "max_length"), CASES)
-def test_updates_equal_those_of_float64(tmp_path, name, loss_name, max_length):
-    job = create_ranker_job(tmp_path, name, loss_name, max_length)
+def check_float64_updates(job, module, loss_function, max_length):
+    """Return the trainer."""
     trainer, initial = train_reference(job)
-    module = getattr(architectures, name)(None).double()
     tensors = {key: torch.tensor(values) for key, values in initial.items()}
     tables = {x.name: tensors.pop(x.name).double().requires_grad_() for x in job.tables}
-    module.load_state_dict(tensors, strict=False)
-    loss_function = loss_name and getattr(architectures, loss_name)
-    samples = pq.read_table(tmp_path / "train")
+    module.double().load_state_dict(tensors, strict=False)
+    samples = pq.read_table(Path(job.base_directory, "train"))
     for start in range(0, len(samples), BATCH_SIZE):
         batch = samples.slice(start, BATCH_SIZE)
         run_step(module, loss_function, tables, batch, MICRO_BATCH_SIZE, max_length)
     expected = {key: x.detach().numpy() for key, x in (tables | module.state_dict()).items()}
     check_updates(initial, read_model(trainer), expected, 1e-4)
+    return trainer
+
+
+@pytest.mark.parametrize(("name", "loss_name", "max_length"), CASES)
+def test_updates_equal_those_of_float64(tmp_path, name, loss_name, max_length):
+    job = create_ranker_job(tmp_path, name, loss_name, max_length)
+    loss_function = loss_name and getattr(architectures, loss_name)
+    check_float64_updates(job, getattr(architectures, name)(None), loss_function, max_length)
 
 
 @pytest.mark.parametrize(

@@ -15,6 +15,7 @@ from torch.nn.attention import SDPBackend, sdpa_kernel
 from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_leaves, tree_map_only
 
+from shardembed.models.compilation.subgraphs.selection import SequenceInput
 from shardembed.models.determinism import SyntheticInput
 from shardembed.models.embedding_batch import EmbeddingBatch
 from shardembed.models.graphs.recorder import get_storage_key, list_tensors
@@ -45,6 +46,7 @@ class Capture(NamedTuple):
     shapes: list[tuple[int, ...]]
     size_count: int
     constants: list[Tensor]
+    sequences: list[SequenceInput]
 
 
 class CapturedEmbeddings(EmbeddingBatch):
@@ -209,6 +211,19 @@ def list_shapes(spec: ModelSpec, results: dict[InputCall, Any]) -> tuple[list[An
     return list(map(tuple, shapes)), sizes
 
 
+def list_sequence_inputs(
+    spec: ModelSpec, results: dict[InputCall, Any], argument_index: int
+) -> list[SequenceInput]:
+    """The tensors in `results` are the graph's arguments from `argument_index`."""
+    sequences, gradient_index = [], 2
+    for (name, argument), result in results.items():
+        if name == "get_sequence" and argument not in spec.list_unbounded_sequences():
+            sequences.append(SequenceInput(argument, argument_index, gradient_index))
+        argument_index += len(tree_leaves(result))
+        gradient_index += name not in NO_GRADIENT_METHODS
+    return sequences
+
+
 def relax_operators(graph: fx.Graph) -> None:
     """Inductor traces the graph again, with constants as arguments and partly other strides."""
     written_keys = {
@@ -244,6 +259,17 @@ def lift_constants(
     return fx.GraphModule(module, graph), constants
 
 
+def create_symbolic_sizes(hints: list[int]) -> tuple[FakeTensorMode, list[Any]]:
+    shape_env, sizes = ShapeEnv(duck_shape=False), []
+    for index, hint in enumerate(hints):
+        source = LocalSource(f"size_{index}")
+        symbol = shape_env.create_symbol(hint, source, DimDynamic.DYNAMIC)
+        sizes.append(shape_env.create_symintnode(symbol, hint=hint, source=source))
+    return FakeTensorMode(
+        shape_env=shape_env, allow_non_fake_inputs=True, static_shapes=True
+    ), sizes
+
+
 def capture_training(runner: DenseRunner, example: SyntheticInput) -> Capture:
     spec, layout, batch = runner.spec, runner.layout, example.batch
     samples = [torch.tensor(each) for each in (batch.dense, batch.labels, batch.sample_weights)]
@@ -262,13 +288,7 @@ def capture_training(runner: DenseRunner, example: SyntheticInput) -> Capture:
     runner.state.load_copies()
     tensors = runner.state.tensors
     shapes, hints = list_shapes(spec, results)
-    shape_env = ShapeEnv(duck_shape=False)
-    fake_mode = FakeTensorMode(shape_env=shape_env, allow_non_fake_inputs=True, static_shapes=True)
-    sizes = []
-    for index, hint in enumerate(hints):
-        source = LocalSource(f"size_{index}")
-        symbol = shape_env.create_symbol(hint, source, DimDynamic.DYNAMIC)
-        sizes.append(shape_env.create_symintnode(symbol, hint=hint, source=source))
+    fake_mode, sizes = create_symbolic_sizes(hints)
     examples = [*tensors, *samples, *tree_leaves(list(results.values()))]
     all_shapes = [*(each.shape for each in (*tensors, *samples)), *shapes]
     with fake_mode:
@@ -316,4 +336,7 @@ def capture_training(runner: DenseRunner, example: SyntheticInput) -> Capture:
     relax_operators(module.graph)
     module, constants = lift_constants(module, runner.bound_values)
     arguments = [*sizes, *arguments, *map(fake_mode.from_tensor, constants)]
-    return Capture(module, arguments, fake_mode, list(results), shapes, len(sizes), constants)
+    sequences = list_sequence_inputs(spec, results, len(sizes) + len(tensors) + len(samples))
+    return Capture(
+        module, arguments, fake_mode, list(results), shapes, len(sizes), constants, sequences
+    )

@@ -8,31 +8,49 @@ import ast
 import os
 import sys
 import tempfile
+from collections.abc import Callable
 from typing import Any
+from unittest import mock
 
 import safetensors.torch
 import torch
-from torch import fx
+from msgspec.structs import replace
+from torch import Tensor, fx
 from torch._inductor import compile_fx as inductor
+from torch._inductor.codegen.cpp import CppKernel
 from torch._inductor.cpu_vec_isa import VecISA
 from torch._inductor.decomposition import select_decomp_table
 from torch._inductor.graph import GraphLowering
+from torch._subclasses import FakeTensorMode
+from torch.fx.experimental.proxy_tensor import make_fx
+from torch.fx.experimental.symbolic_shapes import SYMPY_INTERP
 
-from shardembed.models.compilation.capture import Capture, capture_training
+from shardembed.models.compilation.capture import Capture, capture_training, create_symbolic_sizes
 from shardembed.models.compilation.elementwise_rewriting import (
     rewrite_dropout,
     store_broadcast_operands,
 )
-from shardembed.models.compilation.native_build import Kernel, build_library, get_vector_bit_count
+from shardembed.models.compilation.graph_editing import is_random_node
+from shardembed.models.compilation.native_build import (
+    Kernel,
+    build_library,
+    get_vector_bit_count,
+    is_host_failure,
+)
 from shardembed.models.compilation.product_rewriting import PRODUCT_DECOMPOSITIONS, ProductRewriter
+from shardembed.models.compilation.subgraphs.selection import Extraction, extract_subgraphs
 from shardembed.models.determinism import SyntheticInput
+from shardembed.models.layout import DenseLayout
+from shardembed.models.programs.recording import Recorder
 from shardembed.models.programs.records import (
+    MIN_TOKEN_COUNT,
     NO_GRADIENT_METHODS,
     Program,
     Signature,
+    Subgraph,
     UncompilableModelError,
 )
-from shardembed.models.random_draws import is_random_call
+from shardembed.models.programs.subgraphs import compile_function
 from shardembed.models.runner import DenseRunner
 
 INDUCTOR_SETTINGS = {
@@ -57,8 +75,8 @@ def raise_source(lowering: GraphLowering) -> None:
 class CallRewriter(ast.NodeTransformer):
     """Passes addresses to the kernels, and makes the caller compute the shared products."""
 
-    def __init__(self, kernels: dict[str, Kernel]) -> None:
-        self._kernels = kernels
+    def __init__(self, kernels: dict[str, Kernel], prefix: str) -> None:
+        self._kernels, self._prefix = kernels, prefix
 
     def visit_Call(self, node: ast.Call) -> ast.AST:
         self.generic_visit(node)
@@ -66,20 +84,26 @@ class CallRewriter(ast.NodeTransformer):
         if kernel := self._kernels.get(name):
             pairs = zip(arguments, kernel.argument_types, strict=True)
             arguments = [f"{x}.data_ptr()" if kind.endswith("*") else x for x, kind in pairs]
-            text = f"check_status({name}({', '.join(arguments)}))"
+            text = f"check_status({self._prefix}{name}({', '.join(arguments)}))"
         elif name == "torch.ops.shardembed.multiply.default":
             text = f"multiply({', '.join(arguments)}, precision=precision)"
         elif name == "torch.ops.shardembed.draw_mask.default":
             text = f"draw_mask({', '.join(arguments)})"
         elif name == "torch.ops.shardembed.multiply_shared.default":
             text = f"(yield {', '.join(arguments)})"
+        elif name == "torch.ops.shardembed.run_stage.default":
+            text = f"peers[{arguments[0]}].run_stage({arguments[1]})"
+        elif name == "torch.ops.shardembed.end_stage.default":
+            text = f"(yield {arguments[0]})"
+        elif name == "torch.ops.shardembed.receive.default":
+            text = f"peers[{arguments[0]}].received[{arguments[1]}]"
         else:
             return node
         return ast.parse(text, mode="eval").body
 
 
-def split_source(source: str) -> tuple[str, dict[str, Kernel]]:
-    """Return `Program.source` and the kernels, given the module that Inductor has written."""
+def split_source(source: str, prefix: str = "") -> tuple[str, dict[str, Kernel]]:
+    """Return a generator and its kernels, given the module that Inductor has written."""
     kernels, function = {}, None
     for node in ast.walk(ast.parse(source)):
         match node:
@@ -88,9 +112,9 @@ def split_source(source: str) -> tuple[str, dict[str, Kernel]]:
             case ast.FunctionDef(name="call"):
                 function = node
     assert function, "Inductor's module has no function named call"
-    generator: Any = ast.parse("def run_program(args):\n    yield from ()").body[0]
-    generator.body += CallRewriter(kernels).visit(function).body
-    return ast.unparse(generator), kernels
+    generator: Any = ast.parse("def run_program(args, peers):\n    yield from ()").body[0]
+    generator.body += CallRewriter(kernels, prefix).visit(function).body
+    return ast.unparse(generator), {prefix + name: kernel for name, kernel in kernels.items()}
 
 
 def describe_size_condition(capture: Capture) -> str:
@@ -101,51 +125,132 @@ def describe_size_condition(capture: Capture) -> str:
     return shape_env.produce_guards_expression(sizes) or "True"
 
 
-def generate_program(runner: DenseRunner, example: SyntheticInput) -> Program:
-    capture = capture_training(runner, example)
-    layout, findings = runner.layout, dict[str, Any]()
-    vector_count = sum(name not in NO_GRADIENT_METHODS for name, _ in capture.calls)
+def generate_source(
+    module: fx.GraphModule,
+    arguments: list[Any],
+    fake_mode: FakeTensorMode,
+    rewrite_module: Callable[[fx.GraphModule], None],
+) -> tuple[str, dict[str, Tensor]]:
+    """Return Inductor's module and its constants. `rewrite_module` gets the decomposed graph."""
 
     def lower_graph(module: fx.GraphModule, arguments: Any, **options: Any) -> Any:
-        if any(x.target is torch.ops.aten.copy_.default for x in module.graph.nodes):
-            raise UncompilableModelError("it writes to a tensor outside its state_dict")
-        weights = module.graph.find_nodes(op="placeholder")[capture.size_count :]
-        rewriter = ProductRewriter(
-            module.graph, weights[: len(layout.tensors)], len(example.batch.dense)
-        )
-        findings["gradient_kinds"] = rewriter.rewrite_outputs(2 + vector_count)
-        rewriter.rewrite_products()
-        rewrite_dropout(module.graph)
+        rewrite_module(module)
         store_broadcast_operands(module.graph)
         module.recompile()
-        value_count = 4 * len(example.vectors) if capture.size_count else sys.maxsize
-        findings["max_lockstep_value_count"] = value_count * rewriter.prefers_lockstep
-        findings["draws_random_numbers"] = any(
-            isinstance(node.target, torch._ops.OpOverload)
-            and is_random_call(node.target, node.args, node.kwargs)
-            for node in module.graph.nodes
-        )
         return inductor.compile_fx_inner(module, arguments, **options)
 
     GraphLowering.compile_to_module = raise_source  # type: ignore[method-assign, assignment]
     # Otherwise it compiles a test program for each instruction set.
     VecISA.check_build = lambda *_: True  # type: ignore[method-assign]
     settings = INDUCTOR_SETTINGS | {"cpp.simdlen": get_vector_bit_count()}
-    context = torch._guards.TracingContext(capture.fake_mode)
     with (
         tempfile.TemporaryDirectory() as directory,
         torch.no_grad(),
-        torch._guards.tracing(context),
+        torch._guards.tracing(torch._guards.TracingContext(fake_mode)),
+        torch._inductor.config.patch(settings),
     ):
         os.environ["TORCHINDUCTOR_CACHE_DIR"] = directory
+        decompositions = select_decomp_table() | PRODUCT_DECOMPOSITIONS
         try:
-            with torch._inductor.config.patch(settings):
-                decompositions = select_decomp_table() | PRODUCT_DECOMPOSITIONS
-                inductor.compile_fx(
-                    capture.module, capture.arguments, lower_graph, decompositions=decompositions
-                )
+            inductor.compile_fx(module, arguments, lower_graph, decompositions=decompositions)
         except SourceGenerated as generated:
-            (source, kernels), tensors = split_source(generated.args[0]), generated.args[1]
+            return generated.args
+    raise UncompilableModelError("PyTorch's compiler generates no code for it")
+
+
+def list_group_sizes(subgraph: Subgraph, sample_count: int) -> list[tuple[int, int]]:
+    """The code for two samples also applies to one."""
+    return [
+        (count, length)
+        for length in range(MIN_TOKEN_COUNT, subgraph.max_length + 1)
+        for count in range(2, max(2, min(sample_count, subgraph.max_token_count // length)) + 1)
+        if subgraph.is_trimmed or length == subgraph.max_length
+    ]
+
+
+def generate_subgraph(
+    extraction: Extraction, sample_count: int, prefix: str
+) -> tuple[Subgraph, dict[str, Kernel]]:
+    """Raise UncompilableModelError if the code needs PyTorch, or applies only to some sizes."""
+    subgraph, length = extraction.subgraph, extraction.subgraph.max_length
+    fake_mode, sizes = create_symbolic_sizes([max(2, subgraph.max_token_count // length), length])
+    with fake_mode:
+        arguments = sizes + [
+            torch.empty(each.get_group_shape(*sizes), dtype=getattr(torch, each.dtype))
+            for each in subgraph.stages[0].inputs
+        ]
+    module = make_fx(fx.GraphModule({}, extraction.graph), tracing_mode="symbolic")(*arguments)
+
+    def rewrite_module(module: fx.GraphModule) -> None:
+        ProductRewriter(module.graph, [], sample_count).rewrite_products()
+
+    with (
+        torch._inductor.config.patch(allow_buffer_reuse=False),  # The recorder reuses the memory.
+        # A group's sums are short. The decision would add a guard on its size.
+        mock.patch.object(
+            CppKernel, "need_use_acc_helper", lambda _, kind, *__: kind == "welford_reduce"
+        ),
+    ):
+        module_source, _ = generate_source(module, arguments, fake_mode, rewrite_module)
+    source, kernels = split_source(module_source, prefix)
+    assert fake_mode.shape_env
+    condition = compile(fake_mode.shape_env.produce_guards_expression(sizes) or "True", "", "eval")
+    try:
+        recorder, addresses = Recorder(2, length), dict.fromkeys(kernels, 0)
+        recorder.record_stages(compile_function(source), addresses, subgraph.stages)
+    except (NameError, AttributeError, TypeError, ValueError) as error:
+        raise UncompilableModelError(f"a subgraph needs PyTorch: {error}") from None
+    for count, length in list_group_sizes(subgraph, sample_count):
+        if not eval(condition, dict(SYMPY_INTERP), {"L": {"t0": count, "t1": length}}):
+            raise UncompilableModelError(f"a subgraph excludes {count} samples of length {length}")
+    kernels = {name: kernel._replace(takes_array=True) for name, kernel in kernels.items()}
+    return replace(subgraph, source=source), kernels
+
+
+def generate_program(runner: DenseRunner, example: SyntheticInput) -> Program:
+    """A model whose subgraphs do not compile gets a program without them."""
+    capture = capture_training(runner, example)
+    try:
+        return compile_capture(capture, runner.layout, example, may_extract=True)
+    except Exception as error:
+        if is_host_failure(error):
+            raise
+        return compile_capture(capture, runner.layout, example, may_extract=False)
+
+
+def compile_capture(
+    capture: Capture, layout: DenseLayout, example: SyntheticInput, may_extract: bool
+) -> Program:
+    sample_count, findings = example.batch.sample_count, dict[str, Any]()
+    extractions, subgraphs = list[Extraction](), list[Subgraph]()
+    vector_count = sum(name not in NO_GRADIENT_METHODS for name, _ in capture.calls)
+
+    def rewrite_module(module: fx.GraphModule) -> None:
+        if any(x.target is torch.ops.aten.copy_.default for x in module.graph.nodes):
+            raise UncompilableModelError("it writes to a tensor outside its state_dict")
+        rewrite_dropout(module.graph)
+        names = [node.name for node in module.graph.find_nodes(op="placeholder")]
+        constants = dict(zip(names[::-1], capture.constants[::-1], strict=False))
+        if may_extract:
+            module.graph, extractions[:] = extract_subgraphs(
+                module.graph, sample_count, capture.sequences, constants
+            )
+        weights = module.graph.find_nodes(op="placeholder")[capture.size_count :]
+        rewriter = ProductRewriter(module.graph, weights[: len(layout.tensors)], sample_count)
+        findings["gradient_kinds"] = rewriter.rewrite_outputs(2 + vector_count)
+        rewriter.rewrite_products()
+        value_count = 4 * len(example.vectors) if capture.size_count else sys.maxsize
+        prefers_lockstep = rewriter.prefers_lockstep(sum(x.value_count for x in extractions))
+        findings["max_lockstep_value_count"] = value_count * prefers_lockstep
+        findings["draws_random_numbers"] = any(map(is_random_node, module.graph.nodes))
+
+    module_source, tensors = generate_source(
+        capture.module, capture.arguments, capture.fake_mode, rewrite_module
+    )
+    source, kernels = split_source(module_source)
+    for index, extraction in enumerate(extractions):
+        subgraph, subgraph_kernels = generate_subgraph(extraction, sample_count, f"s{index}_")
+        subgraphs, kernels = [*subgraphs, subgraph], kernels | subgraph_kernels
     tensors = tensors | {str(index): each for index, each in enumerate(capture.constants)}
     signature = Signature(
         capture.calls,
@@ -158,6 +263,7 @@ def generate_program(runner: DenseRunner, example: SyntheticInput) -> Program:
         signature,
         describe_size_condition(capture),
         source,
+        subgraphs,
         {name: kernel.argument_types for name, kernel in kernels.items()},
         build_library(kernels),
         safetensors.torch.save({name: each.contiguous().clone() for name, each in tensors.items()}),

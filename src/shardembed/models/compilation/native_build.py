@@ -10,9 +10,10 @@ from typing import NamedTuple
 
 import torch
 
-from shardembed.errors import InvalidJobError
+from shardembed.errors import InvalidJobError, ShardembedError
 from shardembed.models.compilation.vector_functions import FUNCTION_SOURCE, substitute_functions
 from shardembed.models.programs.records import TRACED_REMEDY, UncompilableModelError
+from shardembed.models.user_code import ALLOCATION_ERROR_TEXTS
 
 # No flag lets the compiler change a rounding, so its version does not affect the results.
 FLAGS = """
@@ -31,6 +32,7 @@ KERNEL_PATTERN = re.compile(r'extern "C"\s+void\s+kernel\(')
 class Kernel(NamedTuple):
     argument_types: list[str]
     source: str
+    takes_array: bool = False  # Whether its arguments are passed as one array of words.
 
 
 def get_compiler_name() -> str:
@@ -58,10 +60,21 @@ def check_host() -> None:
         )
 
 
+def is_host_failure(error: Exception) -> bool:
+    """Return whether another host might not raise `error`, which must then select no other bits."""
+    if isinstance(error, ShardembedError):
+        return not isinstance(error, UncompilableModelError)
+    text = f"{type(error).__name__}: {error}"
+    return any(x in text for x in ("MemoryError", "[Errno", "CxxCompiler", *ALLOCATION_ERROR_TEXTS))
+
+
 def format_kernel(name: str, kernel: Kernel) -> str:
     """The exported function returns 2 without memory, and 1 after another exception."""
     parameters = ", ".join(f"{kind} x{index}" for index, kind in enumerate(kernel.argument_types))
     arguments = ", ".join(f"x{index}" for index in range(len(kernel.argument_types)))
+    if kernel.takes_array:
+        parameters = "const int64_t* x"
+        arguments = ", ".join(f"({kind})x[{i}]" for i, kind in enumerate(kernel.argument_types))
     source = KERNEL_PATTERN.sub(f"static void run_{name}(", kernel.source.replace(HEADER, ""))
     source = substitute_functions(source)
     return f"""{source}

@@ -92,11 +92,10 @@ class ProductRewriter:
         self._weights, self._sample_count = set(weights), sample_count
         self._shared_weight_size = self._result_size = 0  # Summed over the products.
 
-    @property
-    def prefers_lockstep(self) -> bool:
+    def prefers_lockstep(self, subgraph_result_size: int) -> bool:
         """The results of the products stand for the activations, which lockstep keeps longer."""
         limit = max(4 * self._shared_weight_size, MAX_LOCKSTEP_RESULT_SIZE)
-        return self._shared_weight_size > 0 and self._result_size <= limit
+        return self._shared_weight_size > 0 and self._result_size + subgraph_result_size <= limit
 
     def rewrite_outputs(self, first_index: int) -> list[GradientKind]:
         """Replace each large weight gradient, from output `first_index` on, by its operands."""

@@ -18,7 +18,11 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from shardembed.errors import InvalidJobError, ModelAllocationError, ShardembedError
 from shardembed.jit.compilation import hash_inlined_sources
 from shardembed.models.compilation.cache import load_entry
-from shardembed.models.compilation.native_build import check_host, get_instruction_set
+from shardembed.models.compilation.native_build import (
+    check_host,
+    get_instruction_set,
+    is_host_failure,
+)
 from shardembed.models.compiled import compute_gradient_values
 from shardembed.models.determinism import (
     SyntheticInput,
@@ -42,7 +46,6 @@ from shardembed.models.programs.records import (
 from shardembed.models.runner import DenseRunner
 from shardembed.models.synthetic_lengths import apply_length_pattern
 from shardembed.models.thread_limit import limit_thread_count
-from shardembed.models.user_code import ALLOCATION_ERROR_TEXTS
 from shardembed.models.vectors import PooledVectors, ReusableBuffer
 from shardembed.system.forks import call_in_fork
 
@@ -142,9 +145,7 @@ def create_entry(runner: DenseRunner, example: SyntheticInput) -> CacheEntry:
         raise
     except Exception as error:
         text = f"{type(error).__name__}: {error}"
-        if any(
-            x in text for x in ("MemoryError", "[Errno", "CxxCompiler", *ALLOCATION_ERROR_TEXTS)
-        ):
+        if is_host_failure(error):
             raise InvalidJobError(f"Compiling the model raised {text}. {TRACED_REMEDY}") from None
         return CacheEntry(None, f"PyTorch's compiler raises {text.strip().splitlines()[0][:300]}")
 

@@ -27,10 +27,31 @@ inline FloatMask load_mask(const bool* values, int64_t count = 16) {
     __m512i lanes = _mm512_sub_epi32(_mm512_setzero_si512(), _mm512_cvtepu8_epi32(bytes));
     return FloatMask(at::vec::Vectorized<float>(_mm512_castsi512_ps(lanes)));
 }
-inline FloatMask load_mask(bool* values, int64_t count = 16) {
-    return load_mask(static_cast<const bool*>(values), count);
+#else
+inline at::vec::Vectorized<float> compute_exponential(const at::vec::Vectorized<float>& input) {
+    __m256 x = _mm256_max_ps(_mm256_set1_ps(-170), _mm256_min_ps(_mm256_set1_ps(170), input));
+    __m256 exponent = _mm256_round_ps(x * 1.44269504f, _MM_FROUND_NO_EXC);
+    x = _mm256_fmadd_ps(exponent, _mm256_set1_ps(-0.693145752f), x);
+    x = _mm256_fmadd_ps(exponent, _mm256_set1_ps(-1.42860677e-6f), x);
+    __m256 sum = _mm256_set1_ps(1.f / 5040);
+    for (float coefficient : {1.f / 720, 1.f / 120, 1.f / 24, 1.f / 6, 0.5f, 1.f, 1.f})
+        sum = _mm256_fmadd_ps(sum, x, _mm256_set1_ps(coefficient));
+    // Each half of the exponent is that of a normal number.
+    __v8si whole = (__v8si)_mm256_cvtps_epi32(exponent), half = whole >> 1;
+    return sum * (__m256)(half + 127 << 23) * (__m256)(whole - half + 127 << 23);
+}
+
+inline FloatMask load_mask(const bool* values, int64_t count = 8) {
+    uint64_t bytes = 0;
+    if (count >= 8) std::memcpy(&bytes, values, 8);
+    else while (count-- > 0) bytes = bytes << 8 | values[count];
+    __v8si lanes = -(__v8si)_mm256_cvtepu8_epi32(_mm_cvtsi64_si128(bytes));
+    return FloatMask(at::vec::Vectorized<float>((__m256)lanes));
 }
 #endif
+inline FloatMask load_mask(bool* values, int64_t count = FloatMask::size()) {
+    return load_mask(static_cast<const bool*>(values), count);
+}
 """
 SUBSTITUTIONS = {
     r"(?<![\w.])(tmp\d+(?:\.neg\(\))?)\.exp\(\)": r"compute_exponential(\1)",

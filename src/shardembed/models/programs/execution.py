@@ -1,9 +1,8 @@
 """Runs a compiled program on micro-batches. Imports no part of PyTorch's compiler."""
 
 import cmath
-import ctypes
+import functools
 import math
-import os
 import types
 from collections.abc import Callable, Generator, Sequence
 from typing import Any, NamedTuple
@@ -20,12 +19,13 @@ from shardembed.models.products.gradients import ProductGradient
 from shardembed.models.products.operators import multiply, multiply_each
 from shardembed.models.programs.dropout import draw_mask
 from shardembed.models.programs.inputs import ProgramInputs
+from shardembed.models.programs.kernel_library import check_status, get_addresses, load_kernels
 from shardembed.models.programs.records import NO_GRADIENT_METHODS, Program
+from shardembed.models.programs.subgraphs import SubgraphRun, SubgraphRunner
 from shardembed.models.user_code import ALLOCATION_ERROR_TEXTS
 from shardembed.models.vectors import ALIGNMENT_BYTES, PooledVectors
 
 NO_VALUES = np.empty(0, np.float32)
-SCALAR_TYPES = {"int64_t": ctypes.c_int64, "float": ctypes.c_float, "double": ctypes.c_double}
 # The operators that Inductor calls by a name of its own.
 EXTERNAL_KERNELS = types.SimpleNamespace(
     **{name: getattr(torch, name) for name in ("mm", "addmm", "bmm", "baddbmm", "convolution")}
@@ -68,26 +68,6 @@ class Pass:
             self._random_state = torch.get_rng_state()
 
 
-def check_status(status: int) -> None:
-    if status:
-        raise MemoryError if status == 2 else RuntimeError("a check in a kernel has failed")
-
-
-def load_kernels(program: Program) -> dict[str, Any]:
-    """A file in memory cannot be deleted or changed, and no mount option forbids executing it."""
-    descriptor = os.memfd_create("program")  # Never closed: the loader identifies it by its path.
-    with open(descriptor, "wb", closefd=False) as file:
-        file.write(program.library)
-    library = ctypes.CDLL(f"/proc/self/fd/{descriptor}")
-    kernels = {name: getattr(library, name) for name in program.kernels}
-    for name, kinds in program.kernels.items():
-        kernels[name].argtypes = [
-            ctypes.c_void_p if kind.endswith("*") else SCALAR_TYPES[kind.removeprefix("const ")]
-            for kind in kinds
-        ]
-    return kernels
-
-
 class ProgramRunner:
     def __init__(
         self, program: Program, layout: DenseLayout, sample_count: int, precision: str
@@ -100,9 +80,11 @@ class ProgramRunner:
         tensors = {name: x.clone() for name, x in safetensors.torch.load(program.tensors).items()}
         self._constants = [tensors.pop(str(x)) for x in range(self._signature.constant_count)]
         native: Any = torch._C._dynamo.guards
-        self._globals: dict[str, Any] = (
-            tensors | load_kernels(program) | {"extern_kernels": EXTERNAL_KERNELS}
-        )
+        kernels = load_kernels(program)
+        self._subgraphs = [
+            SubgraphRunner(each, get_addresses(kernels), precision) for each in program.subgraphs
+        ]
+        self._globals: dict[str, Any] = tensors | kernels | {"extern_kernels": EXTERNAL_KERNELS}
         self._globals |= {
             "torch": torch,
             "aten": torch.ops.aten,
@@ -132,6 +114,7 @@ class ProgramRunner:
         parts: Sequence[PooledVectors],
         values: NDArray[np.float32],
         seed_generator: Callable[[int], None],
+        may_trim: bool = True,
     ) -> list[PassResult | None]:
         """Run `parts` in lockstep on the dense table `values`, and add their vectors' gradients.
 
@@ -141,7 +124,7 @@ class ProgramRunner:
         for index, part in enumerate(parts):
             if self._program.draws_random_numbers:
                 seed_generator(index)
-            passes.append(self._start_pass(part, tensors))
+            passes.append(self._start_pass(part, tensors, may_trim))
         running = [each for each in passes if each]
         products: Sequence[Tensor | None] = [None] * len(running)
         with torch.no_grad():
@@ -153,7 +136,13 @@ class ProgramRunner:
                 if operands := [each.operands for each in running if each.operands]:
                     lefts = [each[0] for each in operands]
                     products = multiply_each(lefts, *operands[0][1:], precision=self._precision)
-        return [self._finish_pass(each) if each else None for each in passes]
+        results = [self._finish_pass(each) if each else None for each in passes]
+        if may_trim and any(each.has_guards for each in self._program.subgraphs):
+            for index, finished in enumerate(passes):
+                if finished and not results[index]:  # It may depend on the padding.
+                    seed = functools.partial(lambda index, _: seed_generator(index), index)
+                    (results[index],) = self.run_passes([parts[index]], values, seed, False)
+        return results
 
     def _list_dense_tensors(self, values: NDArray[np.float32]) -> list[Tensor]:
         entries = self._layout.tensors
@@ -168,7 +157,9 @@ class ProgramRunner:
         pairs = zip(entries, self._views, strict=True)
         return [torch.tensor(entry.read(values)) if x is None else x for entry, x in pairs]
 
-    def _start_pass(self, part: PooledVectors, dense_tensors: list[Tensor]) -> Pass | None:
+    def _start_pass(
+        self, part: PooledVectors, dense_tensors: list[Tensor], may_trim: bool
+    ) -> Pass | None:
         batch, signature, inputs = part.batch, self._signature, ProgramInputs(part)
         if batch.sample_count != self.sample_count:
             return None
@@ -188,7 +179,8 @@ class ProgramRunner:
         ]  # Aligned.
         arguments = [*sizes, *dense_tensors, *samples, *tensors, *self._constants]
         random_state = torch.get_rng_state() if self._program.draws_random_numbers else None
-        return Pass(inputs, self._globals["run_program"](arguments), random_state)
+        subgraphs = [SubgraphRun(each, inputs, may_trim) for each in self._subgraphs]
+        return Pass(inputs, self._globals["run_program"](arguments, subgraphs), random_state)
 
     def _finish_pass(self, finished: Pass) -> PassResult | None:
         if finished.outputs is None or not finished.outputs[1]:

@@ -68,6 +68,10 @@ class ProgramInputs(EmbeddingBatch):
         self._slices.append(())
         return output
 
+    def count_elements(self, feature_index: int) -> NDArray[np.int64]:
+        """Return the length of each sample's sequence, with its nulls."""
+        return self._get_elements(feature_index)[0]
+
     def add_gradients(self, gradients: list[Tensor | None]) -> None:
         """`gradients` has one entry for each earlier call that returned vectors."""
         target = self.flat_vectors.get_accumulated_gradients()
