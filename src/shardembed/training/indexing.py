@@ -104,6 +104,17 @@ class IndexNodes:
         first = self.relocation.planned if self.relocation else self.requester
         first.add_dependencies(step_ended.get_earlier(INDEX_LOOKAHEAD_STEPS + 1))
 
+    def yield_to_model(self, model_started: Node) -> None:
+        """Release each index task together with the micro-batches of an earlier step.
+
+        It then runs after them. In the short wait for their replies, it would delay one of them.
+        """
+        distance = count_assembly_steps(self._routing) - 1
+        self.assembled.add_dependencies(model_started.get_earlier(distance))
+        first = self.relocation.planned if self.relocation else self.requester
+        first.add_dependencies(model_started.get_earlier(INDEX_LOOKAHEAD_STEPS))
+        self.indexed.add_dependencies(model_started.get_earlier(INDEX_LOOKAHEAD_STEPS - 1))
+
     def get_first_position(self, task: Task) -> int:
         """Return the position in the step of the first sample of `batch`."""
         if self._passing:

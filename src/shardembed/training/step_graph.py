@@ -93,6 +93,8 @@ class StepGraph:
             pause_flag=graph.create_flag(),
         )
         inputs, replies_received = self._add_model_inputs(job)
+        if not compiled_model:  # Its few long tasks leave no slack for a late worker.
+            index.yield_to_model(graph.add_node("model_started", [index.requester, *inputs[0]]))
         gradients = GradientNodes(graph, state, inputs, self.dense_routing)
         self.decided = gradients.decided
         if balancer:
