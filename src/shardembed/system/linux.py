@@ -36,6 +36,12 @@ def check_result(result: int, call_name: str) -> int:
     return result
 
 
+def trim_heap() -> None:
+    """Return the free pages of `malloc` to the kernel."""
+    if malloc_trim := getattr(libc, "malloc_trim", None):  # Only glibc has it.
+        malloc_trim(0)
+
+
 def create_memfd(name: str) -> int:
     return check_result(libc.memfd_create(name.encode(), MFD_CLOEXEC), "memfd_create")
 

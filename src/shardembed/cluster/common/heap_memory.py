@@ -3,7 +3,7 @@
 import pyarrow
 
 from shardembed.system.buffers import release_free_buffers
-from shardembed.system.linux import libc
+from shardembed.system.linux import libc, trim_heap
 
 M_ARENA_MAX = -8
 MAX_ARENA_COUNT = 2
@@ -23,5 +23,4 @@ def release_heap_memory() -> None:
     """Planning, restores and repairs leave up to 500 MB in the allocators."""
     release_free_buffers()
     pyarrow.default_memory_pool().release_unused()
-    if malloc_trim := getattr(libc, "malloc_trim", None):  # Only glibc has it.
-        malloc_trim(0)
+    trim_heap()
