@@ -23,7 +23,8 @@ Expected time of the micro-batches on the slowest of 4 hosts, computed for 3 slo
 
 The template moves each worker that is in a micro-batch to the core of the next one, and restores its affinity at once. It is idle
 otherwise, and it reaps the workers, so no PID can be stale. Since it only permutes the cores that the kernel has chosen, it needs no
-rule for shared or spare cores. Workers stay within one L3 cache. `deepfm` and `mlp` are not rotated.
+rule for shared or spare cores. Workers stay within one L3 cache. A large `mlp` also has one task per worker, and is rotated too.
+`deepfm` has many short tasks, and is not.
 
 ## Measurements
 

@@ -7,7 +7,8 @@ import subprocess
 import pytest
 
 from shardembed.workers import core_rotation
-from shardembed.workers.core_rotation import CoreRotation, list_moves, read_current_core
+from shardembed.workers.core_rotation import CoreRotation, list_moves, read_running_cores
+from tests.support.clusters import wait_until
 
 
 def test_each_process_visits_all_used_cores_of_its_cache(monkeypatch):
@@ -22,34 +23,40 @@ def test_each_process_visits_all_used_cores_of_its_cache(monkeypatch):
 
 
 @pytest.fixture
-def pids():
-    """Three sleeping processes, of which the first two are on different cores."""
-    cores = sorted(os.sched_getaffinity(0))[:2]
-    if len(cores) < 2:
+def cores():
+    """The cores of three pinned, spinning processes by PID. Those of the first two differ."""
+    allowed = sorted(os.sched_getaffinity(0))[:2]
+    if len(allowed) < 2:
         pytest.skip("it needs two cores")
     with contextlib.ExitStack() as stack:
-        result = []
-        for core in (*cores, cores[0]):
-            command = ["taskset", "-c", str(core), "cat"]
-            pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
-            process = stack.enter_context(subprocess.Popen(command, **pipes))
-            process.stdin.write(b"x")
-            assert process.stdout.read(1) == b"x" and read_current_core(process.pid) == core
-            result.append(process.pid)
+        result = {}
+        for core in (*allowed, allowed[0]):
+            command = ["taskset", "-c", str(core), "sh", "-c", "echo; while :; do :; done"]
+            process = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
+            stack.callback(process.kill)
+            process.stdout.readline()
+            result[process.pid] = core
         yield result
 
 
+def test_sleeping_process_has_no_core(cores):
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as sleeper:
+        wait_until(lambda: read_running_cores([*cores, sleeper.pid]) == cores, "cat to sleep")
+
+
 @pytest.mark.parametrize("is_pinned", [False, True])
-def test_only_long_tasks_move_and_only_within_their_affinity(monkeypatch, pids, is_pinned):
+def test_only_long_tasks_move_and_only_within_their_affinity(monkeypatch, cores, is_pinned):
     rotation, calls, set_affinity = CoreRotation(), [], os.sched_setaffinity
-    cores = {pid: read_current_core(pid) for pid in pids}
+    pids = list(cores)
     first, second = cores[pids[0]], cores[pids[1]]
     for index, pid in enumerate(pids):
         rotation.add_worker(index, pid)
         if not is_pinned:
             set_affinity(pid, {first, second})
     affinities = list(map(os.sched_getaffinity, pids))
-    monkeypatch.setattr(core_rotation, "read_current_core", cores.get)
+    monkeypatch.setattr(
+        core_rotation, "read_running_cores", lambda x: {pid: cores[pid] for pid in x}
+    )
     monkeypatch.setattr(core_rotation, "read_cache_group", lambda _: "")
     monkeypatch.setattr(os, "sched_setaffinity", lambda *x: (calls.append(x), set_affinity(*x)))
     with rotation.mark_long_task(0), rotation.mark_long_task(1):

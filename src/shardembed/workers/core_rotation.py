@@ -10,16 +10,22 @@ import functools
 import mmap
 import os
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
 ROTATION_INTERVAL_SECONDS = 0.01
 PROCESSOR_FIELD_INDEX = 36  # In /proc/PID/stat, after the command name.
 
 
-def read_current_core(pid: int) -> int:
-    with open(f"/proc/{pid}/stat", "rb", buffering=0) as file:
-        return int(file.read().rpartition(b")")[2].split()[PROCESSOR_FIELD_INDEX])
+def read_running_cores(pids: Iterable[int]) -> dict[int, int]:
+    """Return the core of each of `pids` that is running or runnable."""
+    cores = {}
+    for pid in pids:
+        with open(f"/proc/{pid}/stat", "rb", buffering=0) as file:
+            fields = file.read().rpartition(b")")[2].split()
+        if fields[0] == b"R":
+            cores[pid] = int(fields[PROCESSOR_FIELD_INDEX])
+    return cores
 
 
 @functools.cache
@@ -43,7 +49,9 @@ def list_moves(cores: Mapping[int, int]) -> Iterator[tuple[int, int]]:
 class CoreRotation:
     """Create it before the workers are forked. Their parent calls `rotate_workers`."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_always_long: bool = False) -> None:
+        """With `is_always_long`, every task counts as long, since a kernel cannot mark itself."""
+        self._is_always_long = is_always_long
         self._is_in_long_task = mmap.mmap(-1, 2**16)  # By worker index.
         self._worker_indices: dict[int, int] = {}  # By PID.
 
@@ -64,10 +72,14 @@ class CoreRotation:
 
     def rotate_workers(self) -> None:
         """Move the workers that are in long tasks. Their CPU affinity is unchanged afterwards."""
-        pids = [pid for pid, index in self._worker_indices.items() if self._is_in_long_task[index]]
+        pids = [
+            pid
+            for pid, index in self._worker_indices.items()
+            if self._is_always_long or self._is_in_long_task[index]
+        ]
         # A worker may have exited, or the cpuset may have changed.
         with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
-            moves = list(list_moves({pid: read_current_core(pid) for pid in pids}))
+            moves = list(list_moves(read_running_cores(pids)))
             affinities = {pid: os.sched_getaffinity(pid) for pid, _ in moves}
             if all(core in affinities[pid] for pid, core in moves):
                 for pid, core in moves:
