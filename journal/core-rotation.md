@@ -34,3 +34,26 @@ DIN on one host of 4 workers with a batch of 1,024, on a busy EPYC of family 26.
 |---|---|---|---|---|
 | As the machine was | 30; 27 | 15; 18 | 284; 286 | 259; 281 |
 | A real-time process takes half of one core | 67; 78 | 32; 30 | 311; 380 | 337; 326 |
+
+`mlp` with 3.9 million parameters on `multihot`, 4 hosts of 4 workers, on the same machine with its other 16 cores busy:
+
+| | Without | With rotation |
+|---|---|---|
+| Median step, ms | 80.0; 80.3; 81.1 | 73.7; 73.8; 81.6 |
+| Idle while another worker of the host runs the model, us per sample | 21; 22; 21 | 12; 11; 11 |
+
+Most of the remaining idle time is spent waiting for a slower host. Passing micro-batches to another host was not built: 17 take
+4 workers as long as 20, and in lockstep all of them have begun when the delay becomes visible.
+
+## Index tasks
+
+An index task of a later step was released when a step ended, and ran in the wait for the next replies. It takes up to 11 ms, and
+one worker began its only task that much later. For PyTorch models it is now released with the micro-batches, whose priority is
+higher. Idle time beside the host's own micro-batches, us per sample, in alternating runs on 4 hosts of 4 workers:
+
+| | Before | After | Of a total of |
+|---|---|---|---|
+| Attention | 25; 16 | 11; 12 | 414 to 485 |
+| DIN | 18; 22 | 16; 15 | 359 to 394 |
+
+The step times differ by less than their noise.

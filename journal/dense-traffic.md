@@ -44,6 +44,12 @@ taken 0.75 ns. The bytes are the same. Nanoseconds of one busy core per value, o
 the update, and only the last part's install follows the last frame. Each part is a message to every host, so an
 owner of fewer than a million parameters has one.
 
+**Each part's gradients are a message of their own, and are computed before those of the next part.** Its update does not wait for the
+summaries, since pre-images can undo it, and its install only waits for the host's last micro-batch. With clipping, all parts wait
+for the norm. This hides the parameters only where the weight gradients take longer than their frames. On an EPYC of family 26 at
+5 Gbit/s they take 85 ms beside 95 ms of frames, and one run of each gave median steps of 346 ms before and 354 after. On one of
+family 25 they took 200 ms, which is enough for both; that gain was not measured by itself.
+
 ## Results
 
 A scale model of 4 hosts of 4 workers at 5 Gbit/s: one worker per host at 1.25 Gbit/s, so that products and links
@@ -78,7 +84,7 @@ Both were corrected, and the test's limits stayed.
 
 | Option | Why |
 |---|---|
-| Updating a part as soon as its gradients have arrived | No dense update precedes the check for finite gradients. At 5 Gbit/s the links are busy until then anyway |
+| Exact sums in a fixed 48 bits, without bit planes | Encoding and decoding take 1.6 ns per value with AVX-512 and 2.7 with AVX2. The estimated gain is 1% to 2.5% of a step, for a quarter more bytes |
 | A forward pass that waits for each layer's parameters | **The next gain:** up to the 57 ms of parameters in a step of 300 at 5 Gbit/s, and nothing without a link limit. Owners would need interleaved rows, since the first layers now all cross one host's link, and a worker would have to install frames inside its micro-batch |
 | Sending during the backward pass | The same consecutive rows: each owner's link needs 95 ms, and the first owner's would begin last |
 | Sending the operands instead of the gradient | 4.1 million values for a layer of 1.8 million, at 1,024 samples per host |
