@@ -42,14 +42,17 @@ def test_rows_updated_before_the_sweep_are_saved_as_of_the_snapshot(cluster, gat
     assert cluster.step == 1
 
 
+@pytest.mark.parametrize("helper_count", [0, 2])
 @pytest.mark.parametrize("buffer_bytes", [1, 2**18])
-def test_every_step_changes_every_row_during_a_commit(tmp_path, monkeypatch, buffer_bytes):
+def test_every_step_changes_every_row_during_a_commit(
+    tmp_path, monkeypatch, buffer_bytes, helper_count
+):
     monkeypatch.setattr(host, "get_snapshot_budget", lambda *_: buffer_bytes)
     with CheckpointCluster(tmp_path, build_job(((9000, 64), (500, 5)), "adam")) as cluster:
         cluster.begin_generation(range(2))
         for _ in range(3):
             cluster.update_rows(1.0)
-            cluster.take_snapshot()
+            cluster.take_snapshot(helper_count)
             cluster.update_rows(1.0)
             cluster.finish_commit()
         assert len(cluster.members[0].checkpointer._committer.tracker.buffer) < buffer_bytes + 4096

@@ -81,7 +81,7 @@ class SimulatedHost:
     def set_pace(self, pace):
         self.paces.append(pace)
 
-    def take_snapshot(self, progress, context):
+    def take_snapshot(self, progress, context, helper_count):
         self.snapshot_steps.append(progress.step)
         self.needs_commit = False
         return Future()

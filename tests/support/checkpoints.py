@@ -292,10 +292,12 @@ class CheckpointCluster:
                 local.write_weights(rows, weights)
         self.step += 1
 
-    def take_snapshot(self):
+    def take_snapshot(self, helper_count=0):
         self.snapshot_model = self.model.copy()
         progress = TrainingProgress(step=self.step, sample_count=10 * self.step)
-        self.futures = [host.checkpointer.take_snapshot(progress) for host in self.members]
+        self.futures = [
+            host.checkpointer.take_snapshot(progress, None, helper_count) for host in self.members
+        ]
 
     def swap_head(self):
         """Wait for the snapshot's files, write the manifest and pass the commit point."""

@@ -1,5 +1,6 @@
 """The commits and local snapshots of one host in one generation."""
 
+import functools
 import time
 from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import Future
@@ -134,7 +135,7 @@ class HostCommitter:
         self.tracker.mark_rows(row_keys)
 
     def take_snapshot(
-        self, progress: TrainingProgress, context: SnapshotContext | None = None
+        self, progress: TrainingProgress, context: SnapshotContext | None, helper_count: int
     ) -> Future[HostCommit]:
         """With `context`, the local copy is also a local snapshot while its stripes are sent."""
         self._wait_until_idle()
@@ -148,6 +149,7 @@ class HostCommitter:
         retired = local_names | select_retired_segments(usages, changed_bytes, is_deferred)
         sweep, self._local_segments = self._begin_sweep(retired), []
         writer = self._writer = self._create_writer(sweep.name, self.pacer)
+        produce = functools.partial(sweep.write_contents, helper_count=helper_count)
 
         def publish_segment(segment: Segment | None) -> None:
             self._early_segment = EarlySegment(sweep.name.sequence, segment)
@@ -166,9 +168,7 @@ class HostCommitter:
                 if sweep.is_empty:
                     publish_segment(None)
                 else:
-                    segment = sweep.build_segment(
-                        writer.write_file(sweep.write_contents, link_copy)
-                    )
+                    segment = sweep.build_segment(writer.write_file(produce, link_copy))
                     if uncached_names and segment.file.pieces[0].is_missing:
                         self._can_cache = False
             except BaseException as error:

@@ -466,13 +466,16 @@ class HostCheckpointer:
         self._get_committer().prepare_update(row_keys)
 
     def take_snapshot(
-        self, progress: TrainingProgress, context: SnapshotContext | None = None
+        self,
+        progress: TrainingProgress,
+        context: SnapshotContext | None = None,
+        helper_count: int = 0,
     ) -> Future[HostCommit]:
         """Begin to write the current rows, after the previous commit has been confirmed.
 
-        No row may be written during this call.
+        No row may be written during this call. The sweep uses `helper_count` further threads.
         """
-        return self._get_committer().take_snapshot(progress, context)
+        return self._get_committer().take_snapshot(progress, context, helper_count)
 
     def get_step_delay(self) -> float:
         return self._get_committer().get_step_delay()

@@ -38,9 +38,9 @@ class SegmentSweep:
         self._entries: list[ChunkEntry] = []
         self._slot_map: SlotMapInfo | None = None
 
-    def write_contents(self, stream: BlockStream) -> None:
+    def write_contents(self, stream: BlockStream, helper_count: int = 0) -> None:
         tracker, swept_bytes = self._tracker, 0
-        for entry in tracker.sweep_snapshot(stream):
+        for entry in tracker.sweep_snapshot(stream, helper_count):
             self._entries.append(entry)
             self._pacer.packing_ratio = tracker.swept_bytes / stream.byte_count
             self._pacer.wait_for_cpu(tracker.swept_bytes - swept_bytes, tracker.is_sweep_urgent)

@@ -54,17 +54,22 @@ def list_snapshot_rows(arrays: SnapshotArrays, start: int, stop: int) -> NDArray
 
 @kernel
 def fill_seeded_hashes(
-    hasher: RowHasher,
-    indices: NDArray[np.int64],
-    row_ids: NDArray[np.int64],
-    seeded_hashes: NDArray[np.uint64],
-) -> None:
-    """Compute the missing hashes at `indices`. Each costs as much as the rest of a row's sweep."""
+    sweep: ShardSweep, hasher: RowHasher, rows: NDArray[np.int64], indices: NDArray[np.int64]
+) -> NDArray[np.int64]:
+    """Return the IDs of `rows`, and compute their missing seeded hashes.
+
+    Each costs as much as the rest of a row's sweep, but needs neither the row nor the lock.
+    """
+    row_ids, seeded_hashes = np.empty(len(rows), np.int64), sweep.seeded_hashes
+    for index in range(len(rows)):
+        position = sweep.position_start + rows[index]
+        row_ids[index] = multiply_modulo(position, sweep.inverse_multiplier, sweep.table_row_count)
     missing = np.flatnonzero(seeded_hashes[indices] == 0)
     hashes = np.empty(len(missing), np.uint64)
     write_seeded_hashes(hashes, hasher, row_ids[missing])
     for index in range(len(missing)):
         seeded_hashes[indices[missing[index]]] = hashes[index]
+    return row_ids
 
 
 @kernel
@@ -74,20 +79,19 @@ def sweep_chunk(
     hasher: RowHasher,
     rows: NDArray[np.int64],
     indices: NDArray[np.int64],
+    row_ids: NDArray[np.int64],
     output: NDArray[np.uint8],
 ) -> tuple[int, np.uint64, int]:
     """Encode increasing `rows`, at `indices` of `versions`, as a chunk, and free their slots.
 
-    Return the byte count, the change of the digest, and the ID of a row that has changed without an
-    update, or -1.
+    `row_ids` are the result of `fill_seeded_hashes`. Return the byte count, the change of the
+    digest, and the ID of a row that has changed without an update, or -1.
     """
     shards, pools, free_slots, versions, slots, _, live_bytes = arrays
     hashes, seeded_hashes, count = sweep.hashes, sweep.seeded_hashes, len(rows)
     shard_order, row_offsets = sweep.shard_order, sweep.row_offsets
-    row_ids, shard_indices = np.empty(count, np.int64), np.empty(count, np.int64)
+    shard_indices = np.empty(count, np.int64)
     for index in range(count):
-        position = sweep.position_start + rows[index]
-        row_ids[index] = multiply_modulo(position, sweep.inverse_multiplier, sweep.table_row_count)
         rank = find_interval(row_offsets, 0, len(row_offsets), indices[index])
         shard_indices[index] = shard_order[rank]
     shard = shards[shard_indices[0]]
@@ -95,7 +99,6 @@ def sweep_chunk(
     width, state_width = shard["weight_width"], shard["state_width"]
     row_bytes, snapshot_version = 4 * (width + state_width), sweep.snapshot_version
     change, corrupt_row_id = np.uint64(0), -1
-    fill_seeded_hashes(hasher, indices, row_ids, seeded_hashes)
     # `width` counts words. A block16 row is decoded to the hasher's scratch array, which is free.
     decoded, column_count = simd.get_address(hasher.seeded_weights), hasher.seeded_weights.shape[1]
     state_target = simd.get_address(output) + write_positions(rows, output)

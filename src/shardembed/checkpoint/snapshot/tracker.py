@@ -4,6 +4,8 @@ import copy
 import mmap
 import threading
 from collections.abc import Collection, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -30,7 +32,12 @@ from shardembed.checkpoint.snapshot.dirty_rows import (
     mark_rows,
 )
 from shardembed.checkpoint.snapshot.slot_contents import SlotContents, freeze_slots
-from shardembed.checkpoint.snapshot.sweep import ShardSweep, list_snapshot_rows, sweep_chunk
+from shardembed.checkpoint.snapshot.sweep import (
+    ShardSweep,
+    fill_seeded_hashes,
+    list_snapshot_rows,
+    sweep_chunk,
+)
 from shardembed.config.tables import ROW_KEY_BITS, TableLayout
 from shardembed.numerics.digest import DIGEST_MODULUS, RowHasher, create_row_hasher, hash_rows
 from shardembed.storage.plan import Shard
@@ -40,6 +47,7 @@ from shardembed.storage.slots import NO_ROW, SlotChanges, SlotLayout
 from shardembed.system.arena import HUGE_PAGE_BYTES, MADV_POPULATE_WRITE, round_up
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.linux import libc
+from shardembed.system.threads import map_bounded
 
 SEEDED_VERSION = 0
 NO_SNAPSHOT = -1
@@ -48,6 +56,16 @@ BUFFER_RESERVE_FACTOR = 1.5
 
 # Increasing rows of one shard, and the index of each in `SnapshotArrays.versions`.
 RowLists = Iterable[tuple[NDArray[np.integer], NDArray[np.integer]]]
+
+
+class SnapshotChunk(NamedTuple):
+    """Increasing `rows` of `shard`, at `indices` of `SnapshotArrays.versions`."""
+
+    shard: Shard
+    layout: TableLayout
+    sweep: ShardSweep
+    rows: NDArray[np.int64]
+    indices: NDArray[np.int64]
 
 
 def hash_local_rows(
@@ -310,8 +328,24 @@ class RowTracker:
             removed = freeze_slots(*slots, self.empty_slot_version, *hashes)
             self.digest = (self.digest - int(removed)) % DIGEST_MODULUS
 
-    def sweep_snapshot(self, stream: BlockStream) -> Iterator[ChunkEntry]:
-        """Append the snapshot's rows to `stream`, one chunk at a time, and update `digest`."""
+    def sweep_snapshot(self, stream: BlockStream, helper_count: int = 0) -> Iterator[ChunkEntry]:
+        """Append the snapshot's rows to `stream`, one chunk at a time, and update `digest`.
+
+        `helper_count` further threads hash the seeded values of the next chunks.
+        """
+        with ThreadPoolExecutor(max(helper_count, 1), "commit-hash") as executor:
+            chunks = self._iterate_chunks()
+            for chunk, hasher, row_ids in (
+                map_bounded(executor, self._prepare_chunk, chunks, 4 * helper_count)
+                if helper_count
+                else map(self._prepare_chunk, chunks)
+            ):
+                content = self._sweep_chunk(chunk, hasher, row_ids, stream.get_free_space())
+                entry = build_entry(chunk.shard, chunk.rows, stream.byte_count, content.data)
+                stream.advance(len(content))
+                yield entry
+
+    def _iterate_chunks(self) -> Iterator[SnapshotChunk]:
         contents = self.slot_contents
         parts: list[tuple[Shard, RowLists]] = [
             (local.shard, self._iterate_snapshot_rows(offset, local.shard.row_count))
@@ -326,7 +360,7 @@ class RowTracker:
             layouts = dict(enumerate(contents.layout.table_layouts))
         # A row of a small shard is the likeliest to be updated, and then to need a copy.
         for shard, lists in sorted(parts, key=lambda part: part[0].row_count):
-            yield from self._sweep_shard(shard, layouts[shard.table_index], lists, stream)
+            yield from self._split_shard(shard, layouts[shard.table_index], lists)
 
     def end_snapshot(self) -> None:
         with self._lock:
@@ -349,9 +383,9 @@ class RowTracker:
             rows += start
             yield rows, rows + offset
 
-    def _sweep_shard(
-        self, shard: Shard, layout: TableLayout, row_lists: RowLists, stream: BlockStream
-    ) -> Iterator[ChunkEntry]:
+    def _split_shard(
+        self, shard: Shard, layout: TableLayout, row_lists: RowLists
+    ) -> Iterator[SnapshotChunk]:
         sweep = ShardSweep(
             snapshot_version=self._snapshot_version,
             is_packed=is_packed(layout, shard.column_count),
@@ -364,37 +398,36 @@ class RowTracker:
             shard_order=self._shard_order,
             row_offsets=self.arrays.shards["row_offset"][self._shard_order],
         )
-        hasher = create_row_hasher(
-            layout, shard.table_index, shard.column_start, shard.column_count
-        )
         max_row_count = MAX_CHUNK_BYTES // layout.get_row_bytes(shard.column_count)
         for rows, indices in row_lists:
             while len(rows):
                 chunk_rows = rows[:max_row_count].astype(np.int64, copy=False)
                 count = chunk_rows.searchsorted(chunk_rows[0] + MAX_CHUNK_SPAN)
-                chunk = (chunk_rows[:count], indices[:count].astype(np.int64, copy=False))
-                content = self._sweep_chunk(sweep, hasher, *chunk, stream.get_free_space(), layout)
-                entry = build_entry(shard, chunk[0], stream.byte_count, content.data)
-                stream.advance(len(content))
-                yield entry
+                chunk_indices = indices[:count].astype(np.int64, copy=False)
+                yield SnapshotChunk(shard, layout, sweep, chunk_rows[:count], chunk_indices)
                 rows, indices = rows[count:], indices[count:]
 
+    def _prepare_chunk(
+        self, chunk: SnapshotChunk
+    ) -> tuple[SnapshotChunk, RowHasher, NDArray[np.int64]]:
+        """Return `chunk` with a hasher of its own and its row IDs."""
+        shard, layout, sweep, rows, indices = chunk
+        columns = shard.column_start, shard.column_count
+        hasher = create_row_hasher(layout, shard.table_index, *columns)
+        with self._cancellation.access_rows():
+            return chunk, hasher, fill_seeded_hashes(sweep, hasher, rows, indices)
+
     def _sweep_chunk(
-        self,
-        sweep: ShardSweep,
-        hasher: RowHasher,
-        rows: NDArray[np.int64],
-        indices: NDArray[np.int64],
-        output: ByteArray,
-        layout: TableLayout,
+        self, chunk: SnapshotChunk, hasher: RowHasher, row_ids: NDArray[np.int64], output: ByteArray
     ) -> ByteArray:
+        shard, layout, sweep, rows, indices = chunk
         with self._cancellation.access_rows(), self._lock:
             byte_count, change, corrupt_row_id = sweep_chunk(
-                self.arrays, sweep, hasher, rows, indices, output
+                self.arrays, sweep, hasher, rows, indices, row_ids, output
             )
             self.digest = (self.digest + int(change)) % DIGEST_MODULUS
             self._sweep_count += 1
-            self.swept_bytes += len(rows) * layout.get_row_bytes(hasher.seeded_weights.shape[1])
+            self.swept_bytes += len(rows) * layout.get_row_bytes(shard.column_count)
             self.has_corrupt_row |= corrupt_row_id >= 0
         self._cancellation.notify()
         if corrupt_row_id >= 0:

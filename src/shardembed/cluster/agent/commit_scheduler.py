@@ -57,6 +57,8 @@ DELAY_POLL_SECONDS = 0.01
 PACE_LEASE_STEP_COUNT = 3
 # Of a fixed interval, and of the time until the last step, for which a commit is paced at most.
 MAX_PACED_FRACTION = 1 / 2
+# Further threads for the sweep of an urgent commit. Two keep ahead of the one that packs the rows.
+MAX_HELPER_COUNT = 2
 
 # Receives the index of the commit in this generation and a function that waits for its part.
 CommitSubmitter = Callable[[int, int, Callable[[], CommitPart]], None]
@@ -173,7 +175,8 @@ class CommitScheduler:
         elapsed_seconds = time.monotonic() - self._snapshot_time
         checkpointer = self._checkpointer
         changed_bytes = checkpointer.get_uncommitted_bytes()
-        future: Future[HostCommit] = checkpointer.take_snapshot(progress, context)
+        helper_count = 0 if is_periodic else min(self._history.worker_count - 1, MAX_HELPER_COUNT)
+        future: Future[HostCommit] = checkpointer.take_snapshot(progress, context, helper_count)
         traffic, start_time = self._traffic, self._get_unpaced_time()
         if self._is_periodic and self._host_index == 0:
             self._log_cost()
