@@ -3,7 +3,7 @@ import numpy as np
 import pytest
 
 from shardembed.jit import simd
-from shardembed.numerics import codec
+from shardembed.numerics import codec, gradients
 
 
 @numba.njit
@@ -107,3 +107,59 @@ def test_encoding_does_not_depend_on_the_block_size():
     encode_with_both_lanes(values, narrow, wide)
     assert narrow.any()
     np.testing.assert_array_equal(narrow, wide)
+
+
+@numba.njit
+def encode_both_layouts(values, stored, sent):
+    lanes, source, width = simd.get_wide_lanes(), simd.get_address(values), len(values)
+    codec.encode_float32(lanes, source, simd.get_address(stored), width, True, is_stored=True)
+    return codec.encode_float32(lanes, source, simd.get_address(sent), width, True)
+
+
+@numba.njit
+def decode_with_narrow_lanes(encoded, header, decoded):
+    address, target = simd.get_address(encoded), simd.get_address(decoded)
+    codec.add_vector(simd.get_narrow_lanes(), target, address, header, len(decoded), True)
+
+
+@pytest.mark.parametrize("bit_count", range(24, 29))
+def test_messages_are_interleaved_and_commits_are_not(bit_count):
+    rng = np.random.default_rng(bit_count)
+    integers = rng.integers(1 - 2**23, 2**23, 128) << rng.integers(bit_count - 23, size=128)
+    integers[:2] = 1, 2 ** (bit_count - 2)
+    stored, sent = np.full((2, 512), 0xA5, np.uint8)
+    header = encode_both_layouts(integers.astype(np.float32), stored, sent)
+    assert header & codec.BIT_COUNT_MASK == bit_count
+    stored_groups = stored[: 16 * bit_count].reshape(8, -1)
+    biased = (integers + 2 ** (bit_count - 1)).reshape(8, 16)
+    np.testing.assert_array_equal(stored_groups[:, :32].view("<u2"), biased & 0xFFFF)
+    np.testing.assert_array_equal(stored_groups[:, 32:48], biased >> 16 & 255)
+    high_bits = integers >> bit_count - 24
+    np.testing.assert_array_equal(sent[:384].view("<i4") >> 8, high_bits[:96])
+    decode_with_narrow_lanes(sent, header, decoded := np.zeros(128))
+    np.testing.assert_array_equal(decoded, integers)
+
+
+@numba.njit
+def round_and_encode(values, bit_count, encoded, decoded):
+    lanes, source = simd.get_wide_lanes(), simd.get_address(values)
+    largest_bits = codec.find_largest_bits(lanes, source, 128)
+    exponent = gradients.choose_exponent(largest_bits, bit_count)
+    gradients.quantize_vector(lanes, source, 128, exponent)
+    header = codec.encode_quantized(source, simd.get_address(encoded), largest_bits, exponent)
+    if header:
+        decode_with_narrow_lanes(encoded, header, decoded)
+    return header
+
+
+@pytest.mark.parametrize("bit_count", [12, 23, 24, 28])
+def test_quantized_vector_is_lossless_if_its_largest_value_rounds_up(bit_count):
+    rng = np.random.default_rng(bit_count)
+    for largest in (1, *(sign * (2 - ulps * 2.0**-23) for ulps in range(1, 9) for sign in (1, -1))):
+        for scale in (0, 2.0**-120, 2.0**-80, 1, 2.0**80, 2.0**120):
+            values = (scale * np.append(largest, rng.uniform(-1, 1, 127))).astype(np.float32)
+            decoded = np.zeros(128)
+            if round_and_encode(values, bit_count, np.zeros(512, np.uint8), decoded):
+                np.testing.assert_array_equal(decoded, values)
+            else:
+                assert not (bit_count == 24 and 2.0**-80 <= scale <= 2.0**80)

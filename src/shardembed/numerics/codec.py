@@ -6,6 +6,9 @@ bit count, or FLOAT32_HEADER or FLOAT64_HEADER, and bits 6 to 15 the biased expo
 16 values, offset to be non-negative, takes `2 * bit_count` bytes: the low 24 bits (32 if the bit
 count exceeds 31) as whole integers, then one uint16 mask for each higher bit.
 
+A vector of 128 values with 24 to 28 bits has the same size in the faster layout of
+`jit.interleaving`, except in commit files, for which `is_stored` is true.
+
 Only dense values and messages with `training.exchange_bits` have fewer than 24 bits. Whole integers
 then have 16, 8 or no bits. A header that is just such a bit count means that each column block has
 its own exponent: one byte after the last group, biased as in a float32.
@@ -21,11 +24,12 @@ depend on `lanes`, which may be wide only for a multiple of its width. Commit fi
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.jit import simd
+from shardembed.jit import interleaving, simd
 from shardembed.jit.addresses import allocate_aligned
 from shardembed.jit.column_blocks import BLOCK_LANE_COUNT, expand_block_values, load_block_bytes
 from shardembed.jit.compilation import inline_kernel
-from shardembed.jit.simd import CACHE_LINE_BYTES, LANE_COUNT
+from shardembed.jit.interleaving import load_interleaved, store_interleaved
+from shardembed.jit.simd import CACHE_LINE_BYTES, LANE_COUNT, WIDE_LANE_COUNT
 from shardembed.system.addresses import Address
 
 # How far ahead a pass over consecutive vectors prefetches. The hardware stops at each 4 KiB page.
@@ -66,6 +70,12 @@ def has_block_exponents(header: int) -> bool:
 @inline_kernel
 def is_expansion(header: int) -> bool:
     return header & BIT_COUNT_MASK == EXPANSION_BIT_COUNT
+
+
+@inline_kernel
+def is_interleaved(bit_count: int, width: int, is_stored: bool) -> bool:
+    is_in_range = interleaving.MIN_BIT_COUNT <= bit_count <= interleaving.MAX_BIT_COUNT
+    return width == WIDE_LANE_COUNT and is_in_range and not is_stored
 
 
 @inline_kernel
@@ -207,7 +217,12 @@ def load_scratch(lanes: simd.Vector, scratch: int, column: int) -> simd.Vector:
 
 @inline_kernel
 def read_block(
-    lanes: simd.Vector, address: Address, header: int, column: int, width: int
+    lanes: simd.Vector,
+    address: Address,
+    header: int,
+    column: int,
+    width: int,
+    is_stored: bool = False,
 ) -> simd.Vector:
     """Return the float64 values from `column` of the vector that is encoded at `address`."""
     bit_count = header & BIT_COUNT_MASK
@@ -218,6 +233,9 @@ def read_block(
     if has_block_exponents(header):
         return simd.convert(read_rounded_block(lanes, address, header, column, width), np.float64)
     scale = get_power_of_two((header >> EXPONENT_SHIFT) - EXPONENT_BIAS)
+    if is_interleaved(bit_count, width, is_stored):
+        aligned = simd.convert(load_interleaved(lanes, address, bit_count, column), np.float64)
+        return aligned * (scale * get_power_of_two(bit_count - 32))
     address = locate_block(address, column, bit_count)
     if bit_count < 32:
         return simd.convert(read_int32_block(lanes, address, bit_count), np.float64) * scale
@@ -229,11 +247,17 @@ def read_block(
 
 @inline_kernel
 def add_vector(
-    lanes: simd.Vector, scratch: int, address: Address, header: int, width: int, is_first: bool
+    lanes: simd.Vector,
+    scratch: int,
+    address: Address,
+    header: int,
+    width: int,
+    is_first: bool,
+    is_stored: bool = False,
 ) -> None:
     """Add the vector encoded at `address` to `scratch`, or overwrite `scratch` if `is_first`."""
     for column in range(0, width, simd.count_lanes(lanes)):
-        values = read_block(lanes, address, header, column, width)
+        values = read_block(lanes, address, header, column, width, is_stored)
         if not is_first:
             values += load_scratch(lanes, scratch, column)
         simd.store(scratch + 8 * column, values)
@@ -310,6 +334,11 @@ def encode_vector(
         return FLOAT64_HEADER
     bit_count = header & BIT_COUNT_MASK
     scale = get_power_of_two(EXPONENT_BIAS - (header >> EXPONENT_SHIFT))
+    if is_interleaved(bit_count, width, False):
+        doubles = load_scratch(simd.get_wide_lanes(), scratch, 0)
+        aligned = simd.convert(doubles * (scale * get_power_of_two(32 - bit_count)), np.int32)
+        store_interleaved(address, aligned, bit_count)
+        return header
     for column in range(0, width, simd.count_lanes(lanes)):
         shifted = load_scratch(lanes, scratch, column) * scale + INTEGER_SHIFTER
         integers = simd.reinterpret(shifted, np.int64) - INTEGER_SHIFTER_BITS
@@ -354,6 +383,7 @@ def encode_float32(
     width: int,
     is_packed: bool,
     min_bit_count: int = MIN_BIT_COUNT,
+    is_stored: bool = False,
 ) -> int:
     """Encode the float32 vector at `source` without a scratch buffer, in half the instructions."""
     largest_bits = find_largest_bits(lanes, source, width)
@@ -373,6 +403,10 @@ def encode_float32(
         header = create_header(max(32 - zero_count, min_bit_count), top_exponent)
         if not simd.reduce_or(fractions) and get_encoded_size(header, width) < 4 * width:
             bit_count = header & BIT_COUNT_MASK
+            if is_interleaved(bit_count, width, is_stored):
+                block = load_floats(simd.get_wide_lanes(), source, 0, WIDE_LANE_COUNT)
+                store_interleaved(address, simd.convert(block * scale, np.int32), bit_count)
+                return header
             for column in range(0, width, simd.count_lanes(lanes)):
                 values = load_floats(lanes, source, column, width)
                 integers = simd.convert(values * scale, np.int32) >> 32 - bit_count
@@ -383,8 +417,32 @@ def encode_float32(
 
 
 @inline_kernel
+def encode_quantized(source: int, address: Address, largest_bits: np.int32, exponent: int) -> int:
+    """Pack 128 floats that were rounded to multiples of `2**exponent`, without examining them.
+
+    `largest_bits` is that of the unrounded values. Return 0 if they need `encode_float32`.
+    """
+    # The rounding adds at most one unit in the last place of the largest magnitude.
+    top_exponent = (np.int64(largest_bits) + 1 >> 23) - 126
+    bit_count = top_exponent + 1 - exponent
+    if abs(top_exponent) > MAX_FLOAT32_EXPONENT or not is_interleaved(
+        bit_count, WIDE_LANE_COUNT, False
+    ):
+        return 0
+    values = load_floats(simd.get_wide_lanes(), source, 0, WIDE_LANE_COUNT)
+    aligned = simd.convert(values * np.float32(get_power_of_two(31 - top_exponent)), np.int32)
+    store_interleaved(address, aligned, bit_count)
+    return create_header(bit_count, top_exponent)
+
+
+@inline_kernel
 def decode_float32(
-    lanes: simd.Vector, address: Address, header: int, target: int, width: int
+    lanes: simd.Vector,
+    address: Address,
+    header: int,
+    target: int,
+    width: int,
+    is_stored: bool = False,
 ) -> bool:
     """Decode to float32 without a scratch buffer. Return False if `header` needs one."""
     bit_count, exponent = header & BIT_COUNT_MASK, (header >> EXPONENT_SHIFT) - EXPONENT_BIAS
@@ -398,6 +456,12 @@ def decode_float32(
         return True
     if not ABSENT_HEADER < bit_count < 32 or abs(exponent) > MAX_FLOAT32_EXPONENT:
         return False
+    if is_interleaved(bit_count, width, is_stored):
+        scale = np.float32(get_power_of_two(exponent + bit_count - 32))
+        for column in range(0, width, simd.count_lanes(lanes)):
+            aligned = simd.convert(load_interleaved(lanes, address, bit_count, column), np.float32)
+            simd.store(target + 4 * column, aligned * scale)
+        return True
     scale = np.float32(get_power_of_two(exponent))
     for column in range(0, width, simd.count_lanes(lanes)):
         integers = read_int32_block(lanes, locate_block(address, column, bit_count), bit_count)

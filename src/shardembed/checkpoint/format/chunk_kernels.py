@@ -71,7 +71,7 @@ def write_positions(positions: NDArray[np.int64], output: NDArray[np.uint8]) -> 
 @inline_kernel
 def pack_weights(lanes: simd.Vector, source: int, target: int, width: int) -> int:
     is_packable = not has_negative_zero(source, width)  # The codec drops its sign.
-    return codec.encode_float32(lanes, source, target, width, is_packable)
+    return codec.encode_float32(lanes, source, target, width, is_packable, is_stored=True)
 
 
 @inline_kernel
@@ -116,8 +116,8 @@ def read_position(
 def unpack_weights(
     lanes: simd.Vector, source: int, header: int, target: int, width: int, scratch: int
 ) -> None:
-    if not codec.decode_float32(lanes, source, header, target, width):
-        codec.add_vector(lanes, scratch, source, header, width, True)
+    if not codec.decode_float32(lanes, source, header, target, width, is_stored=True):
+        codec.add_vector(lanes, scratch, source, header, width, True, is_stored=True)
         codec.write_float32(lanes, scratch, target, width)
 
 

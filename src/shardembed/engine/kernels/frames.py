@@ -76,18 +76,25 @@ def get_lane_keys(offset: int) -> simd.Vector:
 
 
 @inline_kernel
+def mix_words(words: simd.Vector, key: simd.Vector) -> simd.Vector:
+    keyed = words ^ key
+    return (keyed & 0xFFFFFFFF) * (keyed >> 32) + words
+
+
+@inline_kernel
 def hash_blocks(total: simd.Vector, address: Address, start: int, stop: int) -> simd.Vector:
     """Add the words at the offsets `[start, stop)` to `total`. `start` is that of a whole block.
 
     Each of 16 lanes adds the product of the two halves of every keyed word, and the word itself.
     The key depends on the word's position.
     """
-    key = get_lane_keys(start)
-    for offset in range(start, stop, BLOCK_BYTES):
-        words = simd.load_prefix(address + offset, np.uint64, (stop - offset) >> 3)
-        keyed = words ^ key
-        total += (keyed & 0xFFFFFFFF) * (keyed >> 32) + words
+    key, last_start = get_lane_keys(start), stop & -BLOCK_BYTES
+    for offset in range(start, last_start, BLOCK_BYTES):
+        total += mix_words(simd.load(address + offset, np.uint64), key)
         key += KEY_INCREMENT
+    if last_start < stop:  # Inside the loop, its masks would take the registers of AVX2.
+        words = simd.load_prefix(address + last_start, np.uint64, (stop - last_start) >> 3)
+        total += mix_words(words, key)
     return total
 
 

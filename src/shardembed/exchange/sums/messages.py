@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.exchange.sums.factored import FACTORED_HEADER
+from shardembed.exchange.sums.factored import FACTORED_HEADER, expand_gradient
 from shardembed.exchange.sums.lists import HEADER_BITS, SumList
 from shardembed.exchange.sums.sources import (
     Sources,
@@ -31,6 +31,7 @@ from shardembed.numerics.codec import (
     MAX_TERM_COUNT,
     MIN_BIT_COUNT,
     encode_float32,
+    encode_quantized,
     encode_vector,
     get_encoded_size,
     has_block_exponents,
@@ -94,7 +95,15 @@ def encode_sum(
         if is_copied and size <= 8 * width:
             call_mempcpy(target, read_source(sources, start, width)[0], size)
             return header
-    if stop - start == 1 and (header == FLOAT32_HEADER) | (header == FACTORED_HEADER):
+    is_wide = simd.count_lanes(lanes) == WIDE_LANE_COUNT
+    if stop - start == 1 and header == FACTORED_HEADER and is_wide:
+        address = read_source(sources, start, width)[0]
+        largest_bits, exponent = expand_gradient(lanes, sources.base, address, width, scratch)
+        if is_packed:
+            packed_header = encode_quantized(scratch, target, largest_bits, exponent)
+            if packed_header:
+                return packed_header
+    elif stop - start == 1 and (header == FLOAT32_HEADER) | (header == FACTORED_HEADER):
         if is_gradient:
             source = read_gradient(lanes, sources, start, width, scratch)[0]
         else:
