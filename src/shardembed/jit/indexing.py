@@ -130,3 +130,12 @@ def find_hash_slot(slots: NDArray[np.int64], mask: int, key: int, first_value: i
     while select_value(slots[2 * slot + 1] >= first_value, slots[2 * slot] ^ key, 0):
         slot = (slot + 1) & mask
     return 2 * slot
+
+
+@inline_kernel
+def find_or_insert(slots: Any, mask: int, key: int, first_value: int, new_value: int) -> int:
+    """Return the value of `key`, which becomes `new_value` if it has none from `first_value` on."""
+    slot = find_hash_slot(slots, mask, key, first_value)
+    value = select_value(slots[slot + 1] < first_value, new_value, slots[slot + 1])
+    slots[slot], slots[slot + 1] = key, value
+    return value

@@ -18,7 +18,7 @@ from shardembed.errors import PeerError
 from shardembed.storage.plan import MAX_POOL_ROW_COUNT, MAX_RELOCATED_ROW_COUNT, Plan, Shard
 from shardembed.storage.row_keys import RowKeys
 
-BLOCKS_PER_RANGE = 16
+BLOCKS_PER_RANGE = 64
 NO_ROW = -1
 # A slot that step t vacates keeps its row until the moves of step t + SLOT_REUSE_STEP_COUNT. Those
 # begin after all hosts have finished step t, so undoing a move copies no row.

@@ -18,7 +18,9 @@ from numpy.typing import NDArray
 
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
-from shardembed.jit.indexing import convert_counts_to_starts, find_interval
+from shardembed.jit.indexing import convert_counts_to_starts, find_interval, select_value
+from shardembed.jit.records import view_element
+from shardembed.jit.unsigned_views import view_unsigned
 from shardembed.numerics.rows import mix_bits
 from shardembed.storage.slots import NO_ROW
 from shardembed.system.addresses import Address
@@ -234,33 +236,47 @@ def write_orders(
     query_rows: NDArray[np.int32],
     output: NDArray[np.uint32],
 ) -> NDArray[np.int64]:
-    """Write one message per host, and return their boundaries in `output`."""
+    """Write one message per host, and return their boundaries. `output` needs a spare word."""
     host_count = len(query_starts) - 1
     bounds, send_cursors = np.zeros(host_count + 1, np.int64), np.zeros(host_count + 1, np.int64)
+    rows, indices, starts = (
+        simd.get_address(used_rows),
+        view_unsigned(query_rows),
+        view_unsigned(host_starts),
+    )
+    send_counts, cursors, orders = (
+        view_unsigned(bounds),
+        view_unsigned(send_cursors),
+        view_unsigned(output),
+    )
     for host in range(host_count):
+        answer_count = query_starts[host + 1] - query_starts[host]
         for query in range(query_starts[host], query_starts[host + 1]):
-            row = used_rows[query_rows[query]]
-            bounds[row["source"]] += (row["target"] == host) & (row["source"] != host)
-            send_cursors[host] += 1 + ((row["target"] != row["source"]) & (row["target"] != host))
-        bounds[host] += send_cursors[host]
+            row = view_element(rows, indices[query], USED_ROW)
+            send_counts[row.source] += (row.target == host) & (row.source != host)
+            answer_count += (row.target != row.source) & (row.target != host)
+        bounds[host] += answer_count
+        send_cursors[host] = answer_count
     convert_counts_to_starts(bounds)
     for host in range(host_count):
         send_cursors[host] += bounds[host]
+    unused = len(output) - 1
     for host in range(host_count):
         cursor = bounds[host]
-        for query in range(query_starts[host], query_starts[host + 1]):
-            row = used_rows[query_rows[query]]
-            source, target = np.int64(row["source"]), np.int64(row["target"])
-            peer, kind, index = target, ACCESS, row["old_location"] - host_starts[source]
-            if target == host and source != host:
-                peer, kind = source, RECEIVE_EARLY + row["is_late"]
-                order = encode_order(index, host_count, host, SEND_EARLY + row["is_late"])
-                output[send_cursors[source]] = order
-                send_cursors[source] += 1
-            elif source != target:
-                output[cursor], cursor = encode_order(index, host_count, source, READ), cursor + 1
-            order = encode_order(row["new_location"] - host_starts[target], host_count, peer, kind)
-            output[cursor], cursor = order, cursor + 1
+        for query in range(query_starts[host], query_starts[host + 1]):  # It has no branch.
+            row = view_element(rows, indices[query], USED_ROW)
+            source, target = np.int64(row.source), np.int64(row.target)
+            is_received = (target == host) & (source != host)
+            index = row.old_location - starts[source]
+            order = encode_order(index, host_count, host, SEND_EARLY + row.is_late)
+            orders[select_value(is_received, cursors[source], unused)] = order
+            cursors[source] += is_received
+            orders[cursor] = encode_order(index, host_count, source, READ)
+            cursor += (source != target) & (target != host)
+            peer = select_value(is_received, source, target)
+            kind = select_value(is_received, RECEIVE_EARLY + row.is_late, ACCESS)
+            orders[cursor] = encode_order(row.new_location - starts[target], host_count, peer, kind)
+            cursor += 1
     return bounds
 
 

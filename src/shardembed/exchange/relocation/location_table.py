@@ -114,7 +114,7 @@ class RowLocationTable:
             )
             moves = temporary.create_array(np.int32, 2, count)
             move_count = location_kernels.decide_moves(arrays, used_rows[:count], moves)
-            orders = scope.create_array(np.uint32, 2 * query_count)
+            orders = scope.create_array(np.uint32, 2 * query_count + 1)
             bounds = location_kernels.write_orders(
                 self._host_starts, used_rows, query_starts, query_rows, orders
             )

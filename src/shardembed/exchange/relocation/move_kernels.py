@@ -13,14 +13,19 @@ from shardembed.exchange.owner_kernels import read_word
 from shardembed.exchange.relocation.location_kernels import ACCESS, KIND_BITS, READ, RECEIVE_EARLY
 from shardembed.exchange.request_lists import NO_KEY, ExtraRows, RowQueries
 from shardembed.exchange.request_messages import Outgoing
-from shardembed.exchange.routing_kernels import Routes, locate_row
+from shardembed.exchange.routing_kernels import SHARD_DESCRIPTOR, Routes, locate_lookups
 from shardembed.exchange.sums.lists import HEADER_BITS
+from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel, short_kernel
 from shardembed.jit.indexing import (
     convert_counts_to_starts,
-    find_hash_slot,
+    find_or_insert,
     get_hash_mask,
+    increment_count,
+    select_value,
 )
+from shardembed.jit.records import view_element
+from shardembed.jit.unsigned_views import view_unsigned
 from shardembed.numerics.codec import FLOAT32_HEADER
 from shardembed.storage.slots import SlotArrays
 from shardembed.system.addresses import Address
@@ -35,15 +40,6 @@ class MoveCommands(NamedTuple):
     arrivals: NDArray[np.int32]  # [local slot or entry, received row]
 
 
-@inline_kernel
-def count_query(routes: Routes, table: Any, row_id: int, manager_counts: NDArray[np.int64]) -> int:
-    """Return the key of the row's owner slot."""
-    _, shard, row = locate_row(table, routes.positions, row_id)
-    owner_slot = np.uint64(routes.shards[shard].first_slot + row)
-    manager_counts[owner_slot % np.uint64(len(manager_counts) - 1)] += 1
-    return shard << ROW_KEY_BITS | row
-
-
 @kernel
 def list_queries(
     routes: Routes,
@@ -54,39 +50,46 @@ def list_queries(
     hash_slots: NDArray[np.int64],
     queries: RowQueries,
 ) -> None:
-    tables, shards, _ = routes
-    lookup_queries, keys, vacated_keys, entries, entry_queries, manager_starts = queries
-    host_count = np.uint64(len(manager_starts) - 1)
-    count = 0
+    tables, shards, positions = routes
+    lookup_queries, keys = view_unsigned(queries.lookup_queries), view_unsigned(queries.keys)
+    slots, id_values, count = view_unsigned(hash_slots), view_unsigned(ids), 0
+    # Until the end, `vacated_keys` has the ID of each query, and then its manager and entry.
+    values, manager_starts = view_unsigned(queries.vacated_keys), queries.manager_starts
     for table_index in range(len(tables)):
         table = tables[table_index]
         if not table.is_relocated:
             continue
         start = np.int64(offsets[table.feature_start * sample_count])
         stop = np.int64(offsets[table.feature_stop * sample_count])
-        first_query, mask = count, get_hash_mask(stop - start)
-        for lookup in range(start, stop):
-            slot = find_hash_slot(hash_slots, mask, ids[lookup], first_query)
-            if hash_slots[slot + 1] < first_query:
-                hash_slots[slot], hash_slots[slot + 1] = ids[lookup], count
-                keys[count] = count_query(routes, table, ids[lookup], manager_starts)
-                count += 1
-            lookup_queries[lookup] = hash_slots[slot + 1]
+        first_query, mask = count, get_hash_mask(2 * (stop - start))
+        for lookup in range(start, stop):  # Branch-free: whether an ID is new is unpredictable.
+            values[count] = row_id = id_values[lookup]
+            query = find_or_insert(slots, mask, row_id, first_query, count)
+            lookup_queries[lookup], count = query, count + (query == count)
         if len(extra.rows):
             for index in range(
                 extra.table_starts[table_index], extra.table_starts[table_index + 1]
             ):
-                keys[count] = count_query(routes, table, extra.rows[index], manager_starts)
-                lookup_queries[len(ids) + index], count = count, count + 1
-    convert_counts_to_starts(manager_starts)
-    cursors = manager_starts.copy()
+                values[count], lookup_queries[len(ids) + index] = extra.rows[index], count
+                count += 1
+        row_ids = queries.vacated_keys[first_query:count]
+        locate_lookups(table, positions, row_ids, queries.keys[first_query:])
+    host_count, cursors = np.uint64(len(manager_starts) - 1), view_unsigned(manager_starts)
     for query in range(count):
-        owner_slot = np.uint64(
-            shards[keys[query] >> ROW_KEY_BITS].first_slot + (keys[query] & ROW_MASK)
+        shard = view_element(
+            simd.get_address(shards), keys[query] >> ROW_KEY_BITS, SHARD_DESCRIPTOR
         )
-        manager, vacated_keys[query] = owner_slot % host_count, NO_KEY
-        entries[cursors[manager]], entry_queries[cursors[manager]] = owner_slot // host_count, query
-        cursors[manager] += 1
+        owner_slot = np.uint64(shard.first_slot + (keys[query] & ROW_MASK))
+        entry, manager = np.int64(owner_slot // host_count), np.int64(owner_slot % host_count)
+        values[query] = manager << 32 | entry
+        increment_count(cursors, manager)
+    convert_counts_to_starts(manager_starts)
+    cursors = view_unsigned(manager_starts.copy())
+    entries, entry_queries = view_unsigned(queries.entries), view_unsigned(queries.entry_queries)
+    for query in range(count):
+        position = increment_count(cursors, values[query] >> 32)
+        entries[position], entry_queries[position] = np.int32(values[query]), query
+        values[query] = NO_KEY
 
 
 @inline_kernel
@@ -98,7 +101,7 @@ def decode_order(order: int, host_count: int, manager: int) -> tuple[int, int, i
 
 @inline_kernel
 def has_same_format(first: Any, second: Any) -> bool:
-    return first.column_count == second.column_count and first.weight_bytes == second.weight_bytes
+    return (first.column_count == second.column_count) & (first.weight_bytes == second.weight_bytes)
 
 
 @kernel
@@ -116,44 +119,61 @@ def read_orders(
 
     Return the first manager that sent an invalid order, or -1.
     """
-    host_starts, range_starts, range_stops, range_shards, block_bits, block_ranges = slots
-    _, keys, vacated_keys, entries, entry_queries, manager_starts = queries
-    move_keys, move_lists, list_starts, arrivals = moves
+    host_starts, range_starts = view_unsigned(slots.host_starts), view_unsigned(slots.range_starts)
+    range_stops, range_shards = view_unsigned(slots.range_stops), view_unsigned(slots.range_shards)
+    block_ranges, descriptors = view_unsigned(slots.block_ranges), simd.get_address(shards)
+    keys, vacated_keys = view_unsigned(queries.keys), view_unsigned(queries.vacated_keys)
+    entries, entry_queries = view_unsigned(queries.entries), view_unsigned(queries.entry_queries)
+    move_keys, move_lists = view_unsigned(moves.keys), view_unsigned(moves.lists)
+    filled_slots, filled_entries = (
+        view_unsigned(moves.arrivals[0]),
+        view_unsigned(moves.arrivals[1]),
+    )
+    list_counts, list_starts = view_unsigned(moves.list_starts), moves.list_starts
     host_count, move_count, arrival_count = len(offsets), 0, 0
+    # Each order's kind and its slot's key. Separate loops let their cache misses overlap.
+    order_arrays = np.empty((2, lengths.max() >> 2), np.int64)
+    orders, order_keys = view_unsigned(order_arrays[0]), view_unsigned(order_arrays[1])
     for manager in range(host_count):
-        position = manager_starts[manager]
-        for index in range(lengths[manager] >> 2):
+        order_count = lengths[manager] >> 2
+        for index in range(order_count):
             order = read_word(base + offsets[manager] + 4 * index)
             local_slot, peer, kind = decode_order(order, host_count, manager)
-            host = peer if kind >= ACCESS else host_index
-            slot, is_answer = host_starts[host] + local_slot, position < manager_starts[manager + 1]
-            if slot >= host_starts[host + 1] or is_answer != (kind >= RECEIVE_EARLY):
+            host = select_value(kind >= ACCESS, peer, host_index)
+            slot = host_starts[host] + local_slot
+            if (slot >= host_starts[host + 1]) | (kind > READ):
                 return manager
-            slot_range = np.int64(block_ranges[slot >> block_bits])
+            slot_range = np.int64(block_ranges[slot >> slots.block_bits])
+            slot_range += range_starts[slot_range + 1] <= slot
             while range_starts[slot_range + 1] <= slot:
                 slot_range += 1
-            if slot >= range_stops[slot_range] or kind > READ:
+            if (slot >= range_stops[slot_range]) | ((kind < ACCESS) & (peer == host_index)):
                 return manager
-            shard, row = range_shards[slot_range], slot - range_starts[slot_range]
-            if is_answer:
+            orders[index] = local_slot << 32 | peer << KIND_BITS | kind
+            key = range_shards[slot_range] << ROW_KEY_BITS | slot - range_starts[slot_range]
+            order_keys[index] = key
+        position, stop = queries.manager_starts[manager], queries.manager_starts[manager + 1]
+        for index in range(order_count):
+            key, kind = order_keys[index], orders[index] & (1 << KIND_BITS) - 1
+            shard = view_element(descriptors, key >> ROW_KEY_BITS, SHARD_DESCRIPTOR)
+            if (position < stop) != (kind >= RECEIVE_EARLY):
+                return manager
+            if position < stop:  # Branch-free: the kind of an answer is unpredictable.
                 query = entry_queries[position]
-                if not has_same_format(shards[keys[query] >> ROW_KEY_BITS], shards[shard]):
+                owner = view_element(descriptors, keys[query] >> ROW_KEY_BITS, SHARD_DESCRIPTOR)
+                if not has_same_format(owner, shard):
                     return manager
-                if kind == READ:
-                    vacated_keys[query] = shard << ROW_KEY_BITS | row
-                    continue
-                keys[query] = shard << ROW_KEY_BITS | row
-                arrivals[0, arrival_count] = local_slot
-                arrivals[1, arrival_count] = entries[position]
-                arrival_count, position = arrival_count + (kind != ACCESS), position + 1
-            if (kind != ACCESS) & (peer == host_index):
-                return manager
-            # Branch-free: the next order overwrites an ACCESS, and its count is not used.
-            move_keys[move_count] = shards[shard].local_index << ROW_KEY_BITS | row
-            move_lists[move_count] = kind * host_count + peer
-            list_starts[kind * host_count + peer] += 1
-            move_count += kind != ACCESS
-        if position != manager_starts[manager + 1]:
+                vacated_keys[query] = select_value(kind == READ, key, vacated_keys[query])
+                keys[query] = select_value(kind == READ, keys[query], key)
+                filled_slots[arrival_count] = orders[index] >> 32
+                filled_entries[arrival_count] = entries[position]
+                arrival_count, position = arrival_count + (kind < ACCESS), position + (kind != READ)
+            # The next order overwrites one that is no move, and its count is not used.
+            move_list = min(kind, ACCESS) * host_count + (np.uint32(orders[index]) >> KIND_BITS)
+            move_keys[move_count] = shard.local_index << ROW_KEY_BITS | key & ROW_MASK
+            move_lists[move_count], move_count = move_list, move_count + (kind < ACCESS)
+            increment_count(list_counts, move_list)
+        if position != stop:
             return manager
     convert_counts_to_starts(list_starts)
     return -1
@@ -162,10 +182,9 @@ def read_orders(
 @kernel
 def sort_moves(moves: MoveCommands, row_keys: NDArray[np.int64]) -> None:
     """Write the keys of `moves` by kind, then peer, then manager."""
-    keys, lists, cursors = moves.keys, moves.lists, moves.list_starts.copy()
+    cursors, output = view_unsigned(moves.list_starts.copy()), view_unsigned(row_keys)
     for index in range(len(row_keys)):
-        row_keys[cursors[lists[index]]] = keys[index]
-        cursors[lists[index]] += 1
+        output[increment_count(cursors, moves.lists[index])] = moves.keys[index]
 
 
 @short_kernel

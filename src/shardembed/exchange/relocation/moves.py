@@ -40,7 +40,7 @@ def list_queries(
     tables = routing.routes.tables[routing.routes.tables["is_relocated"] != 0]
     starts = batch.offsets[tables["feature_start"] * batch.sample_count]
     lookup_counts = batch.offsets[tables["feature_stop"] * batch.sample_count] - starts
-    capacity = int(lookup_counts.sum()) + len(extra.rows)
+    capacity = int(lookup_counts.sum()) + len(extra.rows) + 1
     queries = RowQueries(
         scope.create_array(np.int32, len(batch.ids) + len(extra.rows)),
         scope.create_array(np.int64, capacity),
@@ -50,7 +50,7 @@ def list_queries(
         np.zeros(routing.host_count + 1, np.int64),
     )
     with scope.create_child() as temporary:
-        hash_slots = create_hash_slots(temporary, int(lookup_counts.max()))
+        hash_slots = create_hash_slots(temporary, 2 * int(lookup_counts.max()))
         move_kernels.list_queries(
             routing.routes, batch.offsets, batch.ids, batch.sample_count, extra, hash_slots, queries
         )
