@@ -12,6 +12,9 @@ later child refuses its own backward pass. No PyTorch model could train on a GPU
 | Start each worker as a new interpreter | Not built: seconds per recovery, and no shared pages |
 | Run the check in a child of the template | Chosen. The template then runs one forward pass to load kernels for all workers |
 
+`reference` had the same bug once it could compile, since the selection of a program forks. With an accelerator visible, `"auto"`
+then traced the model and gave another digest than the cluster. It now runs the check in a child if the job may be compiled.
+
 The check and the kernel loading took 0.28 s in one process and 0.64 s with the child, because both
 processes initialized Numba. Loading the kernels before the fork gives 0.43 s (two runs each). `mlp`
 and `deepfm` with the default loss use no autograd and no child. The tests register a simulated

@@ -36,6 +36,8 @@ def job_harness(tmp_path):
     [
         {"factory": "ranker:ConfigurableModel"},
         {"loss": "ranker:compute_squared_error", "raw_outputs": ["label"]},
+        {"loss": "ranker:compute_squared_error", "raw_outputs": ["label"], "name": "dlrm"}
+        | {"execution": "compiled"},
     ],
 )
 def test_workers_run_backward_passes_with_an_accelerator_visible(job_harness, model):

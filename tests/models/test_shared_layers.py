@@ -14,10 +14,10 @@ from msgspec.structs import replace
 import shardembed
 from shardembed.config.job import WarmStartConfig
 from shardembed.errors import InvalidJobError
+from shardembed.models.description import describe_model_before_fork
 from shardembed.models.evaluation_mode import select_serving_runner
 from shardembed.models.runner import DenseRunner
 from shardembed.reference.trainer import run_reference
-from shardembed.training.model_check import describe_model_before_fork
 from tests.support.models import draw_micro_batch
 from tests.support.stateful_models import create_model_job
 

@@ -4,7 +4,7 @@ import xxhash
 
 from shardembed.errors import InvalidJobError
 from shardembed.models.code_description import describe_code
-from shardembed.models.determinism import check_determinism
+from shardembed.models.determinism import check_determinism, create_synthetic_input
 from shardembed.models.evaluation.metric_functions import (
     check_metric_functions,
     get_metric_functions,
@@ -13,10 +13,12 @@ from shardembed.models.evaluation_mode import create_graph_runner, create_servin
 from shardembed.models.graphs.model_graphs import TracedModel, trace_model
 from shardembed.models.input_recording import record_inputs
 from shardembed.models.layout import GRAPH_KEY, PROBE_KEY, TENSOR_KEY, DenseLayout, ModelDescription
+from shardembed.models.loss import compute_default_loss
 from shardembed.models.mixing import detect_sample_mixing, should_interleave_predictions
 from shardembed.models.parameter_groups import assign_row_groups
 from shardembed.models.runner import DenseRunner
 from shardembed.models.synthetic_lengths import call_with_accepted_inputs
+from shardembed.system.forks import call_in_fork
 
 
 def describe_model(runner: DenseRunner) -> ModelDescription:
@@ -44,6 +46,25 @@ def describe_model(runner: DenseRunner) -> ModelDescription:
             check_partial_micro_batches(runner)
     finally:
         runner.bind_values(bound_values)
+    return description
+
+
+def describe_model_before_fork(runner: DenseRunner) -> ModelDescription:
+    """Return `describe_model(runner)`. Raise EOFError if the model crashes the check's process.
+
+    With any accelerator visible, the first backward pass starts autograd's device threads, even for
+    CPU tensors, and PyTorch refuses backward passes in all processes that are forked afterwards.
+    See journal/worker-start.md.
+    """
+    if not runner.uses_autograd:
+        return describe_model(runner)
+    description = call_in_fork(describe_model, runner)
+    apply_description(runner, description)
+    # Loads the model's kernels once for all workers.
+    batch, vectors = create_synthetic_input(
+        runner.spec, runner.spec.get_synthetic_sample_count(), key=0
+    )
+    compute_default_loss(runner.predict_logits(batch, vectors), batch)
     return description
 
 

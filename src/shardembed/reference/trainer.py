@@ -112,13 +112,14 @@ class ReferenceTrainer:
         """
         apply_arithmetic_environment(job)
         # These import torch, which reads the above.
-        from shardembed.models.compilation.selection import select_execution
-        from shardembed.models.description import describe_model
+        from shardembed.models.compilation.selection import may_select_program, select_execution
+        from shardembed.models.description import describe_model, describe_model_before_fork
         from shardembed.models.runner import DenseRunner
 
         self.job, self._step_count = job, step_count
         self.runner = DenseRunner(job)
-        description = describe_model(self.runner)
+        must_fork = may_select_program(job.model, sample_count)
+        description = (describe_model_before_fork if must_fork else describe_model)(self.runner)
         select_execution(self.runner, description.layout, sample_count)
         dense_layout, self._is_interleaved = description.layout, description.is_interleaved
         self._interleaves_predictions = description.interleaves_predictions

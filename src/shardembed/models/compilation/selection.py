@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 from torch.utils._python_dispatch import TorchDispatchMode
 
+from shardembed.config.job import ModelConfig
 from shardembed.errors import InvalidJobError, ModelAllocationError, ShardembedError
 from shardembed.jit.compilation import hash_inlined_sources
 from shardembed.models.compilation.cache import load_entry
@@ -217,15 +218,25 @@ def load_program(runner: DenseRunner, layout: DenseLayout, example: SyntheticInp
     return fingerprint
 
 
+def may_select_program(model: ModelConfig, sample_count: int) -> bool:
+    """Return whether `select_execution` runs the model, in forks of this process."""
+    is_small = selects_automatically(model) and sample_count < MIN_COMPILED_SAMPLE_COUNT
+    return model.may_compile and not is_small
+
+
+def selects_automatically(model: ModelConfig) -> bool:
+    return model.execution == "auto" and model.precision == "float32"
+
+
 def select_execution(runner: DenseRunner, layout: DenseLayout, sample_count: int) -> str:
     """Give `runner` a program if the job uses one. Return a hash of its results, or else "".
 
     `runner` has passed the model checks and has its initial values. `sample_count` is an epoch's.
     """
     model = runner.job.model
-    is_auto = model.execution == "auto" and model.precision == "float32"
+    is_auto = selects_automatically(model)
     check_precision(model.precision)
-    if not model.may_compile or (is_auto and sample_count < MIN_COMPILED_SAMPLE_COUNT):
+    if not may_select_program(model, sample_count):
         return ""
     try:
         example, operation_count, call_count = call_in_fork(select_example, runner)
