@@ -35,4 +35,8 @@ Core microseconds per sample on a busy EPYC of family 26, with 8 million rows, i
 | `uniform`, 4 hosts of 4 workers, before (one run) | 52.2 | 56.8 | 5.6 | 305 |
 | After | 28.6; 29.7 | 58.5; 60.0 | 11.0; 10.7 | 292; 262 |
 
-**Wrong guess:** we expected a quarter of the step. That machine was not short of memory bandwidth: see [row kernels](row-kernels.md).
+**Wrong guess:** we expected a quarter of the step, and got 8% of its CPU time. A factored gradient reads 17 cache lines from the L3 cache, which
+takes a core as long as 8 from main memory. On a full EPYC of family 25, `uniform` on 4 hosts of 8 workers went from 566 to between 470 and 508.
+
+Ordering the updates by micro-batch, so that the factors stay in the L2 cache, gained 3% to 15% of an update in a prototype. It would lose the
+address order of the rows, and was not built.

@@ -187,9 +187,7 @@ The micro-batch takes 160 of those microseconds, and 32 on a core of family 26 w
 | The updates read the gradients | 86 |
 | They read, write and save 110 rows | 165 |
 
-Two passes over the vectors would go, which is 28%, if `deepfm` ran 8 or 16 samples at a time in a buffer that stays in the cache. That was not
-built. Each call of the layers packs all weights again, an estimated 5 to 8 us per sample at 16, and a thread's share of the L3 cache may be too small
-for 16. Decoding the rows again instead of storing them [lost before](dense_model_speed.md), on a machine that was not saturated.
+[Factored gradients](factored-gradients.md) have since removed the four passes over most vectors.
 
 CPU microseconds per sample of all processes on four cores of a busy EPYC of family 26, with a million rows, in alternating runs:
 
@@ -201,3 +199,59 @@ CPU microseconds per sample of all processes on four cores of a busy EPYC of fam
 
 `long_bags` has gained nothing over 0.4.1, whose sums were not exact. In single profiles its updates took 42 us then, 58 with exact sums, and 49 now.
 Its hot rows still take two passes, one for the bound and one for two terms. With one worker, the Python around the index kernels takes about 10 us.
+
+## Four passes per row
+
+A C loop that only moves the rows of 512 bytes, on 16 cores of an EPYC of family 26, in nanoseconds per row and core:
+
+| Loop | ns | GB/s of all cores |
+|---|---|---|
+| Read | 54 to 65 | 140 |
+| Read and write | 110 | 150 |
+| Read, write, and save to the undo log | 152 | 160 |
+| That with the row's lines in another order, `prefetchnta`, `prefetchw`, a non-temporal row or `clflushopt` | 156 to 180 | |
+
+A loaded host therefore pays about 50 ns for each pass over a row, and no instruction changes that. Our update took 190 to 210 ns there.
+A full EPYC of family 25 has 110 GB/s for 32 cores, or 0.29 core microseconds per kB. The bytes of a `uniform` sample on 4 hosts without relocation, by count:
+
+| Pass | kB | Microseconds on family 25 |
+|---|---|---|
+| Replies and pooling read 275 rows | 141 | 41 |
+| Updates read them, write them and save them | 3 times 141 | 123 |
+| Their optimizer state and commit version, a cache line each | 55 | 16 |
+| Index lists, an estimate | 100 | 29 |
+| 85 kB of messages: written, copied twice by the kernel and read; replies once more | 300 to 450 | 87 to 130 |
+| **All** | **1,020 to 1,170** | **296 to 339** |
+
+That machine's roofline is thus 24,000 to 27,000 samples per second and host. The shared memory of all processes had huge pages.
+
+| Ways to remove a pass, none built | Objection |
+|---|---|
+| Update a row while it is cached from its pooling | A round of 256 samples reads 36 MB on each host |
+| Write the new row to a free slot, and keep the old one as its pre-image | Saves a quarter of the rows' bytes. Every table would need an indirection, in commits and exports too |
+| Log the gradient, and invert the update | A weight that crosses a power of two loses a bit, which some column of nearly every row does |
+
+## One shard at a time
+
+The update kernel now takes the rows of one shard in a loop of their own. It checks the range once per shard, and scales a single gradient in float32 if the scale is
+a float32 value, which gives the same bits. Times relative to the previous kernel, as medians of 12 paired rounds on a busy EPYC of family 26, compiled for AVX-512 and for AVX2:
+
+| Variant, 128 values | Stored gradient | Factored gradient | Rows in random order |
+|---|---|---|---|
+| The previous kernel in stages of 16 rows | 1.13; 1.01 | 0.96; 1.01 | |
+| One shard at a time, in one stage | 0.88; 0.87 | 0.87; 0.85 | 0.85; 0.77 |
+| **That, with one prefetch per gradient instead of bursts** | 0.77; 0.81 | 0.77; 0.76 | 0.88; 0.72 |
+| A prototype for this one case, without any burst | 0.69; 0.70 | 0.78; 0.80 | 1.12; 1.06 |
+
+Bursts of page walks pay only where consecutive rows are far apart, so the kernel tests their distance. The second stage gained nothing any more, and is gone.
+
+| Other changes | Before | After |
+|---|---|---|
+| Installing a moved row: bursts for the targets, the state as a scalar, non-temporal stores. ns; with AVX2 | 187; 251 | 68; 92 |
+| The same with ordinary stores | | 74; 92 |
+| Without unpredictable branches, us per `uniform` sample: listing the queries | 2.6 | 1.2 |
+| Writing the orders | 2.5 | 1.4 |
+| Reading them | 4.3 | 3.1 |
+
+We also tried to overlap the memory-bound updates with the model, by giving those of the first rounds its priority. Within one run of `uniform` on 4 hosts of 4 workers,
+the median step took 55.0 ms without that, 59.2 with two of four rounds, and 60.3 with three. On 2 hosts of 8 workers it took 73.7, 73.7 and 72.8.
