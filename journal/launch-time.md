@@ -55,6 +55,11 @@ A plan now lowers the buffer to 1/8 or 1/16 if it must. A repair does so before 
 shard. The buffer does not grow again, except when lost hosts return to their earlier plan. What the smaller
 buffer costs in a long single pass was not measured.
 
+A job that just fits with the default buffer has no memory for column blocks. For 1.75 billion rows on 488 hosts of 3.4 GiB with
+100 MB/s, the predicted step is 350 ms with 1/4, 309 with 1/8 and 313 with 1/16. If a plan on the grid fills a host to 95%, a
+second search therefore uses 1/16. It wins if its step, with the predicted wait for a full buffer (11 ms here), is 1.5% shorter.
+Each search took 1.2 s on a fast core, so 1/8 is not tried. The wait assumes that commits get a quarter of the link, which is a guess.
+
 ## The route
 
 For 996 hosts the planner chose `host` at 0.1 ms per message and `grid` at 0.27 ms, so one low reading

@@ -83,7 +83,7 @@ links, 0.5 for disks), mean of 200 checks:
 | Against the median | 0.2 | 0.3 | 1.0 | 3.2 | 12.2 |
 | Against the ninth slowest | 0.2 | 0.3 | 0.03 | 0.005 | 0 |
 
-The price: nine equally slow hosts hide each other. The [review](plan-changes.md) still gives slow links
+The price: nine equally slow hosts hide each other, so [this rule was replaced](#many-slow-hosts). The [review](plan-changes.md) still gives slow links
 fewer bytes. Drift of the input uses the same rank, and needs 2,048 samples per host.
 
 Evidence now accumulates only when a step has finished, except for disks, which can be the reason that
@@ -120,3 +120,65 @@ about 7 s, and the removal cost 16 s and 36 replayed steps.
 Why those links were slow is still unknown. One more restart after a power loss, with each machine's counters
 recorded, did not repeat it: the link kept its rate, although the host read its commit files at 50 MB/s for
 a minute. The fault scenarios `lose_packets` and `throttle_coordinator_link` still end with a removal.
+
+## Many slow hosts
+
+On 500 machines, 0.4.1 replaced no slow host while five spares idled. One was 6.6 times slower than the median, but
+the ninth slowest was 3.2 times slower too. The others were never saturated, because they waited for the slowest,
+and each recovery erased the evidence. On 58 machines the task times were 32, 75, 158 and 268 ms at the minimum,
+median, 90th percentile and maximum. So there is no gap between healthy and slow hosts.
+
+The ninth slowest was a stand-in for the real question: what does the job gain? The reference is the median again,
+and `decide_reaction` asks that question for the slowest 1, 2, ... hosts together.
+
+| Question | Chosen | Other options |
+|---|---|---|
+| The gain | The busy fraction of the slowest, times one minus the ratio of the next slowest member or spare to it. In a continuous spread it is small by itself | The cost model's prediction takes a search per set, and was 15 times off under CPU quotas |
+| When it pays | Once the hosts have cost one pause, as in the ski rental problem. Each change in the last 10 minutes adds another | Rejected on paper: the review's rule, that a gain lasts 5 times its observation, would replace hosts whose steal time lasts a minute |
+| Saturation | Some CPU must delay the steps by an eighth, and then all slow ones are suspect | It replaces two limits per host (50% busy, or 20% from 3 times slower) |
+| Steal time | The larger of the tasks' slowdown and that of (busy + steal) / busy | Their product counts the steal time within tasks twice. The workers' CPU time includes their spinning |
+| The speed of a spare | The least CPU time of 12 runs of zlib, 10 ms in all, times the steal and quota factors | Wall time would measure the start of the host's own workers. On a busy machine the probe ranged from 0.71 to 1.00 ms, so differences below 1.45 are ignored |
+
+The simulated clusters of `tests/cluster/test_straggler_simulation.py` replace 5% of 4 to 1,000 hosts in one change. With
+processors that differ by 2 times and steal time that changes every minute, they keep their members.
+
+`python -m benchmarks.planner.slow_hosts` ran 20 one-worker hosts with quotas of 0.17 cores, on 4 cores of a busy machine, with
+`marketplace`, a million rows and batches of 1,280. The agent's fixed work makes a third of the quota about 5 times slower, and half
+of it 2.8 times. **Each row is one run**, and the rate before the drop varied by 20% between intervals.
+
+| Quotas divided by; spares | Code | Changes | Last change trains after | Rate after 120 s |
+|---|---|---|---|---|
+| 3; 1 | New | 1 | 44 s | 103% |
+| 3 and 2; 2 | 0.4.1 | 2 | 93 s | 110% |
+| | New, first version | 2 | 104 s | 113% |
+| | New | 1 | 65 s | 4,650 samples/s. Another job disturbed its start; the other runs began at 3,700 to 4,500 |
+| 1.7 and 1.7; none, on `grid` | New | 0 | | 80% |
+
+**The first version was no better than 0.4.1**, which handles a few slow hosts among 20 one after another. The second host had a few
+seconds less evidence, so its change was not due yet. A due change now takes all reported hosts that raise its gain.
+More than eight slow hosts, which 0.4.1 cannot see, ran only in the simulation.
+
+In the last row both hosts were penalized, but four reviews found no gain. Under a quota, the calibration and the core count both
+include the throttling, and the review corrected that by a factor of 0.05. So less work for a retained host is not shown by a run.
+At a launch of 3 members and a spare, the agent with a third of the quota became the spare.
+A coordinator with a third of such a quota missed its timeouts, so the benchmark's coordinator is dedicated.
+
+## Hosts that do not relay
+
+Every host of the grid relayed the same bytes, about as many as it requests. `Plan.excluded_relays` gives the sources of such a host to
+the others of its column, as an incomplete row already did. A single substitute would have twice the work, and be the next slowest.
+The cost model assumes that those sources are no longer pooled, and the plan excludes hosts only if it predicts a gain.
+
+These are **predictions** for `marketplace` with 1.75 billion rows, 488 micro-batches, one-core hosts of 3.4 GiB and links of 100 MB/s.
+Real agents reach the reference's digest with excluded relays, but their gain has not been measured.
+
+| Hosts | Step, ms | Also without relaying | Also with extra micro-batches spread over the columns |
+|---|---|---|---|
+| 488 | 313 | | |
+| 481 | 364 | 322 | 318 |
+| 439 | 394 | 404, so not chosen | 366; 378 if they relay |
+| 488, of which 25 have 40% of the speed | 438; 406 with their micro-batches moved | 319 | |
+
+The equal division gave every ninth of 439 hosts an extra micro-batch, which in rows of 21 loads only some columns. One round
+instead of two was no remedy: 413 ms on 481 hosts. Standbys now train if that restores an even division. Without one, the
+loss of the coordinator costs a recovery of 19 s, whereas uneven steps cost 2% to 17% for the rest of the job.

@@ -3,7 +3,8 @@
 Usage: python -m benchmarks.planner.slow_hosts JOB STATE_DIRECTORY OPTIONS
 
 Each host is an agent with one worker, whose cgroup has an equal CPU quota. The coordinator
-is dedicated. With `--quiet-seconds 0` the hosts are slow from the launch.
+is dedicated. With `--quiet-seconds 0` the hosts are slow from the launch. The final rate
+is that after two minutes, so `--degraded-seconds` must be longer.
 It prints the job's decisions and the rate of each interval.
 """
 
