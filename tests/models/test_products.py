@@ -101,6 +101,22 @@ def test_skipped_padding_changes_no_bit(seed):
             np.testing.assert_array_equal(multiply(left, right, bias, "bfloat16"), unskipped)
 
 
+@pytest.mark.parametrize("seed", range(8))
+def test_skipped_units_change_no_bit(seed):
+    """A unit that is zero in all rows is skipped, unless one of its weights is not finite."""
+    rng, _ = np.random.default_rng(seed), torch.manual_seed(seed)
+    row_count, depth, width = (
+        rng.choice([1, 7, 150]),
+        rng.choice([5, 97, 515]),
+        rng.choice([256, 301]),
+    )
+    left = torch.randn(row_count, depth).relu() * (torch.rand(depth) < seed / 8)
+    right = torch.randn(width, depth).T if seed % 2 else torch.randn(depth, width)
+    right[left.any(0).int().argmin(), -1] = math.inf
+    with np.errstate(invalid="ignore"):
+        np.testing.assert_array_equal(multiply(left, right), compute_chains(left, right, None))
+
+
 def add_stored_rows(gradients, shape, sample_count, precision, boundaries):
     """Return whether all gradients are finite, and their rounded sum."""
     store = OperandStore([(3, 5), shape], sample_count, precision)
@@ -122,14 +138,16 @@ def add_stored_rows(gradients, shape, sample_count, precision, boundaries):
 @pytest.mark.parametrize("exponent_range", [1, 30])
 def test_stored_products_have_the_exact_sum(precision, exponent_range):
     rng = np.random.default_rng(exponent_range)
-    for shape in [(515, 70), *rng.choice(SIZES[:13], (14, 2)).tolist()]:
+    for shape in [(515, 70), (301, 257), (7, 256), *rng.choice(SIZES[:13], (14, 2)).tolist()]:
         sample_count, gradients = int(rng.choice([1, 7, 64, 100, 256])), [None]
+        inactive_share = 0.9 * (shape[1] >= 256)
         for depth in [sample_count] * rng.integers(1, 11) + [rng.integers(1, sample_count + 1)]:
             left, right = (
                 draw_view(rng, shape[0], max(depth, 1)),
                 draw_view(rng, max(depth, 1), shape[1]),
             )
             left = left * 2.0 ** rng.integers(-exponent_range, exponent_range)
+            left[rng.random(shape[0]) < inactive_share] = 0
             gradients.append(
                 ProductGradient(left[:, :depth].numpy(), right[:depth].numpy(), precision)
             )
@@ -150,6 +168,13 @@ def test_stored_product_that_is_not_finite_is_reported(value, position):
     operands[position, :, 69, 69] = value
     gradients = [ProductGradient(*each) for each in operands]
     assert not add_stored_rows(gradients, (70, 70), 70, "float32", [0, 70])[0]
+
+
+def test_inactive_units_do_not_hide_an_infinite_input():
+    inputs = np.ones((8, 256), np.float32)
+    inputs[3, 100] = math.inf
+    gradients = [ProductGradient(np.zeros((20, 8), np.float32), inputs)]
+    assert not add_stored_rows(gradients, (20, 256), 8, "float32", [0, 20])[0]
 
 
 def test_empty_product_is_the_bias():
@@ -173,6 +198,7 @@ def test_avx2_has_the_same_bits():
         f"import {__name__} as tests, shardembed.models.kernels.tiles as tiles\n"
         "assert not tiles.HAS_AVX512\n"
         "tests.test_product_has_the_bits_of_its_chains(range(40))\n"
+        "[tests.test_skipped_units_change_no_bit(seed) for seed in range(8)]\n"
         "tests.test_stored_products_have_the_exact_sum('float32', 30)"
     )
     environment = os.environ | variables | {"PYTHONPATH": os.pathsep.join(sys.path)}

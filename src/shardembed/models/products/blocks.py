@@ -8,10 +8,18 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.records import Record, define_record, view_record
 from shardembed.jit.simd import CACHE_LINE_BYTES, LANE_COUNT
 from shardembed.models.kernels.tiles import HAS_AVX512, TILE_ROW_BYTES, TILE_WIDTH
+from shardembed.models.products.active_units import (
+    MIN_COMPACTED_WIDTH,
+    compact_columns,
+    compact_panel,
+    is_compaction_useful,
+    list_active_columns,
+)
 from shardembed.models.products.packing import (
     Block,
     count_word_values,
@@ -52,7 +60,12 @@ ZEROS_OFFSET = PANEL_OFFSET + (CHAIN_WORD_COUNT + 1) * TILE_ROW_BYTES
 ROW_RUNS_OFFSET = ZEROS_OFFSET + TILE_ROW_BYTES
 WORD_RUNS_OFFSET = ROW_RUNS_OFFSET + RUN_BYTES * BLOCK_ROW_COUNT
 LINES_OFFSET = WORD_RUNS_OFFSET + RUN_BYTES * CHAIN_WORD_COUNT
-SCRATCH_BYTES = LINES_OFFSET + 2**18
+# An index list after its run, and a left operand without its inactive units.
+ACTIVE_RUN_OFFSET = LINES_OFFSET + 2**18
+INDICES_OFFSET = ACTIVE_RUN_OFFSET + RUN_BYTES
+COMPACTED_OFFSET = ACTIVE_RUN_OFFSET + 2**12
+COMPACTED_ROW_BYTES = 4 * CHAIN_WORD_COUNT + CACHE_LINE_BYTES
+SCRATCH_BYTES = COMPACTED_OFFSET + 2**19
 
 # Strides are in bytes. Each operand has a stride of 4 in one of its last two dimensions.
 PRODUCT = define_record(
@@ -150,16 +163,45 @@ def prepare_left_block(
 
 
 @inline_kernel
-def prepare_right_block(word: Any, block: Block, target: int) -> tuple[int, int, int]:
+def prepare_right_block(
+    word: Any, block: Block, target: int, is_copied: bool
+) -> tuple[int, int, int]:
     is_aligned = (block.address | block.depth_stride | 4 * block.size) % CACHE_LINE_BYTES == 0
     is_compact = block.stride == 4 and block.depth_stride * block.depth <= MAX_UNPACKED_PANEL_BYTES
-    if count_word_values(word) == 1 and is_aligned and is_compact:
+    if count_word_values(word) == 1 and is_aligned and is_compact and not is_copied:
         return block.address, block.depth_stride, 4 * PANEL_WIDTH
     row_bytes = 4 * min(block.size + LANE_COUNT - 1 & -LANE_COUNT, PANEL_WIDTH)
     word_count = count_words(word, block.depth) + LANE_COUNT - 1 & -LANE_COUNT
     panel_bytes = row_bytes * word_count + CACHE_LINE_BYTES
     pack_panels(word, block, target, row_bytes // 4, row_bytes, panel_bytes)
     return target, row_bytes, panel_bytes
+
+
+@inline_kernel
+def compact_left_block(word: Any, block: Block, column_count: int, scratch: int) -> int:
+    """Return the number of its active units if it has been compacted, or else -1."""
+    if count_word_values(word) > 1 or block.depth_stride != 4 or column_count < MIN_COMPACTED_WIDTH:
+        return -1
+    count = list_active_columns(block, scratch + INDICES_OFFSET)
+    if not is_compaction_useful(count, block.depth):
+        return -1
+    row_bytes = int(np.int64(COMPACTED_ROW_BYTES))
+    compact_columns(block, scratch + INDICES_OFFSET, count, scratch + COMPACTED_OFFSET, row_bytes)
+    simd.store(scratch + ACTIVE_RUN_OFFSET + 8, count)
+    return count
+
+
+@inline_kernel
+def compact_right_block(
+    block: Block, columns: tuple[int, int, int], count: int, scratch: int
+) -> bool:
+    is_compacted = True
+    for index in range(-(-block.size // PANEL_WIDTH)):
+        panel = columns[0] + index * columns[2]
+        is_compacted &= compact_panel(
+            panel, columns[1], block.depth, scratch + INDICES_OFFSET, count
+        )
+    return is_compacted
 
 
 @inline_kernel
@@ -182,9 +224,12 @@ def multiply_blocks(
             row_runs_end = list_distinct_rows(whole_rows, row_runs)
         block = get_right_block(product, right, position, zero, product.column_count, chain_length)
         word_runs_end = list_nonzero_words(word, left_block, block, word_runs)
-        words = (word_runs, word_runs_end, count_run_elements(word_runs, word_runs_end))
+        all_words = (word_runs, word_runs_end, count_run_elements(word_runs, word_runs_end))
         row_count = count_run_elements(row_runs, row_runs_end)
-        rows = prepare_left_block(word, left_block, panel_count > 1, scratch)
+        active_count = compact_left_block(word, left_block, product.column_count, scratch)
+        all_rows = prepare_left_block(
+            word, left_block, panel_count > 1 and active_count < 0, scratch
+        )
         target = (
             output + position.outer * product.output_outer + position.inner * product.output_inner
         )
@@ -192,7 +237,14 @@ def multiply_blocks(
         for panel in range(panel_count):
             column, end = panel * width, lines
             block = get_right_block(product, right, position, column, width, chain_length)
-            columns = prepare_right_block(word, block, scratch + PANEL_OFFSET)
+            columns = prepare_right_block(word, block, scratch + PANEL_OFFSET, active_count >= 0)
+            rows, words = all_rows, all_words
+            if active_count >= 0 and compact_right_block(block, columns, active_count, scratch):
+                stride, run = zero + COMPACTED_ROW_BYTES, scratch + ACTIVE_RUN_OFFSET
+                rows = (scratch + COMPACTED_OFFSET, stride, zero + 4, GROUP_ROW_COUNT * stride)
+                words = (run, run + RUN_BYTES, active_count)
+            elif active_count >= 0:
+                prepare_right_block(word, block, scratch + PANEL_OFFSET, active_count >= 0)
             is_last = panel + 1 == panel_count
             next_position = upcoming if is_last else position
             if (has_upcoming or not is_last) and not (is_right_small and next_position.row):

@@ -9,17 +9,22 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from shardembed.jit import simd
+from shardembed.jit.addresses import load_word, view_memory
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.simd import CACHE_LINE_BYTES, LANE_COUNT
-from shardembed.models.kernels.tiles import HAS_AVX512
+from shardembed.models.kernels.tiles import HAS_AVX512, count_set_bits
+from shardembed.models.products.active_units import MIN_COMPACTED_WIDTH, is_compaction_useful
 from shardembed.models.products.blocks import (
+    COMPACTED_OFFSET,
     GROUP_ROW_BYTES,
+    INDICES_OFFSET,
     LINES_OFFSET,
     ZEROS_OFFSET,
     multiply_passes,
 )
 from shardembed.models.products.packing import Block, count_words, list_lines, pack_panels
 from shardembed.models.products.skipping import RUN_BYTES, get_run
+from shardembed.models.products.skipping import is_finite as are_values_finite
 from shardembed.models.products.tiles import GROUP_ROW_COUNT, PANEL_WIDTH
 from shardembed.numerics.dense_sums import Accumulator, add_segment
 from shardembed.numerics.expansions import is_exact_sum
@@ -34,7 +39,10 @@ MAX_MAGNITUDE_DIFFERENCE = 24 << 23
 
 
 class Slots(NamedTuple):
-    """A slot has a run of words, which may be empty, groups of rows, and panels of columns."""
+    """A slot has a run of words, which may be empty, groups of rows, and panels of columns.
+
+    An int32 for each row follows, which is 0 if that row of the product is.
+    """
 
     address: int
     stride: int
@@ -47,7 +55,7 @@ class Slots(NamedTuple):
 def count_slot_bytes(row_count: int, column_count: int, max_word_count: int) -> int:
     group_count, panel_count = -(-row_count // GROUP_ROW_COUNT), -(-column_count // PANEL_WIDTH)
     word_bytes = group_count * GROUP_ROW_BYTES + panel_count * PANEL_ROW_BYTES
-    return CACHE_LINE_BYTES + max_word_count * word_bytes
+    return CACHE_LINE_BYTES + max_word_count * word_bytes + group_count * GROUP_ROW_BYTES
 
 
 @inline_kernel
@@ -64,6 +72,35 @@ def locate_panel(slots: Slots, slot: int, column: int) -> int:
     return first + 4 * column * slots.max_word_count
 
 
+@inline_kernel
+def locate_flags(slots: Slots, slot: int) -> int:
+    return locate_panel(slots, slot, slots.column_count + -slots.column_count % PANEL_WIDTH)
+
+
+@inline_kernel
+def is_block_finite(block: Block) -> bool:
+    stride, line_count, length = block.stride, block.size, block.depth
+    if block.stride == 4:
+        stride, line_count, length = block.depth_stride, block.depth, block.size
+    result = True
+    for line in range(line_count):
+        result &= are_values_finite(block.address + line * stride, length)
+    return result
+
+
+@inline_kernel
+def flag_active_rows(slots: Slots, slot: int, word_count: int, right: Block) -> None:
+    flags, active_count = locate_flags(slots, slot), 0
+    for row in range(0, slots.row_count, LANE_COUNT):
+        bits, first = simd.get_narrow_lanes(), locate_row(slots, slot, row)
+        for address in range(first, first + word_count * GROUP_ROW_BYTES, GROUP_ROW_BYTES):
+            bits |= simd.load(address, np.int32) & 0x7FFFFFFF
+        simd.store(flags + 4 * row, bits)
+        active_count += count_set_bits(np.int64(simd.extract_mask(bits)))
+    if not (is_compaction_useful(active_count, slots.row_count) and is_block_finite(right)):
+        view_memory(flags, slots.row_count, np.int32).fill(1)
+
+
 @kernel
 def store_operands(word: Any, slots: Slots, slot: int, left: Block, right: Block) -> None:
     simd.store(slots.address + slot * slots.stride, np.int64(0))
@@ -73,15 +110,22 @@ def store_operands(word: Any, slots: Slots, slot: int, left: Block, right: Block
         (right, locate_panel(slots, slot, 0), int(np.int64(PANEL_WIDTH))),
     ):
         pack_panels(word, block, target, width, 4 * width, 4 * width * slots.max_word_count)
+    flag_active_rows(slots, slot, count_words(word, left.depth), right)
 
 
 @inline_kernel
 def multiply_slots(
-    word: Any, slots: Slots, tile: tuple[int, ...], scratch: int, lines: tuple[int, int]
+    word: Any,
+    lefts: Slots,
+    slots: Slots,
+    tile: tuple[int, ...],
+    scratch: int,
+    lines: tuple[int, int],
 ) -> int:
     """Write the products for the row, column, height and width in `tile`, and return their end.
 
-    `lines` has the start of the addresses to prefetch, and their bytes for each slot.
+    `lefts` has the left operands. `lines` has the start of the addresses to prefetch, and their
+    bytes for each slot.
     """
     end, zero = scratch, np.int64(0)
     for slot in range(slots.slot_count):
@@ -90,7 +134,7 @@ def multiply_slots(
         if word_count:
             multiply_passes(
                 word,
-                (locate_row(slots, slot, tile[0]), np.int64(4), np.int64(GROUP_ROW_BYTES), zero),
+                (locate_row(lefts, slot, tile[0]), np.int64(4), np.int64(GROUP_ROW_BYTES), zero),
                 (locate_panel(slots, slot, tile[1]), np.int64(PANEL_ROW_BYTES), zero),
                 (scratch + ZEROS_OFFSET, zero),
                 (end, np.int64(PANEL_ROW_BYTES)),
@@ -120,20 +164,17 @@ def sum_products(first: int, end: int, count: int) -> tuple[simd.Vector, bool]:
 
 @inline_kernel
 def add_tile(
-    word: Any,
-    slots: Slots,
-    tile: tuple[int, ...],
-    sums: Accumulator,
-    index: int,
-    scratch: int,
-    lines: tuple[int, int],
+    tile: tuple[int, ...], end: int, row_starts: int, sums: Accumulator, scratch: int
 ) -> bool:
-    """Add all slots' products to the sums from `index`. Return False as `add_segment` does."""
-    end, is_finite = multiply_slots(word, slots, tile, scratch, lines), True
+    """Add the products up to `end` to the sums. Return False as `add_segment` does.
+
+    `row_starts` is the index list of the first sum of each row.
+    """
+    is_finite = True
     for row in range(tile[2]):
         for column in range(0, tile[3], LANE_COUNT):
             first = scratch + row * PANEL_ROW_BYTES + 4 * column
-            element, count = index + row * slots.column_count + column, tile[3] - column
+            element, count = load_word(row_starts + 8 * row) + tile[1] + column, tile[3] - column
             addends, is_exact = sum_products(first, end, count)
             target = sums.terms + 8 * element
             previous = simd.load_prefix(target, np.float64, count)
@@ -148,44 +189,67 @@ def add_tile(
 
 
 @inline_kernel
-def list_panel_lines(slots: Slots, column: int, height: int, first_sum: int, lines: int) -> int:
+def list_panel_lines(slots: Slots, column: int, height: int, sums: int, scratch: int) -> int:
     """List the right operands and the sums of the panel at `column`, as `list_lines` does."""
-    value_count, width = (
-        PANEL_WIDTH * slots.max_word_count,
-        min(slots.column_count - column, PANEL_WIDTH),
-    )
-    lines = list_lines(
-        lines,
-        Block(locate_panel(slots, 0, column), slots.stride, 4, slots.slot_count, value_count),
-        0,
-        1,
-    )
-    return list_lines(
-        lines, Block(first_sum + 8 * column, 8 * slots.column_count, 4, height, 2 * width), 0, 1
-    )
+    panel, value_count = locate_panel(slots, 0, column), PANEL_WIDTH * slots.max_word_count
+    panels = Block(panel, slots.stride, 4, slots.slot_count, value_count)
+    lines = list_lines(scratch + LINES_OFFSET, panels, 0, 1)
+    for row in range(height):
+        first = sums + 8 * (load_word(scratch + INDICES_OFFSET + 8 * row) + column)
+        for line in range(first & -CACHE_LINE_BYTES, first + 8 * PANEL_WIDTH, CACHE_LINE_BYTES):
+            simd.store(lines, line)
+            lines += 8
+    return lines
+
+
+@inline_kernel
+def select_rows(slots: Slots, start: int, stop: int, scratch: int) -> tuple[Slots, int, int]:
+    """Write the index list of the rows to compute. Return their slots, and their range in those."""
+    indices, count = scratch + INDICES_OFFSET, 0
+    for row in range(start, stop):
+        bits = 0
+        for slot in range(slots.slot_count):
+            if get_run(slots.address + slot * slots.stride)[1]:
+                bits |= simd.load_scalar(locate_flags(slots, slot) + 4 * row, np.int32)
+        simd.store(indices + 8 * count, row)
+        count += bits != 0
+    if slots.column_count < MIN_COMPACTED_WIDTH or not is_compaction_useful(count, stop - start):
+        for row in range(start, stop):
+            simd.store(indices + 8 * (row - start), row)
+        return slots, start, stop
+    stride = 4 * BLOCK_ROW_COUNT * slots.max_word_count + CACHE_LINE_BYTES
+    lefts = Slots(scratch + COMPACTED_OFFSET, stride, *slots[2:])
+    for slot in range(slots.slot_count):
+        byte_count = GROUP_ROW_BYTES * get_run(slots.address + slot * slots.stride)[1]
+        for index in range(count):
+            source = locate_row(slots, slot, load_word(indices + 8 * index))
+            target = locate_row(lefts, slot, index)
+            for offset in range(0, byte_count, GROUP_ROW_BYTES):
+                simd.store(target + offset, simd.load_scalar(source + offset, np.int32))
+    return lefts, 0, count
 
 
 @inline_kernel
 def add_block(
     word: Any, slots: Slots, start: int, stop: int, sums: Accumulator, index: int, scratch: int
 ) -> bool:
-    is_finite, lines = True, scratch + LINES_OFFSET
+    is_finite, lines, row_starts = True, scratch + LINES_OFFSET, scratch + INDICES_OFFSET
+    first_index = index - start * slots.column_count
+    lefts, start, stop = select_rows(slots, start, stop, scratch)
+    for address in range(row_starts, row_starts + 8 * (stop - start), 8):
+        simd.store(address, first_index + load_word(address) * slots.column_count)
     call_count = slots.slot_count * -(-(stop - start) // TILE_ROW_COUNT)
-    for column in range(0, slots.column_count, PANEL_WIDTH):
+    for column in range(0, slots.column_count if call_count else 0, PANEL_WIDTH):
         end, width = lines, min(slots.column_count - column, PANEL_WIDTH)
         if column + PANEL_WIDTH < slots.column_count:
-            end = list_panel_lines(
-                slots, column + PANEL_WIDTH, stop - start, sums.terms + 8 * index, lines
-            )
+            end = list_panel_lines(slots, column + PANEL_WIDTH, stop - start, sums.terms, scratch)
         row, position, line_bytes = start, lines, (end - lines) // call_count & -8
         while row < stop:
-            height = min(TILE_ROW_COUNT - row % TILE_ROW_COUNT, stop - row)
-            first_index = index + (row - start) * slots.column_count + column
+            tile = (row, column, min(TILE_ROW_COUNT - row % TILE_ROW_COUNT, stop - row), width)
             part = (position, line_bytes if position + slots.slot_count * line_bytes <= end else 0)
-            is_finite &= add_tile(
-                word, slots, (row, column, height, width), sums, first_index, scratch, part
-            )
-            row, position = row + height, position + slots.slot_count * part[1]
+            products_end = multiply_slots(word, lefts, slots, tile, scratch, part)
+            is_finite &= add_tile(tile, products_end, row_starts + 8 * (row - start), sums, scratch)
+            row, position = row + tile[2], position + slots.slot_count * part[1]
     return is_finite
 
 
