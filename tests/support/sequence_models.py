@@ -58,7 +58,7 @@ class AdditiveMask(Encoder):
         tokens = torch.cat([self.positions[:1].expand(len(item), 1, -1), history], 1)
         is_token = torch.arange(LENGTH + 1) < 1 + mask.sum(1, keepdim=True)
         value, query, key = self.projection(tokens).chunk(3, -1)
-        scores = query @ key.mT + (1 - is_token.to(item.dtype))[:, None] * -1e9
+        scores = query @ key.mT + (1 - is_token.to(item.dtype))[:, None] * -1e4
         tokens = scores.softmax(2) @ value
         return tokens[:, 0] + tokens.masked_fill(~is_token[..., None], -math.inf).amax(1)
 

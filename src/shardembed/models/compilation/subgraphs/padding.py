@@ -37,7 +37,7 @@ Summary = NDArray[np.float64]
 # After a softmax, a score of at most this value is 0 if the largest score is above half of it.
 MAX_MASKED_SCORE = -1e3
 # An unknown score plus at most this number is MASKED_SUM, which stands for any such sum.
-MAX_ADDITIVE_MASK, MASKED_SUM = -1e8, -1e300
+MAX_ADDITIVE_MASK, MASKED_SUM = -1e4, -1e300
 # The result of `position OP bound` where the position is larger, and whether it may be equal.
 COMPARISONS = {"lt": (0, 1), "ge": (1, 1), "le": (0, 0), "gt": (1, 0), "eq": (0, 0), "ne": (1, 0)}
 MIRRORED_NAMES = {"lt": "gt", "gt": "lt", "le": "ge", "ge": "le"}

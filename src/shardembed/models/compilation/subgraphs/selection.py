@@ -14,7 +14,6 @@ from shardembed.models.compilation.subgraphs.axes import (
     NO_LABEL,
     Axis,
     Labels,
-    count_axes,
     create_label,
     has_samples,
 )
@@ -45,6 +44,7 @@ MIN_VALUE_COUNT, MIN_UNTRIMMED_VALUE_COUNT = 2**12, 2**20
 # A group's products have this many results, unless that leaves too few rows for each weight.
 GROUP_VALUE_COUNT = 2**18
 MIN_GROUP_TOKEN_COUNT = 256
+MAX_LENGTH_COUNT = 64  # Each length of a group needs its own recordings.
 MAX_SEED_COUNT = 4
 
 
@@ -161,7 +161,6 @@ def extract_subgraph(
     if not (padding or (is_useful and has_small_transfers(partition))):
         return None
     sample_count, length = get_value(next(iter(seeds))).shape[:2]
-    has_pairs = any(count_axes(each.labels, True) > 1 for each in members.values())
     subgraph = Subgraph(
         stages=describe_stages(partition, padding, gradients),
         feature_indices=[each.feature_index for each in sequences],
@@ -169,7 +168,7 @@ def extract_subgraph(
         is_trimmed=padding is not None,
         has_guards=bool(padding and padding.guards),
         merges_samples=merges_samples,
-        length_step=8 if has_pairs else 1,
+        length_step=-(-length // MAX_LENGTH_COUNT),
         max_token_count=max(
             MIN_GROUP_TOKEN_COUNT, GROUP_VALUE_COUNT * sample_count * length // value_count
         ),
