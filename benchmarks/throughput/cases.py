@@ -48,7 +48,7 @@ MODEL_CASES = {
     "dcn": create_model_case("multihot", 12_000, "MlperfDcn"),
     "attention": create_model_case("multihot", 28_000, "FeatureAttention"),
     "din_mmoe": create_model_case(REQUEST_LOG, 40_000, "DinMmoe"),
-    "hstu": create_model_case(REQUEST_LOG, 24_000, "HstuRanker"),
+    "hstu": create_model_case(REQUEST_LOG, 90_000, "HstuRanker"),
 }
 UNLIMITED_MODEL_CASES = {
     f"{name}_unlimited": case._replace(targets=Targets(1.7), link_bandwidth="none")
