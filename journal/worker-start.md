@@ -37,3 +37,22 @@ pool starts it from a thread of its own.
 | Two ranges in a name; ranges in both table and feature names | Counted while they expand | 0.8 s for the first |
 
 These checks ignored cgroup limits until 0.4.1: see bug-unplanned-disk-space-and-size-limits.md.
+
+## A large dense model
+
+**Memory.** The template keeps freed memory, so that no micro-batch has page faults. Building MLPerf's DCN (62 MB) and sending its
+values to the agent left a heap of 562 MB, most of it free. It is now trimmed once before the forks. The peak of 4 hosts of
+4 workers fell from 10.1 to 8.9 GB, in one run of each with other changes between them.
+
+**Launch.** With warm caches on 4 busy cores and under a profiler, 19.7 s passed before its first step. Nearly all of it is serial:
+
+| Seconds | Work |
+|---|---|
+| 5.5 | Imports and cached kernels |
+| 0.7 | The factory |
+| 6.9 | The model check: tracing 1.9, repeatability 2.4, sample mixing 1.6, probes 0.8 |
+| 3.2 | Selecting the program: its example, its key, and the comparison with the code |
+| 3.7 | Planning, and seeding the tables |
+
+Tracing and the test for mixing could run in forks beside the other checks, which would save at most 18%. That was not built: a second
+attempt with other bag lengths would fork after a backward pass, and an eager model's reads of files are recorded per process.
