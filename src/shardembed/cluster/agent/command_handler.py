@@ -304,7 +304,7 @@ class CommandHandler:
         release_heap_memory()
         load_time = time.monotonic()
         if live_progress:  # The coordinator publishes no commit before these checks.
-            trainer = self._create_trainer()
+            trainer = self._prepare_trainer(live_progress)
             if (slot_entries := host.checkpointer.list_slot_entries()) is not None:
                 trainer.load_locations(live_progress, slot_entries)
             trainer.start_engine(live_progress)
