@@ -59,6 +59,22 @@ Column cuts would add fewer bytes, but all row blocks of a table share their col
 A rejoin by moves alone does not undo the cuts. After three losses and rejoins the hosts held 1.2 to
 2.8 GB instead of 2.1, which is why the coordinator keeps the earlier plans.
 
+## Choosing the cuts
+
+The limit of 3% was wrong for jobs with a few large pooled tables. An uncut table gives one survivor all of its work too, which slows
+the step more than the added vectors do. Predictions for 4 million rows per host of 2 workers at 5 Gbit/s, as the most received GB
+and the step time relative to that before the loss:
+
+| Job, hosts | Even share | Limit of 3% | 10% | None |
+|---|---|---|---|---|
+| `long_bags`, 8 | 0.57 | 3.99, 1.57 | 1.33, 1.18 | 0.57, 1.17 |
+| `long_bags`, 4 | 0.77 | 2.00, 1.42 | 1.02, 1.38 | 0.78, 1.34 |
+| `multihot`, 8 | 0.47 | 3.23, 1.15 | 1.08, 1.10 | 0.48, 1.20 |
+| `mixed`, 8 | 0.22 | 1.45, 1.25 | 0.48, 1.14 | 0.24, 1.17 |
+
+No one limit is best, so a recovery builds the plans for 3%, 10% and 30%, and takes that with the highest rate over its pause and the
+next 300 s. Equal cuts are placed once. A repair of `marketplace` for 4 to 256 hosts takes 0.06 to 0.26 s. These plans were not run.
+
 ## Open
 
 - A lost column block whose row block has surviving columns moves whole: 2.6 GB on 1,000 hosts, where the

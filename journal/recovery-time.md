@@ -91,3 +91,54 @@ other hosts' files, so a rollback reads them over the link, with all replaced ve
 
 Next: skip chunks whose rows a later segment replaces; keep relocated rows in their slots in a rollback;
 keep the undo log's memory across plans; spread a lost host's shards even when a spare exists.
+
+## Seconds lost, by cause
+
+The pause is a fraction of what a fault costs, so `benchmarks/multihost/recovery_time.py` now measures the lost training
+time, and splits it. The targets, with 2 GB of trained rows per host at 5 Gbit/s: 15 s for a destroyed host with a spare
+and 20 s without, 8 s for a restarted agent, and 5 s for a join. [Fault testing](../docs/fault-testing.md#recovery-time) has the results.
+
+Unless a figure below names other machines, it is of a half-size model on a busy AMD EPYC: 4 hosts of one core, 1 GB each,
+2.5 Gbit/s, single runs.
+
+### Bounds
+
+| Phase | Bound for 2 GB on 2 cores | From |
+|---|---|---|
+| Detection of a silent machine | 4 s | The host timeout |
+| A spare's load | 2.7 s | 1.7 GB of files on its link |
+| A load from the own disk | 1.6 s, or 3.3 s into pages that the hypervisor has to back | 1.6 CPU-seconds per GB, plus 1.7 for such pages |
+| A rollback | 0.8 s | 0.8 CPU-seconds per GB if 1% of the rows are in the oldest file, whose chunks are then all read |
+| An agent's start | 3.3 s | 0.5 s until the template starts, which needs 1.0 s for `import torch`, 1.0 for its kernels and 0.8 for the rest |
+| The repair | 2 to 3 s of training | 4 to 5.5 CPU-seconds on the busiest host, which receives 2.6 GB, or 4.2 if it was a spare |
+
+### Changes
+
+| Change | Its own gain |
+|---|---|
+| `Begin` does not wait for a preload. Only that host's own load does, after its mesh and its part of the slot assignment | On 58 machines, a spare's load of 13.9 s had preceded the survivors' restore of 6.0 s. They now overlap. Not measured again there |
+| A spare preloads from 2 s of silence, not 4, and reads no piece of the silent hosts | 2 s, and a hedge of 1 s per silent host, by calculation. The host's return now cancels the load |
+| All members preload while a restarted agent's workers start | The restore itself takes 0.2 s instead of 1.2 to 2.5. On one core the restarted host gains nothing, since imports and load share it |
+| Going back to a returning member discards the steps without it | The commit on failure took precedence, so the job paused, continued without the member, and let it join: 16.8 s until all four trained. The remedy was not timed by itself |
+| A commit's repair lets the copies from the wait finish | Its first request had canceled them, and with them all their bytes. The test counts the downloads; not timed by itself |
+| [Cuts of lost shards by the predicted rate](plan-repair.md#choosing-the-cuts) | See there |
+| The sample loader starts before the commit on failure | Not measured by itself. That first step took 0.9 s instead of 0.2 |
+
+### Not built, or without gain
+
+- **A faster loader.** Its profile is flat. CPU seconds per GB: reads and checksums 0.28, decoding 0.17, hashes 0.27, copies 0.15,
+  seeding 0.13, page tables 0.15, Python 0.4. Fusing kernels might save a fifth, and the link is slower already.
+- **Loading the template's kernels in a thread beside `import torch`:** 2.5 to 3.1 s instead of 2.3 to 2.7, in four alternating pairs.
+- **Rolling back during the wait for a silent host.** It would hide 1 to 2 s, but destroy the rows with which the generation
+  continues if that host returns. Saving them first costs a returning host a restore and a commit. The wait therefore runs only
+  what changes no row: the plan, the spare's load and the repair.
+- **Prefaulting the survivors' new shards during the wait** would save 0.6 s on these virtual machines, and nothing on others.
+- **Waiting for an agent that has exited.** The restore without it is beside the critical path, which is that agent's own start and load.
+- **Reading single rows in a rollback.** A row costs a page of 4 KiB, so this gains only below about 3% of changed rows. With 31 GB per
+  host, reading all chunks takes over 10 s. Copies of the committed rows in memory would remove that.
+
+### Wrong guesses
+
+- That slow reads needed hedging. They are hedged already; the 13.9 s above were mostly page faults.
+- That the rate of a host count without a quiet period could be taken from its median step. A repair slows half of those steps,
+  which hid most of its cost. The benchmark falls back to the lower quartile, and the published runs have a quiet period for each count.
