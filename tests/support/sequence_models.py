@@ -30,16 +30,22 @@ class MaskedMean(Encoder):
         return (tokens * mask[..., None]).sum(1) / mask.sum(1, keepdim=True).clamp(min=1)
 
 
-class TrailingCandidate(Encoder):
+class LeadingCandidate(Encoder):
+    """It accepts any length."""
+
     def encode_history(self, history, mask, item):
-        tokens = torch.cat([history, item[:, None]], 1) + self.positions
-        return self.encoder(tokens, src_key_padding_mask=functional.pad(~mask, (0, 1)))[:, -1]
+        tokens = torch.cat([item[:, None], history], 1)
+        return self.encoder(tokens, src_key_padding_mask=functional.pad(~mask, (1, 0)))[:, 0]
 
 
-class DroppedCandidate(TrailingCandidate):
+class DroppedCandidate(Encoder):
     def __init__(self, spec):
         super().__init__(spec)
         self.encoder = nn.TransformerEncoderLayer(WIDTH, 2, 16, 0.2, batch_first=True)
+
+    def encode_history(self, history, mask, item):
+        tokens = torch.cat([history, item[:, None]], 1) + self.positions
+        return self.encoder(tokens, src_key_padding_mask=functional.pad(~mask, (0, 1)))[:, -1]
 
 
 class LastCausalToken(Encoder):

@@ -25,9 +25,9 @@ from tests.support.compiled_jobs import create_ranker_job
 from tests.support.sequence_models import LENGTH
 
 
-def create_sequence_job(directory, name, execution="compiled"):
+def create_sequence_job(directory, name, execution="compiled", max_length=LENGTH):
     """Histories have 0 to LENGTH items, and repeat in adjacent and in distant samples."""
-    create_ranker_job(directory, "PlainRanker", None, LENGTH, execution)
+    create_ranker_job(directory, "PlainRanker", None, max_length, execution)
     rng = np.random.default_rng(0)
     for path in directory.glob("train/*.parquet"):
         samples = pq.read_table(path)
@@ -61,7 +61,6 @@ def describe_subgraphs(job):
         ("UnmaskedAttention", []),
         ("WeakMask", []),
         ("LastPosition", []),
-        ("TokenStatistics", [(True, False)]),
         ("ClippedGradient", [(True, False)]),
     ],
 )
@@ -73,7 +72,6 @@ def test_padding_and_repetitions_that_affect_a_result_are_kept(tmp_path, name, e
     ("name", "is_trimmed", "merges_samples", "is_repeated"),
     [
         ("MaskedMean", True, True, False),
-        ("TrailingCandidate", True, False, False),
         ("LastCausalToken", True, True, False),
         ("AdditiveMask", True, False, False),
         ("ScoresBelowMask", True, False, True),
@@ -95,6 +93,12 @@ def test_updates_equal_those_of_float64(
     (subgraph,) = trainer.runner.program._program.subgraphs
     assert (subgraph.is_trimmed, subgraph.merges_samples) == (is_trimmed, merges_samples)
     assert choices == {True, not is_repeated}
+
+
+def test_attention_over_a_long_sequence_skips_its_padding(tmp_path):
+    job = create_sequence_job(tmp_path, "LeadingCandidate", max_length=257)
+    trainer = check_float64_updates(job, sequence_models.LeadingCandidate(None), None, 257)
+    assert trainer.runner.program._program.subgraphs[0].is_trimmed
 
 
 def test_dropout_has_the_masks_of_the_code(tmp_path):

@@ -33,8 +33,6 @@ from shardembed.models.specification import ModelSpec
 from shardembed.models.vectors import PooledVectors, ReusableBuffer
 
 aten = torch.ops.aten
-# Up to this length, attention as two products is faster than PyTorch's fused operator.
-MAX_UNFUSED_ATTENTION_LENGTH = 256
 MAX_PRODUCT_KERNEL_SIZE = 8
 
 
@@ -270,7 +268,9 @@ def create_symbolic_sizes(hints: list[int]) -> tuple[FakeTensorMode, list[Any]]:
     ), sizes
 
 
-def capture_training(runner: DenseRunner, example: SyntheticInput) -> Capture:
+def capture_training(
+    runner: DenseRunner, example: SyntheticInput, fuses_attention: bool = False
+) -> Capture:
     spec, layout, batch = runner.spec, runner.layout, example.batch
     samples = [torch.tensor(each) for each in (batch.dense, batch.labels, batch.sample_weights)]
     real_inputs = ProgramInputs(PooledVectors(spec, *example, example.vectors, ReusableBuffer()))
@@ -326,10 +326,7 @@ def capture_training(runner: DenseRunner, example: SyntheticInput) -> Capture:
         ]
         return [loss.detach(), mode.has_same_branches, *gradients, *changes]
 
-    lengths = [each.max_length or np.inf for each in spec.features if each.pooling == "none"]
-    backends = [SDPBackend.MATH]
-    if max(lengths, default=0) > MAX_UNFUSED_ATTENTION_LENGTH:
-        backends.append(SDPBackend.FLASH_ATTENTION)
+    backends = [SDPBackend.MATH, *[SDPBackend.FLASH_ATTENTION] * fuses_attention]
     with torch.enable_grad(), sdpa_kernel(backends):
         trace = make_fx(compute_results, tracing_mode="symbolic", _allow_non_fake_inputs=True)
         module = trace(*sizes, *arguments)

@@ -5,11 +5,13 @@ imports in every later process.
 """
 
 import ast
+import functools
+import math
 import os
 import sys
 import tempfile
 from collections.abc import Callable
-from typing import Any
+from typing import Any, Literal
 from unittest import mock
 
 import safetensors.torch
@@ -35,7 +37,7 @@ from shardembed.models.compilation.native_build import (
     Kernel,
     build_library,
     get_vector_bit_count,
-    is_host_failure,
+    raise_host_failure,
 )
 from shardembed.models.compilation.product_rewriting import PRODUCT_DECOMPOSITIONS, ProductRewriter
 from shardembed.models.compilation.subgraphs.selection import Extraction, extract_subgraphs
@@ -52,7 +54,12 @@ from shardembed.models.programs.records import (
 )
 from shardembed.models.programs.subgraphs import compile_function
 from shardembed.models.runner import DenseRunner
+from shardembed.system.forks import call_in_fork
 
+# Up to the first length, attention as two products is faster than PyTorch's fused operator. Up to
+# the second it is if the products skip the padding.
+MAX_UNFUSED_ATTENTION_LENGTH, MAX_TRIMMED_ATTENTION_LENGTH = 256, 2048
+MAX_TRIMMED_ATTENTION_VALUE_COUNT = 2**29  # The backward pass needs about a third of them.
 INDUCTOR_SETTINGS = {
     "alignment_asserts": False,
     "size_asserts": False,
@@ -62,6 +69,9 @@ INDUCTOR_SETTINGS = {
     "fallback_random": True,  # PyTorch's generator, with the numbers of eager execution.
     "pattern_matcher": False,  # It would turn products back into attention operators.
 }
+
+
+SubgraphUse = Literal["none", "optional", "trimmed"]
 
 
 class SourceGenerated(BaseException):
@@ -207,19 +217,33 @@ def generate_subgraph(
     return replace(subgraph, source=source), kernels
 
 
+def try_compilation(compile_program: Callable[[], Program]) -> Program | None:
+    try:
+        return compile_program()
+    except Exception as error:
+        raise_host_failure(error)
+        return None
+
+
 def generate_program(runner: DenseRunner, example: SyntheticInput) -> Program:
     """A model whose subgraphs do not compile gets a program without them."""
-    capture = capture_training(runner, example)
-    try:
-        return compile_capture(capture, runner.layout, example, may_extract=True)
-    except Exception as error:
-        if is_host_failure(error):
-            raise
-        return compile_capture(capture, runner.layout, example, may_extract=False)
+    features = [each for each in runner.spec.features if each.pooling == "none"]
+    length = max((each.max_length or math.inf for each in features), default=0)
+    is_long = length > MAX_UNFUSED_ATTENTION_LENGTH
+
+    def compile_trimmed_attention() -> Program:
+        return compile_capture(capture_training(runner, example), runner.layout, example, "trimmed")
+
+    may_trim = is_long and length <= MAX_TRIMMED_ATTENTION_LENGTH
+    if may_trim and (program := call_in_fork(try_compilation, compile_trimmed_attention)):
+        return program
+    capture = capture_training(runner, example, is_long)
+    compile_program = functools.partial(compile_capture, capture, runner.layout, example)
+    return try_compilation(lambda: compile_program("optional")) or compile_program("none")
 
 
 def compile_capture(
-    capture: Capture, layout: DenseLayout, example: SyntheticInput, may_extract: bool
+    capture: Capture, layout: DenseLayout, example: SyntheticInput, subgraph_use: SubgraphUse
 ) -> Program:
     sample_count, findings = example.batch.sample_count, dict[str, Any]()
     extractions, subgraphs = list[Extraction](), list[Subgraph]()
@@ -231,10 +255,13 @@ def compile_capture(
         rewrite_dropout(module.graph)
         names = [node.name for node in module.graph.find_nodes(op="placeholder")]
         constants = dict(zip(names[::-1], capture.constants[::-1], strict=False))
-        if may_extract:
+        if subgraph_use != "none":
             module.graph, extractions[:] = extract_subgraphs(
                 module.graph, sample_count, capture.sequences, constants
             )
+        counts = [each.value_count for each in extractions if each.subgraph.is_trimmed]
+        if subgraph_use == "trimmed" and not 0 < sum(counts) <= MAX_TRIMMED_ATTENTION_VALUE_COUNT:
+            raise UncompilableModelError("its attention reads the padding, or is too large")
         weights = module.graph.find_nodes(op="placeholder")[capture.size_count :]
         rewriter = ProductRewriter(module.graph, weights[: len(layout.tensors)], sample_count)
         findings["gradient_kinds"] = rewriter.rewrite_outputs(2 + vector_count)

@@ -60,12 +60,16 @@ def check_host() -> None:
         )
 
 
-def is_host_failure(error: Exception) -> bool:
-    """Return whether another host might not raise `error`, which must then select no other bits."""
+def raise_host_failure(error: Exception) -> None:
+    """Return only if every host would raise `error`. Another one must not select other bits."""
+    if isinstance(error, UncompilableModelError):
+        return
     if isinstance(error, ShardembedError):
-        return not isinstance(error, UncompilableModelError)
+        raise error
     text = f"{type(error).__name__}: {error}"
-    return any(x in text for x in ("MemoryError", "[Errno", "CxxCompiler", *ALLOCATION_ERROR_TEXTS))
+    failures = ("MemoryError", "EOFError", "[Errno", "CxxCompiler", *ALLOCATION_ERROR_TEXTS)
+    if any(each in text for each in failures):
+        raise InvalidJobError(f"Compiling the model raised {text}. {TRACED_REMEDY}") from None
 
 
 def format_kernel(name: str, kernel: Kernel) -> str:

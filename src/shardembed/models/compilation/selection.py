@@ -16,13 +16,13 @@ from numpy.typing import NDArray
 from torch.utils._python_dispatch import TorchDispatchMode
 
 from shardembed.config.job import ModelConfig
-from shardembed.errors import InvalidJobError, ModelAllocationError, ShardembedError
+from shardembed.errors import InvalidJobError, ModelAllocationError
 from shardembed.jit.compilation import hash_inlined_sources
 from shardembed.models.compilation.cache import load_entry
 from shardembed.models.compilation.native_build import (
     check_host,
     get_instruction_set,
-    is_host_failure,
+    raise_host_failure,
 )
 from shardembed.models.compiled import compute_gradient_values
 from shardembed.models.determinism import (
@@ -142,12 +142,9 @@ def create_entry(runner: DenseRunner, example: SyntheticInput) -> CacheEntry:
             return CacheEntry(generate_program(runner, example))
     except UncompilableModelError as error:
         return CacheEntry(None, str(error))
-    except ShardembedError:
-        raise
     except Exception as error:
+        raise_host_failure(error)
         text = f"{type(error).__name__}: {error}"
-        if is_host_failure(error):
-            raise InvalidJobError(f"Compiling the model raised {text}. {TRACED_REMEDY}") from None
         return CacheEntry(None, f"PyTorch's compiler raises {text.strip().splitlines()[0][:300]}")
 
 

@@ -19,13 +19,11 @@ from shardembed.models.products.blocks import (
     GROUP_ROW_BYTES,
     INDICES_OFFSET,
     LINES_OFFSET,
-    ZEROS_OFFSET,
-    multiply_passes,
 )
 from shardembed.models.products.packing import Block, count_words, list_lines, pack_panels
 from shardembed.models.products.skipping import RUN_BYTES, get_run
 from shardembed.models.products.skipping import is_finite as are_values_finite
-from shardembed.models.products.tiles import GROUP_ROW_COUNT, PANEL_WIDTH
+from shardembed.models.products.tiles import GROUP_ROW_COUNT, PANEL_WIDTH, PanelProduct, write_tiles
 from shardembed.numerics.dense_sums import Accumulator, add_segment
 from shardembed.numerics.expansions import is_exact_sum
 
@@ -113,6 +111,27 @@ def store_operands(word: Any, slots: Slots, slot: int, left: Block, right: Block
     flag_active_rows(slots, slot, count_words(word, left.depth), right)
 
 
+@kernel
+def multiply_slot(
+    word: Any,
+    left: int,
+    right: int,
+    output: int,
+    height: int,
+    run: int,
+    lines: int,
+    line_bytes: int,
+) -> None:
+    """Write all columns of a panel. Constant strides save instructions between the short tiles."""
+    zero, row_bytes = np.int64(0), np.int64(PANEL_ROW_BYTES)
+    product = PanelProduct(  # type: ignore[call-arg]
+        *(left, np.int64(4), np.int64(GROUP_ROW_BYTES), zero, right, row_bytes),
+        *(zero, zero, output, row_bytes, height, np.int64(PANEL_WIDTH)),
+        *(run, run + RUN_BYTES, get_run(run)[1], lines, line_bytes // 8),
+    )
+    write_tiles(word, product)
+
+
 @inline_kernel
 def multiply_slots(
     word: Any,
@@ -127,19 +146,13 @@ def multiply_slots(
     `lefts` has the left operands. `lines` has the start of the addresses to prefetch, and their
     bytes for each slot.
     """
-    end, zero = scratch, np.int64(0)
+    end = scratch
     for slot in range(slots.slot_count):
         run = slots.address + slot * slots.stride
-        word_count = get_run(run)[1]
-        if word_count:
-            multiply_passes(
-                word,
-                (locate_row(lefts, slot, tile[0]), np.int64(4), np.int64(GROUP_ROW_BYTES), zero),
-                (locate_panel(slots, slot, tile[1]), np.int64(PANEL_ROW_BYTES), zero),
-                (scratch + ZEROS_OFFSET, zero),
-                (end, np.int64(PANEL_ROW_BYTES)),
-                (tile[2], tile[3] + LANE_COUNT - 1 & -LANE_COUNT, run, run + RUN_BYTES, word_count),
-                (lines[0] + slot * lines[1], lines[0] + (slot + 1) * lines[1]),
+        if get_run(run)[1]:
+            left, right = locate_row(lefts, slot, tile[0]), locate_panel(slots, slot, tile[1])
+            multiply_slot(
+                word, left, right, end, tile[2], run, lines[0] + slot * lines[1], lines[1]
             )
             end += TILE_BYTES
     return end

@@ -4,6 +4,7 @@ A *word* has one float32 value, or two bfloat16 values that are consecutive in d
 argument is a scalar whose type selects between them: float32 or uint32.
 """
 
+import itertools
 from typing import Any, NamedTuple
 
 from llvmlite import ir
@@ -127,7 +128,11 @@ def emit_prefix_stores(builder: Any, totals: list[Any], rows: list[Any], count: 
 
 
 class TileEmitter:
-    def __init__(self, context: Any, builder: Any, word: Any, product: PanelProduct) -> None:
+    def __init__(
+        self, context: Any, builder: Any, word: Any, product: PanelProduct, is_scratch: bool = False
+    ) -> None:
+        """A scratch output is in the L1 cache, has whole vectors, and no initial values."""
+        self._is_scratch = is_scratch
         self._context, self._builder, self._word, self._product = context, builder, word, product
         self._row = cgutils.alloca_once_value(builder, INT64(0))
         self._line_position = cgutils.alloca_once_value(builder, INT64(0))
@@ -170,11 +175,13 @@ class TileEmitter:
         group = builder.mul(builder.udiv(first_row, group_size), product.group_stride)
         left = (builder.add(product.left, group), product.row_stride)
         lefts = self._locate_rows(*left, builder.urem(first_row, group_size), row_count)
-        for output in self._locate_rows(
-            product.output, product.output_stride, first_row, row_count
-        ):
-            for vector in vectors:
-                emit_prefetch(builder, emit_pointer(builder, output, vector * VECTOR_BYTES))
+        outputs = self._locate_rows(product.output, product.output_stride, first_row, row_count)
+        if self._is_scratch:
+            for (row, vector), total in self._emit_chains(lefts, vectors).items():
+                builder.store(total, emit_pointer(builder, outputs[row], vector * VECTOR_BYTES))
+            return
+        for output, vector in itertools.product(outputs, vectors):
+            emit_prefetch(builder, emit_pointer(builder, output, vector * VECTOR_BYTES))
         totals = self._emit_chains(lefts, vectors)
         first_row = emit_opaque(builder, first_row)
         initials = self._locate_rows(product.initial, product.initial_stride, first_row, row_count)
@@ -265,5 +272,17 @@ def multiply_tiles(typing_context: Any, word: Any, product: Any) -> Lowering:
         for index in range(TILE_VECTOR_COUNT):
             with builder.if_then(builder.icmp_signed("==", last_vector, INT64(index))):
                 emitter.emit_columns(range(index + 1))
+
+    return types.void(word, product), generate
+
+
+@intrinsic
+def write_tiles(typing_context: Any, word: Any, product: Any) -> Lowering:
+    """Do as `multiply_tiles` without `initial`, for PANEL_WIDTH columns of an aligned output."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        fields = PanelProduct(*cgutils.unpack_tuple(builder, arguments[1]))
+        emitter = TileEmitter(context, builder, word, fields, is_scratch=True)
+        emitter.emit_columns(range(PANEL_WIDTH // LANE_COUNT))
 
     return types.void(word, product), generate
