@@ -243,3 +243,63 @@ in microseconds per sample:
 
 Sockets are then at 0.37 per kB, against the roofline's 0.28. On the full machine of family 25 the exchange fell from 2.9 to
 1.7 per kB. At 1 Gbit/s the further connections changed nothing: 315 and 311 ms, against 311 and 311.
+
+## The passes through main memory
+
+The target was 1.0 microsecond per kB for the whole exchange on full hosts. **It is missed: about 1.9 on family 25, and 1.3 to 1.6
+on family 26.** A byte makes these passes that it would not make on one host:
+
+| Pass | Main memory |
+|---|---|
+| Encode into a reused frame, and hash it | None: the row would be read anyway |
+| The kernel clears socket pages and copies to them. The receiver reads them on another core | Up to 2 |
+| The kernel copies to a frame of the heap, which is hashed in the cache | 1 write |
+| The model or the update reads the frame. `deepfm` reads a reply again for its gradient | 1.5 reads |
+
+A C program with one process per core has only those passes, for rows of 512 bytes and without any encoding or index. It is on the
+branch `experiment-exchange-passes`, with the scripts of this section. CPU microseconds per kB, in single runs:
+
+| Machine | Variant | Gather and hash | Send | Receive and hash | Consume | Total |
+|---|---|---|---|---|---|---|
+| Family 25, 4 of 32 cores | As the engine | 0.17 | 0.24 | 0.18 | 0.08 | 0.67 |
+| Family 25, all 32 cores | No sockets | 0.34 | | | | 0.35 |
+| | **As the engine** | 0.39 | 0.47 | 0.37 | 0.16 | **1.39** |
+| | Each frame consumed at once, from one buffer | 0.31 | 0.43 | 0.31 | 0.05 | 1.10 |
+| | `sendfile` | 0.48 | 0.27 | 0.38 | 0.18 | 1.31 |
+| | Received through the cache, with non-temporal stores | 0.36 | 0.49 | 0.46 | 0.15 | 1.46 |
+| | Rows read with `prefetchnta` | 0.39 | 0.49 | 0.39 | 0.17 | 1.44 |
+| | Frames of 64, 128 and 1,024 KiB | | | | | 1.32, 1.31, 1.94 |
+| Family 26, 16 cores, busy machine | No sockets | 0.13 | | | | 0.13 |
+| | As the engine | 0.14 | 0.26 | 0.18 | 0.07 | 0.65 |
+| | Consumed at once; `sendfile` | | | | | 0.50; 0.65 |
+
+So on the full machine of family 25, that program adds 1.04 per kB to the reading of the rows, which is already above the target.
+The engine's sockets take 0.96 against its 0.84, and 0.53 against 0.44 on family 26.
+
+`uniform` without relocation, packed, in 4 rounds. Core microseconds per sample at the median step of 32 or 40:
+
+| | Step | Sockets | Replies | Gradients | Model | Updates | Indices |
+|---|---|---|---|---|---|---|---|
+| Family 25: 4 hosts of 8 workers, 85 kB | 466, 493, 499 | 86 to 91 | 61 to 66 | 46 to 50 | 73 to 79 | 126 to 137 | 28 to 31 |
+| One host of 32 workers | 305, 309 | | | | 96, 101 | 142, 140 | 17, 18 |
+| Family 26: 4 hosts of 4 workers, 78 kB | 203, 229 | 41, 42 | 16, 18 | 27, 28 | 28, 31 | 39, 45 | 24, 26 |
+| One host of 16 workers | 100, 100 | | | | 34, 33 | 37, 37 | 21, 14 |
+
+| Change, on family 25 | Step | Sockets | Kept |
+|---|---|---|---|
+| [Half the cycles in the codec](packing.md#a-layout-without-shuffles); the step before was 467, 459, 489 | 466, 493, 499 | 86, 90, 91 | For hosts that memory does not limit |
+| Frames of 512 KiB, and socket buffers of twice the size | 474, 487, 523 | 79, 82, 93 | No |
+| Frames of 128 KiB; of 1 MiB, with four times the buffers (one run each; unchanged 470 and 508) | 483; 471 | 93; 77 | No |
+| One connection per pair; 8 rounds; no packing (one run each) | 529; 541; 530 | 134; 99; 120 | No |
+
+**Wrong guess:** each phase of the C program takes twice as long on 32 cores as on 4, which we took for two threads per physical
+core. Fewer instructions would then have helped, and they did not. A misaligned `rep movsb`, whose target is 8 to 24 bytes after its
+source modulo 4,096, also triples the receive time on that processor, but under 1% of the engine's copies can have such an offset.
+
+**Consuming frames in the cache was not built.** It would save 0.15 to 0.29 per kB, 5% of a step. Eight concurrent micro-batches
+of 64 samples read 21 MB of replies, and later rounds read the deduplicated ones again, so no buffer can be reused early. Updating a
+row from its only gradient on arrival needs all hosts' marks, which come with the last round but one.
+
+**The gradient's encoder reads 1 kB of [factors](factored-gradients.md) per vector,** because a message is ordered by feature, and so
+takes twice as long as with stored gradients (28 against 13 on family 26). An order by sample would need the owner to know each
+request's micro-batch.

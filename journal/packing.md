@@ -50,3 +50,21 @@ of 12 (no change), and prefetching into L2 instead of L1 (5% to 15% slower). Pre
 in the `deepfm` passes gained 8% to 20% of the model's time, although they read consecutive memory.
 
 journal/row-kernels.md continues from here, and corrects the claim that these kernels wait for memory.
+
+## A layout without shuffles
+
+With AVX2, truncating 32-bit lanes to 16 and 8 bits takes several shuffles, and each bit plane must be converted between a mask and
+lanes. Vectors of 128 values with 24 to 28 bits, which are nearly all, now keep each value in its lane (`jit/interleaving.py`). The size
+is the same. Commit files keep their layout, so that no stored format changes. Nanoseconds per cached vector, as medians of 200 frames:
+
+| | Encode a row | Pool 4 rows and encode | Decode | Checksum |
+|---|---|---|---|---|
+| Family 25 (AVX2), before; after. Separate machines, whose unpacked copy took 66 and 47 | 165; 82 | 523; 224 | 106; 45 | 25; 19 |
+| Family 26 with AVX2 only | 107 to 113; 55 to 57 | 235; 150 to 200 | 66 to 78; 31 | 16; 13 |
+| Family 26 with AVX-512 | 54; 40 | 101; 81 | 27; 21 | 7; 7 |
+
+The 523 and the 101 are of unfinished sums, which take a longer path than the others in that column. The checksum
+gained from moving its masked load out of the loop. A factored gradient is also packed without the search for its width, which is not timed
+by itself. **On 4 full hosts of family 25 the step gained nothing,** because [memory limits them](mesh-transport.md#the-passes-through-main-memory).
+
+Packing seven groups into words would need no planes, but rounds 25 to 27 bits up to 28: 4% to 10% more reply bytes.

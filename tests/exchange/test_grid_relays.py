@@ -159,3 +159,12 @@ def test_only_a_source_of_a_hop_is_a_pending_peer():
     with start_engines([SubsetGraph() for _ in range(4)], 1, {"grid"}) as (engines, _, _):
         engines[1].finish_request(engines[1].take_request("input"))
         wait_until(lambda: engines[0].monitor.list_pending_peers() == [2], "the frame of host 1")
+
+
+def test_source_of_an_early_part_is_a_pending_peer():
+    graph = MessageGraph("host")
+    graph.received.messages = Messages(1, "host", 0)
+    with connect_raw_peer(graph) as (engine, peer):
+        peer.sendall(encode_frame(b"part", frame_count=0))
+        wait_until(lambda: engine._layout.instances["frame_count"].any(), "the part")
+        assert engine.monitor.list_pending_peers() == [0]

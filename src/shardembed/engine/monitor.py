@@ -61,7 +61,7 @@ class EngineMonitor:
         return (time.monotonic_ns() - start_time) / 1e9
 
     def list_pending_peers(self) -> list[int]:
-        """Return the hosts with unsent frames, or without a frame in a partly received exchange."""
+        """Return the hosts with unsent frames, or whose message a begun exchange lacks."""
         layout, peers, connections = self._layout, self._layout.peers, self._layout.connections
         is_pending = peers["unacknowledged_bytes"] != 0
         is_busy = (connections["sending_frames"] != 0) | (connections["frame"] != 0)
@@ -78,7 +78,8 @@ class EngineMonitor:
             for _ in range(instance["frame_count"]):
                 if address in heap:  # The workers may have freed the frames meanwhile.
                     frame = self._arena.get_array(address - base, FRAME, 1)[0]
-                    is_missing[frame["source"] % len(peers)] = False
+                    if frame["frame_count"]:  # A relay may have sent only an early part.
+                        is_missing[frame["source"] % len(peers)] = False
                     address = int(frame["next"])
             is_pending |= is_missing
         is_pending[layout.engine["host_index"]] = False
