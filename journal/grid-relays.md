@@ -188,7 +188,7 @@ micro-batches had one digest. One run of 0.3.0 is omitted, since it paused and s
 
 So 19% fewer bytes gained 5%. **The step waits for no phase, but for the core of the slowest machine.** It was busy
 for 89% to 98% of every run, and the mean machine for 65%. No order of messages changes that, so the last two rows
-were not kept. Early replies pass through relays, but stay off by default on the grid.
+were not kept. Early replies then stayed off by default on the grid.
 
 | CPU ms per step, one run each | Tunnel and interrupts | Worker: user; system | Agent | Stolen by other guests |
 |---|---|---|---|---|
@@ -212,3 +212,42 @@ One longer run with default commits took 432 ms per step, and one of 0.3.0 took 
   step that is 17% longer.
 - Direct connections for the block sums of tables that span rows would save under 5 kB.
 - A grid of 8 columns and 32 rows saves about 4% of the bytes on 256 hosts, and adds a quarter to the messages.
+
+## No barrier at relays
+
+On 500 machines a step was four dependent hops, and a relay sent nothing until its whole first hop had arrived.
+
+**What can be gained.** A host that is always slow gains nothing: it is also a relay, and its own link is busy for all four hops.
+The barrier costs time if the late host changes from hop to hop, or if one connection stalls. The other relays then have a whole
+second hop left to send, instead of the sums that need the late vectors.
+
+| Option | Result |
+|---|---|
+| Forward after each arriving message | Not built: up to 31 times the messages of the second hop, each under 6 kB on 1,000 hosts |
+| Always two parts | Not built: twice the messages even if no host is late |
+| A task for each arriving frame, with a counter per sum | Not built: it needs lists from vectors to sums, and tasks that are queued again |
+| **Static nodes that are released when 9, 3 and 1 messages are missing** | Chosen. The engine gained one kind of edge |
+
+Such a node sends the complete sums only if they have 32 KiB per destination and the first hop is still incomplete. A host whose
+core is the limit usually finds it complete, and sends one part. A sum is absent from the other parts, which costs 2 bytes each, and the
+last part counts the frames of all. Early replies are one more part, so their two Python tasks at the relay are gone. Dense gradients
+keep the barrier, since each of their sums needs every source.
+
+`benchmarks/multihost/late_hosts.py`, with 16 hosts of one worker on 4 cores of a busy EPYC of family 26, links of 150 Mbit/s,
+`marketplace` with a million rows, 64 samples per host and one round. The link alone needs about 615 ms. Mean step in ms, from 10 to 20 s of each condition:
+
+| | No late host | Pauses of 0.2 s | Slow for 0.2 s | Always at half rate | Messages per step |
+|---|---|---|---|---|---|
+| Barrier, alternating with the next row | 645, 642, 653 | 805, 808, 799 | 805, 774, 804 | | 1,357 |
+| **Parts and early replies** | 640, 643, 640 | 734, 726, 729 | 722, 729, 737 | | 1,621 |
+| First version, single runs: barrier | 647 | 817 | 788 | 1,202 | 1,694 |
+| Parts alone | 675 | 767 | 752 | 1,214 | 1,842 |
+| Parts and early replies | 643 | 722 | 726 | 1,208 | 2,635 |
+
+So both together halve the cost of a late host, and each gave about half of that in the single runs. In a series that was abandoned because two jobs
+disturbed each other, parts alone took 656, 803 and 1,207 ms with 1,387 messages, the barrier 1,015, 804 and 834, and both 649, 698 and 727.
+**The gain of parts alone is therefore not established.** Neither was timed on real machines, where a message costs CPU time.
+
+The first version cut early and late replies each into the frames of the whole list, and a relay's sums into frames of half the size,
+because their capacity allows for float64. Counting each part's own bytes removed 20% of the messages with the barrier and 38% with both changes.
+Early replies still add a message per peer and hop, and its acknowledgment.
