@@ -80,7 +80,7 @@ The policy above assumed a fault every 30 s after a single one, counted every re
 generation without a cost. It now keeps the cost and the interval in each host's memory, and the
 coordinator passes on the newest copy. That needs no stored field, and a whole restart simply measures
 again. A fault counts only if it lost steps. After `n` faults the prior is `300 s / n`.
-[Pacing](commit-pacing.md) is gone.
+[Pacing](commit-pacing.md) was removed at that time.
 
 **The runs do not show a gain under frequent faults.** `marketplace` on 8 machines of 2 cores with 2 GB
 each: a host restarts, and 130 s later another is destroyed. The new policy had a prior of 600 s, and the
@@ -130,6 +130,24 @@ longer compacts.
 
 With at most ten hosts every file loses a piece, so that repair rewrote all rows.
 [piece-repair.md](piece-repair.md) replaces it.
+
+## The changed bytes
+
+The interval followed the mean cost of the last three commits. After a first commit of all rows it stayed long, although
+later ones had a tenth of the bytes. A commit is now due when the cost predicted for the rows that have changed is 5% of the time since
+the last one. That was 4%, and at least 10 s instead of 6. The new values cost at most 2% more time.
+
+`benchmarks.multihost.trained_workload` with 1 GB per host, of which 84 MB change; 4 hosts of one worker at 5 Gbit/s, 1,000 steps. One run each,
+with equal digests. Other processes slowed the steps of the second by 30%, so their rates cannot be compared.
+
+| Policy | Commits | Intervals after the first commit, s | Mean age of the reported commit, s |
+|---|---|---|---|
+| The last costs | 2 | None before the end, 55 s later | 24.5 |
+| The changed bytes | 7 | 15, 10, 11, 13, 11, 17 | 9.3 |
+
+The first version divided the total cost of four commits by their total bytes. The large first commit then predicted 0.24 s for
+commits that cost 0.4 to 0.8, and they came every 6 s. A fit with a fixed part needs sizes that differ, and was not tried. Each commit is now
+scaled to the present size, and weighted by the square of the smaller size over the larger.
 
 ## After local snapshots
 

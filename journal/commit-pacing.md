@@ -33,7 +33,7 @@ commit is noisy, since it is a small difference over many steps.
 - Letting training wait is the upper bound of any priority. It confirms 7 s sooner on the full link, and
   costs 1 to 2 s more per commit. That pays only with fewer than about four commits per fault.
 
-**Decision:** every commit runs at full speed in the background, and the rate limit and the CPU limit are
+**First decision,** [since reversed](#pacing-by-the-measured-cost): every commit runs at full speed in the background, and the rate limit and the CPU limit are
 deleted. In the run on 8 machines, the straggler test blamed one link during a commit at full speed. It
 now needs a larger difference while a commit runs ([stragglers.md](stragglers.md)).
 
@@ -74,7 +74,39 @@ machine. The median step between commits took 128 to 131 ms, and its own 99th pe
 
 The limit is the link: a commit's connections get half of it, so a step that the link bounds takes twice as long. No step waited
 for the snapshot buffer or for its lock. Pacing moves the cost to more steps, adds 11 s to the mean replay of a fault, and still
-missed the target, so **the target is missed and commits are still not paced**.
+missed the target, so commits stayed unpaced.
+
+## Pacing by the measured cost
+
+On 58 one-core machines, a commit at full speed made one step of 0.57 s last 6 to 9.5 s. A periodic commit now lasts its
+[predicted cost](commit-interval.md#the-changed-bytes) divided by 15%. If it fits the gaps of the steps, its measured cost falls
+and the next one is faster, so no gap has to be detected.
+
+| Question | Options | Choice |
+|---|---|---|
+| The rate | Feedback from each step: its noise of 10% is as large as the signal, and an unrelated slowdown would starve the commit. A share of the exchange's bytes: too slow on a fast link. The predicted cost | The last. The link's rate and the worker count predict the first commit |
+| The sweep | The stripes' rate: on a slow link the buffer would fill. Its own | 7.5% of the workers' cores, and full speed once an update waits or the copies exceed the populated part of the buffer |
+| The end of the pace | A call at each place that can wait. A lease | A lease of three steps that each step renews, and an immediate end before the next snapshot, a stop or a join |
+| After a fault | Pace, or not | Not for 10 minutes, nor for a repair, since replay and redundancy then matter more |
+| The size of a call | 4 MiB per stripe is a whole step of a 1 Gbit/s link. 18% of a step's bytes on average: about 1.0 s of the agent's CPU per commit. 40% | 40%: 0.7 to 0.8 s, measured together with the [buffer reuse](commit-pipeline.md#the-cost-of-small-commits) |
+
+Only the chosen options were built, except in the last row. The job of the previous section, 750 steps, alternating, on 4 cores of a busy
+machine. Each pair has its own seed and equal digests. The age is the mean time since the step of the last reported commit, which a
+lost host replays. The second age includes local snapshots.
+
+| Run | Samples/s | p99 over p50 | Steps during a commit, over the others | Age, s | With snapshots |
+|---|---|---|---|---|---|
+| Full speed, 4% | 7,109 | 2.05 | 1.87 | 26 | 11 |
+| Paced, 5% | 7,133 | 1.41 | 1.17 | 33 | 17 |
+| Full speed | 7,060 | 2.14 | 1.87 | 26 | 11 |
+| Paced | 6,875 | 1.54 | 1.12 | 34 | 17 |
+| Full speed, other processes on its cores | 4,308 | 4.24 | 1.71 | 28 | 21 |
+| Paced, the same | 4,730 | 5.81 | 2.14 | 22 | 12 |
+
+An earlier paced run, with smaller calls, had 1.30. Between commits, p99 over p50 was already 1.20, 1.26 and 1.66 in the three undisturbed
+paced runs, so **1.3 was met once and is not established**. **Pacing adds a quarter to the replay of the first fault after a quiet period,**
+and no local snapshot begins meanwhile. The two steps around a snapshot still take 1.2 to 2.4 times the median: the pipeline drains,
+the replicas are verified, and the rows are sorted. With fewer than 200 steps between snapshots, they set the 99th percentile.
 
 ## Fewer bytes
 

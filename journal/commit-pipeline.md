@@ -77,6 +77,27 @@ On one core, a commit of `marketplace` took 3 s of CPU before the seeded hashes 
 20% it cost 1.7 to 4.3 s, and its longest step took 1.5 to 1.7 s against a median of 0.73 s. Steps
 between commits took up to 1.3 s in that run.
 
+## The cost of small commits
+
+`benchmarks.micro.commits` with 4 hosts on machine A takes 1.8 to 2.4 s of CPU per GB of file. The shares are from `perf`.
+
+| Part | Seconds per GB | Roofline |
+|---|---|---|
+| TCP, 1.5 GB each way | 0.64 | 0.5 to 0.8 |
+| Sweep, digest and Reed-Solomon | 0.42 | 0.4 |
+| The interpreter | 0.40 | 0 |
+| XXH3, 7.5 passes | 0.26 | 0.09 with one pass at each end |
+| Thread switches, page faults, writes and fsync | 0.28 | Under 0.1 |
+
+No checksum was removed. Each guards another hop, and all of them together are under 1% of the training time. A paced commit of 0.25 GB in a real job took
+about twice as much per byte, because of its small calls and these fixed costs:
+
+| Change | Gain |
+|---|---|
+| A file's short last block reuses a larger buffer. It had mapped one, which unmapped the others | Page faults fell from 8.4% of the agent's CPU time to 0.9% |
+| One kernel instead of five passes over the slots, while training waits | 15 to 6 ms per 5 million slots |
+| Two more threads hash the seeded values in an urgent commit | A first commit of 1.8 GB on one host: 1.12, 1.28 and 1.22 s to 1.05, 1.08 and 1.06, for a quarter more CPU time. The disk needs about 0.9 |
+
 ## The cost in release 0.2.0
 
 ```sh

@@ -19,7 +19,16 @@ Three rules keep the commit as safe as before:
 - A recovery commits first, so an evaluation that always crashes costs one replay at most.
 - After a stop request, which may be a notice, the evaluation pauses until the commit is confirmed.
 
-## The export does not
+## The last commit is near its limit
+
+On 4 hosts with 0.3 GB of changed rows each, it took 3.6 to 4.4 s at 1 Gbit/s, where the link needs 3.0 s for the largest of them. At 5 Gbit/s it took
+1.3 to 1.9 s, where the common disk needs 1.0. On one host, [further threads](commit-pipeline.md#the-cost-of-small-commits) save 12%.
+
+Writing rows before the end was not built. A bounding link costs the same at any time. Otherwise an extra commit saves only the rows that do not change
+again while it runs: half of them in that job, and 30% in [an earlier one](commit-pipeline.md#tried-without-gain), where it lost. The automatic
+interval already makes such commits where they are cheap.
+
+## The export does not overlap it
 
 With relocation, the export reads the rows back from the last commit, and without the evaluation's result it would write parts
 that the quality gate may withhold. It also shares the commit's limit wherever both use one disk or link. It was not built.

@@ -74,6 +74,19 @@ cost 95 and 73 s, and the other faults 2 to 39 s, so snapshots alone cannot reac
 Nine fault-injection jobs with a snapshot every 50 ms had 137 faults and no violation. About half of those faults were
 power losses during a snapshot or its restore, and at least 27 recoveries loaded one.
 
+## Commits instead of snapshots
+
+One mechanism would remain if every snapshot's stripes were sent in the background, which is a [paced commit](commit-pacing.md#pacing-by-the-measured-cost)
+at the snapshots' interval. `marketplace` with 4 million rows on 4 hosts of one worker at 1 Gbit/s, one run each, with equal digests:
+
+| | Samples/s | Time lost to both | p99 over p50 | Mean replay of a restart; of a lost disk, s |
+|---|---|---|---|---|
+| Automatic commits and snapshots | 7,133 | 5.7% | 1.41 | 17; 33 |
+| A commit every 20 s and no snapshot | 6,720 | 15% | 1.92 | 17; 17 |
+
+A link that bounds the step has no idle time to use: a commit cost 3.4 s, and its bytes need 3.0. **Snapshots stay.** Where commits are
+cheap, they are [under 20 s apart](commit-interval.md#the-changed-bytes), and the scheduler takes no snapshot.
+
 ## Wrong guesses
 
 - **The link did not help in either fault that hit a commit.** Both loaded the snapshot before it. The link is

@@ -195,7 +195,8 @@ def test_large_first_commit_does_not_delay_a_small_second_one(tmp_path, monkeypa
 @pytest.mark.parametrize(
     ("interval_seconds", "step_count", "history", "expected_seconds"),
     [
-        ("auto", 1000, CommitHistory(costs=(CommitCost(10**9, 1.5),)), 10),  # 15% of each step.
+        # 15% of each step, without the fixed part of the cost.
+        ("auto", 1000, CommitHistory(costs=(CommitCost(10**9, 1.5),)), 10 / (1 + 2**24 / 1e9)),
         ("auto", 1000, CommitHistory(link_bytes_per_second=125e6), 10 / 0.15),
         ("auto", 50, CommitHistory(link_bytes_per_second=125e6), 20),  # Half of the steps left.
         (30, 1000, CommitHistory(link_bytes_per_second=125e6), 15),  # Half of the interval.

@@ -108,7 +108,10 @@ def choose_paced_seconds(history: CommitHistory, changed_bytes: int, now: float)
     """Return the duration of a periodic commit, or 0 if a recent fault makes it urgent."""
     if has_recent_fault(history, now):
         return 0.0
-    return min(predict_commit_cost(history, changed_bytes) / PACED_COST_FRACTION, MAX_PACED_SECONDS)
+    # No pace spreads the fixed part of the cost.
+    row_fraction = changed_bytes / (changed_bytes + EMPTY_COMMIT_BYTES) if history.costs else 1
+    cost_seconds = row_fraction * predict_commit_cost(history, changed_bytes)
+    return min(cost_seconds / PACED_COST_FRACTION, MAX_PACED_SECONDS)
 
 
 def choose_sweep_rate(history: CommitHistory) -> float:
