@@ -37,7 +37,7 @@ The columns are from different minutes. The worst run had 122 for the second row
 | Listing the lines of 16 short rows with one vector store | 10% to 25% on attention with its operands in a cache |
 | Packing the left operand | Lost up to 5%, even at a stride of 4 KiB. It remains for multiples of 8 KiB, without a measurement, and for bfloat16 |
 | Blocks of 144 or 576 rows instead of 288, or tiles of 6 rows for narrow panels | Within 1% on average |
-| Panels of 16 columns for AVX2 | None here (85.6 and 85.8). A CPU with a smaller L1 cache was not available |
+| Panels of 16 columns for AVX2 | None here (85.6 and 85.8), but [some on Zen 3](#avx2) |
 
 **Weights are not packed once per host and step.** Omitting the packing altogether, which bounds that gain, gave 3% to 4%
 at 256 rows and 11% at 64. Shared panels would cost 12 bytes of memory traffic per weight and step. At 9 GB/s that
@@ -47,6 +47,52 @@ is more than packing the weight four times in the cache, and they would take 8 b
 
 **Only the bias is fused.** The ReLU passes of the four benchmark models take at most 0.6 us per sample, and SiLU's
 result is stored twice in any case, for the backward pass.
+
+## AVX2
+
+The EPYC of family 25 is a Zen 3, with AVX2 and 512 kB of L2 cache. A loop of multiply-adds reaches 103 GFLOP/s on it, and 52 whenever the
+hypervisor puts another thread on the physical core, as it did for an eighth to a half of 16 busy threads. One register tile, in C:
+
+| Each change adds to the last | Depth 256 | Depth 64 |
+|---|---|---|
+| The earlier tile | 85 | 73 |
+| Plain instead of masked stores | 92 | 90 |
+| Panels of 16 columns | 96 | 95 |
+| Four words per iteration and prefetch | 98 | 96 |
+
+| GFLOP/s on that processor | MKL | Before | With those changes | With opaque addresses, and blocks of 144 rows |
+|---|---|---|---|---|
+| DCN's layers at 256 rows | 89 to 91 | 71 to 78 | 73 to 76 | 79 to 88 |
+| Layers of 1,728 and 4,096 tokens | 76 to 91 | 63 to 76 | 69 to 79 | 77 to 88 |
+| 256 heads of 27 tokens by 32 | 14; 31 | 25; 36 | 33; 39 | 33; 50 |
+| Exact sums | | 52 | 64 | 72 |
+
+The last column is from the runs without a neighbor, with huge pages. **That is 80% to 85% of the peak, and misses the target of 90%.** On Zen 5 the same
+code reaches 96% to 99% of the AVX2 peak, so the loop is not the limit. The C loop had suggested that the first three changes would suffice, but LLVM kept
+an address for each of the 24 unrolled loads, and spilled them. Branch `experiment-avx2-blocking` selects the variants by environment variables:
+packing the left operand, chunks of 48 rows, prefetching to L2, and not prefetching the left operand were within the noise. Without
+any prefetch the wide layers lost up to a quarter, and omitting the packing gained about 5%.
+
+## Inactive units
+
+After 60 steps, 25% to 34% of the activations and gradients of DCN's top layers are not zero, and 28% to 53% of their units in a whole
+micro-batch. For DIN's experts those shares are 57% and 91%. So the kernels drop whole units and keep the register tile, where one row at a
+time would need a load for each multiply-add. A unit is dropped only if the other operand is finite, which keeps every bit.
+
+On Zen 3, DCN's passes and sums took 1,346 and 1,286 us per sample at the initial weights, and 1,126 and 1,117 after 8 steps. No run without the change was paired with these.
+
+## Fewer multiplications
+
+The largest relative error of a row, for 64 by 1,024 by 128 values, against float64:
+
+| | Normal values | Samples scaled by up to 10^6 | Inputs scaled by up to 10^4, weights inversely | Possible gain (an estimate) |
+|---|---|---|---|---|
+| **Plain chains** | 2.5e-7 | 2.6e-7 | 2.5e-7 | |
+| One level of Strassen | 5.1e-7 | 8.3e-2 | 2.7e-4 | 4% after its additions |
+| Winograd's inner product, with scaled rows and columns | 4.1e-7 | 4.3e-7 | 2.6e-4 | 10% to 35% on AMD, which adds at full rate beside its multiply-adds. A loss on Intel |
+| Three bfloat16 products | 5.5e-6 | 5.1e-6 | 5.5e-6 | None, since each is only twice as fast |
+
+The tests allow three times the error of plain float32 at such scales, so none was built.
 
 ## Exact sums of weight gradients
 
@@ -63,9 +109,9 @@ In C, with all data in the caches:
 | Adding twice, rounded up and down | 140 | 153 | 163 |
 | Inside the next tile's loop | 158 | 173 | 213 |
 
-Registers gain nothing, so the ordinary tile writes to the L1 cache. The sums of 12 rows stay there for 8 micro-batches,
-with one check for all. If it fails, the unchanged sums take the general path. With stored operands from memory this
-reaches 160 to 173 GFLOP/s, and 134 in a job on busy cores. Storing the operands takes 45 us per sample of MLPerf's DCN,
+Registers gain nothing, so the tile writes the products of 8 micro-batches to the L1 cache. Their sum in float64 is exact if their exponents
+differ by at most 24, which takes half of the instructions of checking each addition. Other values take the general path. With stored operands from memory this
+reaches 153 to 174 GFLOP/s, as checking each addition did (160 to 173), and 157 to 182 with constant strides. The gain is on AVX2. Storing the operands takes 45 us per sample of MLPerf's DCN,
 at the speed of memory. Non-temporal stores, longer runs of writes, other block sizes and prefetching the next block's left
 operands each changed that by less than the noise.
 
@@ -91,8 +137,8 @@ gained nothing on input gradients, since a mask leaves zeros of both signs.
 | HSTU, a quieter minute | | 230 | 221 |
 
 HSTU is bound by memory: its batched products move 9 GB/s, and rounding them is one more pass. Micro-batches of 16 samples
-took its elementwise kernels from 83 to 61 us, and calls took that back. Fusing attention's two products with the operators
-between them is the remaining step, and was not built.
+took its elementwise kernels from 83 to 61 us, and calls took that back. [Token subgraphs](token-subgraphs.md) now keep
+those activations in the caches, and drop most of the padding before any operator.
 
 ## bfloat16
 
@@ -117,6 +163,15 @@ of 330,000 samples uncompiled at 0.35 times the rate of plain PyTorch. Each call
 
 Evaluation, and training that is not compiled, use the same kernel with MKL's chain length. The sections below are from before
 compiled execution, which replaced their stored operands and merged passes.
+
+Uncompiled `dlrm` and `dcn_v2` thereby lost their deferred products. On one host of 2 workers, in alternating runs on busy cores of Zen 5:
+
+| Core us per sample | Release 0.4.1 | `execution = "traced"` |
+|---|---|---|
+| `dcn_v2` of MLPerf's size | 1,042; 884; 932 | 1,217; 1,086; 1,060 |
+| `dlrm` | 237; 386; 417 | 272; 284; 288 |
+
+`dcn_v2` loses 14% to 23%, and `dlrm` is within the noise. `"auto"` compiles that `dcn_v2` from about 10,000 samples per epoch, so the loss stays.
 
 ### Problem
 

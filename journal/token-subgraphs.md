@@ -25,3 +25,51 @@ and each history occurred 8 times. Skipping by values in the product kernel save
 | Running the user's code on a shorter sequence, and comparing | That tests a few inputs and proves nothing. `positions[:length]` and a mean over positions look alike |
 | One sample at a time | Products of 28 rows, and all weights read for each sample |
 | One row per token without padding | Attention would need segmented operators. Sorted groups waste about a tenth |
+
+## Measurements
+
+`benchmarks.micro.ranker_passes`: both passes and the exact sums of the dense gradients, in core microseconds per sample.
+The variants alternate in one process. The request log has histories of 28 items on average, padded to 64, and 8 candidates per request.
+
+| Fastest round | Without subgraphs | Groups and no padding | Also each history once |
+|---|---|---|---|
+| HSTU, one busy core of Zen 5 | 196 | 114 | 47 |
+| HSTU, 4 of 16 busy cores of Zen 3 | 489; 463; 449; 436 | 270; 263; 245; 247 | 99; 95; 99; 102 |
+| DIN and MMoE, likewise | 342; 358; 344; 344 | 319; 329; 319; 308 | Its attention reads the candidate |
+| Attention over 27 features, likewise | 477; 565; 450; 444 | 428; 432; 511; 453 | No sequence |
+| The same on one core of Zen 5 | 195 | 196 | |
+
+**HSTU gains 1.8 times from groups and padding, and another 2.5 times from the repeated histories,** which a shuffled log does not have. DIN gains little, since the product kernel
+already skipped most of its padding, and its experts have three quarters of the arithmetic. Groups alone gain about 5% with all
+cores busy, which is within the noise. The medians of these rounds were up to 66% higher, from neighbors on the physical core.
+
+Single runs on Zen 5, in different minutes:
+
+| Change | Before | After |
+|---|---|---|
+| A transformer with dropout and a trailing candidate: groups, with Python calls and Inductor's gathers | 487 | 892 |
+| The same, with replayed calls, copies in one kernel, and the next row's change | 892 | 282 |
+| The attention model's sum of `select_scatter`s as a concatenation, that kernel alone | 63 | 19 |
+| Its views composed into strides of the products, the same kernel (after: on Zen 3) | 19 | 3.7 |
+| A transformer with `max_length = 400` on the same histories, which had used PyTorch's fused attention | 2,623 | 121 |
+
+Groups of 128 to 1,024 tokens, and lengths rounded to 1, 4 or 8, were equal within the noise on both processors.
+A compilation takes 3 to 15 s longer, since Inductor runs twice.
+
+## What failed
+
+- The first guess was that the attention model would gain a fifth from the caches. Its products are 80% of its time.
+- Inductor gathered a Boolean dropout mask one element at a time, in 394 us per sample.
+- A slice of the tokens made the compiler assume that it is shorter than the tensor. All remaining guards on sizes are now evaluated
+  for every size of group, and a program that fails one is compiled without subgraphs.
+- Inductor moved the read of a stage's result past the next stage, which had replaced it.
+- The reference had replaced the IDs of a micro-batch by their positions, so it found no repetition.
+
+## Not built
+
+| Case | What happens |
+|---|---|
+| A finite mask on both queries and keys | The rows of padding are uniform over all positions, and two classes cannot show that nothing reads them. All tokens are kept |
+| A sequence without `max_length`, or `get_requests()` | Its sizes are symbolic, and it gets no subgraph. On Zen 5 the HSTU with shared requests took 75 us, more than the unchanged one |
+| A last layer of which one token is read | All tokens are computed. Only the backward products skip the others |
+| DIN's product of a concatenation with the repeated candidate | Computing that part once per sample would save a quarter of one layer, or 3% of the model (an estimate) |

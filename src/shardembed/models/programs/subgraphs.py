@@ -126,8 +126,11 @@ class SubgraphRun:
         if not self._is_trimmed:
             return np.full(len(self._sources), subgraph.max_length)
         counts = np.max([self._inputs.count_elements(x) for x in subgraph.feature_indices], 0)
-        # A softmax over an empty sequence includes all of its padding.
-        return np.where(counts, counts + 1, subgraph.max_length) if subgraph.has_guards else counts
+        if not subgraph.has_guards:
+            return counts
+        # A softmax over a sequence without IDs includes all of its padding.
+        id_counts = np.diff(self._inputs.flat_vectors.batch.offsets).reshape(-1, len(counts))
+        return np.where(id_counts[subgraph.feature_indices].all(0), counts + 1, subgraph.max_length)
 
     def _create_groups(self, tensors: list[Tensor]) -> None:
         subgraph, lengths = self._subgraph, self._list_lengths()
