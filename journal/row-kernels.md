@@ -233,7 +233,7 @@ That machine's roofline is thus 24,000 to 27,000 samples per second and host. Th
 
 ## One shard at a time
 
-The update kernel now takes the rows of one shard in a loop of their own. It checks the range once per shard, and scales a single gradient in float32 if the scale is
+The update kernel now takes the rows of one shard in a loop of their own. It scales a single gradient in float32 if the scale is
 a float32 value, which gives the same bits. Times relative to the previous kernel, as medians of 12 paired rounds on a busy EPYC of family 26, compiled for AVX-512 and for AVX2:
 
 | Variant, 128 values | Stored gradient | Factored gradient | Rows in random order |
@@ -243,6 +243,7 @@ a float32 value, which gives the same bits. Times relative to the previous kerne
 | **That, with one prefetch per gradient instead of bursts** | 0.77; 0.81 | 0.77; 0.76 | 0.88; 0.72 |
 | A prototype for this one case, without any burst | 0.69; 0.70 | 0.78; 0.80 | 1.12; 1.06 |
 
+These runs checked the range once per shard. That was wrong: a task that is resumed after a kill would forget an earlier row. Each row is checked again.
 Bursts of page walks pay only where consecutive rows are far apart, so the kernel tests their distance. The second stage gained nothing any more, and is gone.
 
 | Other changes | Before | After |

@@ -64,7 +64,7 @@ def copy_rows(store):
 
 
 def prepare_updates(routing, scope):
-    """Return a function that updates each embedding row in tasks of 1,000 rows."""
+    """Return a function that updates each embedding row in tasks of 1,000, with their results."""
     store, rules = routing.store, build_update_rules(routing, 1, ())
     optimizers.set_step_sizes(rules, 0, 1.0)
     shard_indices = range(len(store.shards) - 1)
@@ -78,10 +78,12 @@ def prepare_updates(routing, scope):
 
     def update_rows(row_count=ROW_COUNT * 3, is_resumed=False):
         progress[:, 0] *= is_resumed
+        results = []
         for index, start in enumerate(range(0, max(row_count, 1), 1000)):
             task = (work, keys[:0], start, min(start + 1000, row_count), rules, *rest)
             addresses = (scope.arena.address, scratch.ctypes.data)
-            updates.update_rows(*addresses, *task, progress[index].ctypes.data)
+            results.append(updates.update_rows(*addresses, *task, progress[index].ctypes.data))
+        return results
 
     update_rows(0)  # Compiles the kernel before any fork.
     return update_rows
@@ -106,6 +108,14 @@ def test_interrupted_updates_are_undone(optimizer):
             log.begin_step(step)
             update_rows()
             assert not log.can_undo_step(step)
+
+
+@pytest.mark.parametrize("optimizer", ["sgd", "rowwise_adagrad"])
+def test_resumed_task_reports_a_row_that_is_out_of_range(optimizer):
+    with create_routing(optimizer) as (routing, scope):
+        update_rows = prepare_updates(routing, scope)
+        routing.store.shards[0].weights[10, 0] = np.inf
+        assert update_rows(2000) == update_rows(2000, is_resumed=True) == [0, -1]
 
 
 @pytest.mark.parametrize("optimizer", ["sgd", "rowwise_adagrad", "adam"])

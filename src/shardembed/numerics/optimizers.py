@@ -292,22 +292,18 @@ def update_rowwise_row(
     column_count: int,
     gradient: int,
     square_sum: np.float32,
-    largest: simd.Vector,
-) -> tuple[simd.Vector, np.float32]:
-    """Do as `update_row` if `rule.is_plain_rowwise`.
-
-    Return the lane-wise maximum of `largest` and the bits of the new magnitudes, and the moment.
-    """
+) -> bool:
+    """Do as `update_row` if `rule.is_plain_rowwise`."""
     moment, step_size = compute_rowwise_step(base, rule, row, column_count, gradient, square_sum)
     weights = open_weights(lanes, base, rule, row, column_count, gradient)
-    quantization_step = rule.quantization_step
+    quantization_step, largest = rule.quantization_step, simd.get_narrow_lanes()
     simd.store(base + rule.state + 4 * row, moment)
     for column in range(0, column_count, LANE_COUNT):
         change = simd.load(gradient + 4 * column, np.float32) * step_size
         group = (weights + 4 * column, column_count - column, change, quantization_step)
         largest = simd.maximum(subtract_change(simd.get_narrow_lanes(), *group), largest)
     close_weights(lanes, base, rule, row, column_count, weights)
-    return largest, moment
+    return is_in_range(rule, largest, simd.reinterpret(abs(moment), np.int32))
 
 
 @inline_kernel

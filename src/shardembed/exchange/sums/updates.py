@@ -35,7 +35,6 @@ from shardembed.numerics.codec import (
 )
 from shardembed.numerics.optimizers import (
     UPDATE_RULE,
-    is_in_range,
     scale_gradient,
     sum_block_squares,
     update_row,
@@ -160,15 +159,13 @@ def prepare_row(
 def update_rowwise_rows(
     lanes: simd.Vector, width: int, task: UpdateTask, rule: Any, start: int, stop: int, scale: float
 ) -> bool:
-    base, largest_weights, largest_moment = task.sources.base, simd.get_narrow_lanes(), np.int32(0)
+    base = task.sources.base
     for index in range(start, stop):
         row = load_word(task.keys + 8 * index) & ROW_MASK
         square_sum = prepare_row(task, index, rule, row, width, scale)
-        largest_weights, moment = update_rowwise_row(
-            lanes, base, rule, row, width, task.gradient, square_sum, largest_weights
-        )
-        largest_moment = max(largest_moment, simd.reinterpret(abs(moment), np.int32))
-    return is_in_range(rule, largest_weights, largest_moment)
+        if not update_rowwise_row(lanes, base, rule, row, width, task.gradient, square_sum):
+            return False
+    return True
 
 
 @kernel
@@ -202,15 +199,20 @@ def update_any_row(
 def update_shard(
     task: UpdateTask, rule_address: Address, start: int, stop: int, scales: tuple[float, float]
 ) -> bool:
-    """Update the rows of the sums in `[start, stop)`. Return whether the results are in range."""
-    rule, is_valid = view_record(rule_address, UPDATE_RULE), True
+    """Update the rows of the sums in `[start, stop)`, or return False at one that is out of range.
+
+    That row is then the last one that the task's progress has, so a resumed task fails too.
+    """
+    rule = view_record(rule_address, UPDATE_RULE)
     for index in range(start, stop):
         rest = (task, rule, index, scales)
         if rule.column_count == WIDE_LANE_COUNT:
-            is_valid &= update_any_row(simd.get_wide_lanes(), WIDE_LANE_COUNT, *rest)
+            is_valid = update_any_row(simd.get_wide_lanes(), WIDE_LANE_COUNT, *rest)
         else:
-            is_valid &= update_any_row(simd.get_narrow_lanes(), rule.column_count, *rest)
-    return is_valid
+            is_valid = update_any_row(simd.get_narrow_lanes(), rule.column_count, *rest)
+        if not is_valid:
+            return False
+    return True
 
 
 @kernel
