@@ -104,6 +104,15 @@ class WeakMask(Encoder):
         return (scores.softmax(1)[..., None] * value).sum(1)
 
 
+class ReplacedQuotient(Encoder):
+    """The padding has the quotient 0 / 0, which becomes 1."""
+
+    def encode_history(self, history, mask, item):
+        weights = mask.to(item.dtype)
+        weights = (weights / weights).nan_to_num(1.0)
+        return (sum(self.project_tokens(history + item[:, None])) * weights[..., None]).sum(1)
+
+
 class LastPosition(Encoder):
     def encode_history(self, history, mask, item):
         return sum(self.project_tokens(history))[:, -1] * item

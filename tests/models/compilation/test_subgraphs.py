@@ -60,6 +60,7 @@ def describe_subgraphs(job):
         ("UnmaskedMean", [(False, True)]),
         ("UnmaskedAttention", []),
         ("WeakMask", []),
+        ("ReplacedQuotient", []),
         ("LastPosition", []),
         ("ClippedGradient", [(True, False)]),
     ],

@@ -65,6 +65,10 @@ def merge_summaries(first: Summary, second: Summary) -> Summary:
     return np.where(first == second, first, np.nan)
 
 
+def is_zero_product(first: Summary, second: Summary) -> NDArray[np.bool_]:
+    return ((first == 0) | (second == 0)) & ~(np.isinf(first) | np.isinf(second))
+
+
 def summarize_constant(values: NDArray[np.float64], labels: Labels) -> Summary:
     factors = list_all_factors(values.shape, labels)
     axes = {i: x for i, x in enumerate(factors) if isinstance(x, Axis) and x.is_tokens}
@@ -108,11 +112,11 @@ def apply_identities(name: str, result: Summary, arguments: list[Any]) -> Summar
             selected = np.where(condition != 0, first, second)
             return np.where(np.isnan(condition), merge_summaries(first, second), selected)
         case "mul" | "logical_and" | "bitwise_and", [first, second]:
-            return np.where((first == 0) | (second == 0), 0, result)
+            return np.where(is_zero_product(first, second), 0, result)
         case "fma", [first, second, addend]:
-            return np.where((first == 0) | (second == 0), addend, result)
-        case "div", [first, _]:
-            return np.where(first == 0, 0, result)
+            return np.where(is_zero_product(first, second), addend, result)
+        case "div", [first, second]:
+            return np.where((first == 0) & (second != 0), 0, result)
         case "logical_or", [first, second]:
             return np.where((first == 1) | (second == 1), 1, result)
         case "add", [first, second]:
@@ -172,7 +176,7 @@ class PaddingAnalysis:
 
     def _summarize_product(self, node: fx.Node, _: Member, operands: list[Summary]) -> Summary:
         *bias, left, right = operands
-        is_zero = (left[..., None] == 0) | (right[..., None, :, :] == 0)
+        is_zero = is_zero_product(left[..., None], right[..., None, :, :])
         if (
             not is_zero[..., 0, 1:, 0]
             .reshape(len(is_zero) if is_zero.ndim == 4 else 1, -1)[0]
