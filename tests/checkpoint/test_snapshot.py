@@ -1,6 +1,7 @@
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
 
 from shardembed.checkpoint import host
@@ -40,6 +41,29 @@ def test_rows_updated_before_the_sweep_are_saved_as_of_the_snapshot(cluster, gat
     cluster.finish_commit()
     cluster.begin_generation(range(3))
     assert cluster.step == 1
+
+
+def test_heartbeat_reads_the_uncommitted_bytes_while_a_snapshot_begins(
+    cluster, executor, monkeypatch
+):
+    cluster.begin_generation(range(1))
+    cluster.update_rows(0.6)
+    get_bytes, append, results = (
+        cluster.members[0].checkpointer.get_uncommitted_bytes,
+        np.append,
+        [],
+    )
+    expected = get_bytes()
+
+    def read_bytes_and_append(*arguments):
+        results.append(executor.submit(get_bytes).result(timeout=60))
+        return append(*arguments)
+
+    with monkeypatch.context() as context:
+        context.setattr(np, "append", read_bytes_and_append)  # It extends `live_bytes`.
+        cluster.take_snapshot()
+    cluster.finish_commit()
+    assert expected > 0 and results[0] == expected
 
 
 @pytest.mark.parametrize("helper_count", [0, 2])

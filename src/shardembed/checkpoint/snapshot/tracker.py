@@ -304,11 +304,15 @@ class RowTracker:
         return int(self.arrays.pools["free_count"] @ self._pool_row_bytes)
 
     def get_live_bytes(self) -> tuple[int, dict[str, int]]:
-        """Return the size of the dirty rows, and of the current rows of each segment with any."""
-        live_bytes = self.arrays.live_bytes
-        return int(live_bytes[self.dirty_version]), {
+        """Return the size of the dirty rows, and of the current rows of each segment with any.
+
+        Heartbeats call it without the lock, so it reads the versions before `live_bytes`, which
+        only grows. The last element is that of `dirty_version`.
+        """
+        versions, live_bytes = self.segment_versions, self.arrays.live_bytes
+        return int(live_bytes[-1]), {
             name: int(live_bytes[version])
-            for name, version in self.segment_versions.items()
+            for name, version in versions.items()
             if live_bytes[version]
         }
 
