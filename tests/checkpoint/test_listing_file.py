@@ -1,10 +1,13 @@
 """A long listing is stored once per generation, with the redundancy of the other files."""
 
+from concurrent.futures import wait
+
 import pytest
 
 from shardembed.checkpoint.branching import copy_commit
 from shardembed.checkpoint.object_store import open_store
 from shardembed.checkpoint.reader import open_commit
+from tests.checkpoint.test_redundancy import BrokenLinkClient
 from tests.support.checkpoints import CheckpointCluster, build_job, check_commit, flip_byte
 from tests.support.replication import decommission_hosts
 
@@ -71,3 +74,15 @@ def test_copy_of_a_commit_has_its_own_file(cluster):
         copy_commit(commit, store := open_store(url), "copy", cluster.job)
         store.delete_file(commit.manifest.listing_file.pieces[-1].name)
     assert read_listing(url, "copy") == LISTING
+
+
+@pytest.mark.parametrize("cluster", ["disks"], indirect=True)
+def test_coordinator_writes_the_file_through_a_detour(cluster):
+    cluster.begin_generation(range(3))
+    cluster.take_snapshot()
+    wait(cluster.futures)
+    locations, address = cluster.hosts[0].checkpointer.locations, cluster.members[1].server.address
+    locations.client = BrokenLinkClient(locations.client, address, True)
+    cluster.finish_commit()
+    file = cluster.coordinator.manifest.listing_file
+    assert address in {piece.address for piece in file.pieces}

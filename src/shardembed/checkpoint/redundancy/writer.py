@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from shardembed.checkpoint.errors import CommitWriteError, CorruptFileError
 from shardembed.checkpoint.files import BLOCK_BYTES, ByteArray, Bytes, FileStore, PieceWriter
-from shardembed.checkpoint.format.names import MANIFEST_LABEL, FileName
+from shardembed.checkpoint.format.names import LISTING_LABEL, MANIFEST_LABEL, FileName
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, Piece, StoredFile
 from shardembed.checkpoint.pacing import CommitPacer
 from shardembed.checkpoint.redundancy.blocks import BlockStream
@@ -150,7 +150,9 @@ class RedundantWriter:
         pacer: CommitPacer,
     ) -> None:
         self._suspension, self._pacer = suspension, pacer
-        self._locations = locations.route_calls() if name.label == MANIFEST_LABEL else locations
+        # The coordinator writes these, and may have no direct link to a member.
+        is_routed = name.label in (MANIFEST_LABEL, LISTING_LABEL)
+        self._locations = locations.route_calls() if is_routed else locations
         self._group = group
         self._is_striped = is_striped
         self._name = name
