@@ -44,6 +44,7 @@ LOCATIONS = Locations("", None, None, None)
 class Manifest(Struct):
     segments: tuple
     plan: SimpleNamespace
+    listing_file: None = None
 
 
 class RepairNeeded(Exception):
