@@ -28,11 +28,37 @@ which doubles with each assignment, so a hung host is handled like a dead one.
 | Shared | 46 to 48 s | 66 s | 99,040 to 101,376 |
 | Restart with saved results | 9 to 10 s | 21 s | 0 |
 
-Not solved: every host still searches the directories itself, and every manifest repeats the listing,
-here 20.6 MB. A touched or inserted file invalidates its group, and an insertion also the later ones.
+Not solved: every host still searches the directories itself. A touched or inserted file invalidates its
+group, and an insertion also the later ones.
 
 One mistake: a fault point in the per-file code hung a test whose handler blocks at every point. The
 point is now per group, in the cluster package.
+
+## A short listing
+
+On 496 machines, five files took 11.3 s at the launch and 1.9 s at a restart. Each host had its own copy, so the saturated
+coordinator only told each to open it. A host now lists at most 16 files of 256 MiB by itself.
+
+| Limit | Result |
+|---|---|
+| Bytes alone | Rejected on paper: 1,000 hosts would read 256 GiB from one server |
+| Bytes times hosts | Rejected: it excludes the measured case, 70 MB on each of 496 disks |
+| **Bytes times hosts, but once for a file on a block device** | Chosen. A container's overlay counts as shared, which costs only the wait |
+
+The gain was not measured on separate machines: later runs read 183 files from S3.
+
+## The listing in commits
+
+Every manifest repeated the listing: 20.6 MB for the 300,000 files above, per commit.
+
+| Option | Result |
+|---|---|
+| Only its hash | Rejected: a resume could not name the changed file, and `train` could not count the steps of a stored job |
+| Compression alone | Rejected on paper: each entry has two checksums and a time, which do not compress |
+| One file for the whole job, named by its hash | Not built: it would need the repair, the cached copy and the move to a new `commit.url` of a segment |
+| **One compressed file per generation, reused while its bytes are equal and it has its redundancy** | Chosen. It has the holders of that generation's manifests, so it needs no repair of its own |
+
+Up to 1,000 files stay in the manifest, which saves a file and its fsyncs.
 
 ## Memory
 
