@@ -33,6 +33,7 @@ class StepRecorder:
         self.progress = TrainingProgress()
         self.commit_history = CommitHistory()
         self._recent_reports: deque[StepReport] = deque(maxlen=RECENT_STEP_COUNT)
+        self._start_step = 0  # Of the generation.
         self._step_durations = array("f")
         self._start: tuple[float, int] | None = None
         self.evaluations: tuple[EvaluatedEvent, ...] = ()
@@ -44,7 +45,7 @@ class StepRecorder:
         self._retain_evaluation(event)
 
     def begin_training(self, progress: TrainingProgress) -> None:
-        self.progress = progress
+        self.progress, self._start_step = progress, progress.step
         self._recent_reports.clear()
 
     def record_step(self, report: StepReport) -> None:
@@ -59,6 +60,9 @@ class StepRecorder:
         ):
             self._events.append(SlowStepFinishedEvent(report.progress.step, report.step_seconds))
         self.progress = report.progress
+        if report.progress.step == self._start_step + 2:
+            # The first step has waited for the start of the readers and of the engines.
+            self._recent_reports.clear()
         self._recent_reports.append(report)
         self._step_durations.append(report.step_seconds)
         totals = self.totals
