@@ -133,6 +133,7 @@ None was a `tolerance` failure. The fixes were tested only in the simulator.
 Three `notice` failures had several leaving hosts with slow links: 4510843 and 6052569 used up their three attempts, and in 4298319
 a fast host returned after them. [A suspended copy now keeps its bytes](replication.md#slow-and-failed-hosts-during-a-notice), so the
 attempts need no limit. `--slow-notices` generates only such schedules, of which 16 in 3,000 failed before.
+Afterwards none of 13,202 failed, nor any of 31,503 new ordinary schedules. Those are too few to repeat a failure of one in 400,000.
 
 The oracle is unchanged, but the model is closer to the product: a receiver runs 8 copies at once instead of one, and a fast source
 gets the part of its link that slow ones leave idle. With equal shares, seed 8381 of `--slow-notices` failed on a link that was 70% idle.
