@@ -77,8 +77,17 @@ for seed in 37 40; do
     inject_faults "grid-$seed" --first-seed "$seed" --job-count 1 --host-count 10 --worker-count 1 \
         --fault-count 15 --agent-argument=--set=plan.route=grid
 done
+inject_faults control-relays --first-seed 112 --job-count 2 --worker-count 1 \
+    --feature={call_tree,listing_file,status_client} --scenario={pause,kill,partition}_control_relay \
+    --scenario={delete,corrupt}_listing --scenario={stop,export}_during_fault
+inject_faults spares --first-seed 120 --job-count 3 --worker-count 1 --no-start \
+    --scenario=start_with_spare --scenario={return,fail,restore}_during_preload{,,}
+inject_faults grid-relays --first-seed 107 --job-count 1 --host-count 9 --worker-count 1 \
+    --feature=relay_parts --scenario={fail_grid_relay,kill_worker_in_relay_part}{,}
+inject_faults thresholds --first-seed 111 --job-count 3 --fault-count 12 \
+    --feature={call_tree,dense_parts,listing_file,paced_commits,pytorch_model,status_client}
 inject_faults killed-workers --first-seed 49 --job-count 7 --host-count 4 --no-export --features \
     --scenario=kill_workers_rapidly{,,}
 wait
 cat "$directory/results.txt"
-[[ $(grep -c ': passed' "$directory/results.txt") == 21 ]]
+[[ $(grep -c ': passed' "$directory/results.txt") == 25 ]]

@@ -14,11 +14,15 @@ import signal
 import socket
 import threading
 import time
+import traceback
 from pathlib import Path
 
+from shardembed.errors import ShardembedError
 from shardembed.faults import fault_handlers
+from shardembed.telemetry import outcome
 from shardembed.transport import tuning
 from tests.fault_injection.injected_bugs import INJECTED_BUG_VARIABLE, INJECTED_BUGS
+from tests.fault_injection.thresholds import THRESHOLD_FEATURES
 from tests.support.task_delays import delay_task
 
 TRIGGER_DIRECTORY_VARIABLE = "FAULT_INJECTION_TRIGGER_DIRECTORY"
@@ -128,6 +132,16 @@ def request_commits_before_joins(point, **context):
         preloading.MAX_UNCOMMITTED_SECONDS = 0
 
 
+def store_traceback(error, describe_error=outcome.describe_error):
+    """An agent prints only the message of an unexpected error."""
+    if not isinstance(error, ShardembedError):
+        path = Path(os.environ[TRIGGER_DIRECTORY_VARIABLE]).with_name("tracebacks.log")
+        with path.open("a") as file:
+            traceback.print_exception(error, file=file)
+    return describe_error(error)
+
+
+outcome.describe_error = store_traceback
 feature_names = os.environ.get(FEATURES_VARIABLE, "").split(",")
 if "small_socket_buffers" in feature_names:
     tuning.limit_send_buffer = set_small_send_buffer
@@ -137,5 +151,7 @@ if "join_rounds" in feature_names:
     fault_handlers.append(request_commits_before_joins)
 if "task_delays" in feature_names:
     fault_handlers.append(delay_task)
+for feature_name in THRESHOLD_FEATURES.keys() & feature_names:
+    THRESHOLD_FEATURES[feature_name]()
 if injected_bug := os.environ.get(INJECTED_BUG_VARIABLE):
     INJECTED_BUGS[injected_bug]()

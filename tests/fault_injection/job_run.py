@@ -12,8 +12,9 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tests.fault_injection import storage
+from tests.fault_injection.client import record_statuses
+from tests.fault_injection.command_scenarios import CommandScenarios
 from tests.fault_injection.disks import enter_private_mount_namespace
-from tests.fault_injection.ending_scenarios import EndingScenarios
 from tests.fault_injection.handler import FEATURES_VARIABLE
 from tests.fault_injection.injected_bugs import INJECTED_BUG_VARIABLE
 from tests.fault_injection.injector import REDUNDANT_HOST_COUNT
@@ -142,12 +143,13 @@ def run_and_check_job(settings):
         task_delays.SEED_VARIABLE: str(settings.seed),
         **(storage.PROXY_ENVIRONMENT if settings.uses_s3 else {}),
     }
-    violations = []
+    violations, has_client = [], "status_client" in settings.feature_names
     with (
         create_testbed(directory, settings.host_count, arguments, environment) as testbed,
         storage.start_proxies(testbed.hosts if settings.uses_s3 else []) as proxies,
+        record_statuses(testbed) if has_client else contextlib.nullcontext(),
     ):
-        scenarios = EndingScenarios(testbed, random.Random(settings.seed), proxies)
+        scenarios = CommandScenarios(testbed, random.Random(settings.seed), proxies)
         try:
             if settings.starts_agents:
                 testbed.start_agents(testbed.hosts)
@@ -166,6 +168,7 @@ def run_and_check_job(settings):
     record = testbed.record
     record.read_new_events()
     steps = {event["step"] for event in record.list_events("step_committed")}
+    steps |= {event["step"] for event in record.list_status_commits()}
     evaluated_steps = {event["step"] for event in record.list_events("evaluated")}
     reference = compute_reference(job_path, steps, overrides, evaluated_steps)
     violations += check_record(record, reference) + find_tracebacks(testbed)

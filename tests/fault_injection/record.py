@@ -52,6 +52,13 @@ class Record:
     def get_committed_step(self):
         return max((event["step"] for event in self._events["step_committed"]), default=-1)
 
+    def list_status_commits(self):
+        """Return the `status_read` events that report a commit, with its `step`."""
+        events = [
+            e | {"step": e["status"].get("committed_step")} for e in self._events["status_read"]
+        ]
+        return [event for event in events if event["step"] is not None]
+
     def list_generations(self, after=0.0):
         """Return the `training_started` events of each generation that began later than `after`.
 
@@ -121,6 +128,20 @@ def check_commits(record, reference):
             yield Violation("P2", f"the input has {sample_count} samples, but {event}")
 
 
+def check_statuses(record, reference):
+    generations = record.list_generations()
+    for event in record.list_status_commits():
+        step, actual = event["step"], event["status"]["model_digest"]
+        if step and actual != (digest := reference.states[step][0]):
+            yield Violation("P4", f"status has the digest {actual} at step {step}, not {digest}")
+        for first, *_ in generations:
+            if first["time"] > event["time"] and first["step"] < step:
+                yield Violation("P1", f"status reported step {step} before {first}")
+    for event in record.list_events("status_read"):
+        if "Traceback" in event["error"]:
+            yield Violation("clear errors", f"status printed {event['error']}")
+
+
 def check_evaluations(record, reference):
     for event in record.list_events("evaluated"):
         if (metrics := reference.evaluations.get(event["step"])) not in (None, event["metrics"]):
@@ -174,6 +195,7 @@ def check_progress_timeouts(record, progress_seconds, hang_intervals):
 def check_record(record, reference):
     return [
         *check_commits(record, reference),
+        *check_statuses(record, reference),
         *check_evaluations(record, reference),
         *check_restored_steps(record),
         *check_generations(record),

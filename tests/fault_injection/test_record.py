@@ -126,3 +126,16 @@ def test_progress_timeout_is_a_violation_outside_of_injected_hangs(
     record = write_record(tmp_path, "ab", [{"event": "generation_failed", "reason": reason}] * 2)
     violations = check_progress_timeouts(record, 20, hang_intervals)
     assert [violation.promise for violation in violations] == ["detection"] * violation_count
+
+
+@pytest.mark.parametrize(
+    ("step", "digest", "expected_promises"),
+    [(4, "aa", set()), (4, "bb", {"P4"}), (8, "bb", {"P1"})],
+)
+def test_status_must_report_a_commit_that_is_never_undone(
+    tmp_path, step, digest, expected_promises
+):
+    status = {"committed_step": step, "model_digest": digest}
+    events = create_events()[:4]
+    events.insert(2, {"event": "status_read", "status": status, "error": ""})
+    assert list_violated_promises(tmp_path, "aacab", events) == expected_promises

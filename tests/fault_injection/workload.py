@@ -70,6 +70,12 @@ EXPLICIT_FEATURES = {
     "repeated_bags": ("data.shuffle=false",),
     # The reference reads the Parquet files, whose row groups differ.
     "delta_input": ("data.shuffle=false",),
+    "call_tree": (),
+    "dense_parts": (),
+    "listing_file": (),
+    "paced_commits": (),
+    "relay_parts": ("plan.route=grid",),
+    "status_client": (),
 }
 REPEATED_COLUMNS = ("user", "history", "shop")
 MAX_RUN_LENGTH = 24
