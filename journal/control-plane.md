@@ -68,6 +68,47 @@ My first version opened all of a host's probe connections at once. 256 simulated
 open, missed their heartbeats, and never started. I first blamed the rerouting and a starved event
 loop. A host now has 32 pings open at most.
 
+## Calls of all hosts
+
+On 496 machines, adoption took 8.7 s of the coordinator's core, and two rounds of calls 1.7 s of each commit. That run
+repeated one batch, so each host had one segment. With fresh input it has up to 16, of 24 pieces each, and heads, views and
+inventories grow with those. `benchmarks.micro.coordinator_work` has 8 segments per host, and a recovery loses a random tenth.
+
+| Option | Outcome |
+|---|---|
+| The tree of commands | Not used: it has one request for all hosts and no replies, and a failed relay fails the call |
+| Views as differences from the previous one | Not built: adoption would need a second encoding, and compression already removes nine tenths |
+| **One level of relays, one per sqrt(N) hosts, which forward routed calls in a Zstandard frame** | Chosen. The destination already runs a routed call once, so the sender simply repeats what a relay has not answered after 1.5 s |
+| Results of commits through relays | Not built: they arrive over seconds, and a relay would wait for its slowest host |
+
+Seconds of the coordinator's CPU, on a busy machine, in three alternating runs:
+
+| Hosts | Commit | Adoption | Recovery | Repair; its longest pass |
+|---|---|---|---|---|
+| 64, before | 0.06 to 0.09 | 0.12 to 0.17 | 0.36 to 0.38 | 0.4 to 0.5; 0.15 |
+| 64 | 0.04 | 0.09 to 0.11 | 0.32 to 0.50 | 0.3 to 0.4; 0.15 |
+| 500, before | 0.49 to 0.65 | 0.9 to 1.1 | 2.5 to 3.4 | 5.5 to 6.6; 2.3 |
+| 500 | 0.16 to 0.27 | 0.7 to 0.8 | 1.0 to 1.5 | 3.2 to 4.4; 1.3 |
+| 1,000, before | 0.86 to 1.30 | 1.7 to 3.2 | 5.4 to 8.0 | 16 to 18; 5.8 |
+| 1,000 | 0.48 to 0.65 | 1.3 to 1.5 | 2.8 to 3.3 | 8.8 to 9.2; 3.1 |
+
+| Change | By itself, on 1,000 hosts |
+|---|---|
+| Relays | A commit has 66 calls with 3.2 MB instead of 2,000 with 35. A recovery has 4.8 MB instead of 79. Without them, a commit took 0.66 s of CPU and a recovery 3.2 s (one run), so on loopback they save little time. One process plays all relays there, which adds 0.5 s to the wall time |
+| Compressed manifests | 2.1 MB instead of 20.8, at no measurable CPU time |
+| Cached layouts, the pieces by address as a running index, and one planned repair per layout instead of per file | The remaining gain in CPU time: a commit from 1.25 to 0.66 s, and a recovery from 6.8 to 3.2 s (the median before, against that run without relays) |
+| The repair indexes the pieces once per plan, and stops at the first best receiver | Its whole gain |
+
+What was quadratic:
+
+- A repair sorted and scanned all receivers for each added piece. The scan now ends early, but the sort remains, so twice the hosts cost 2.2 times as much.
+- With relocation, a recovery sends every segment to every host: 73 MB on 58 hosts, now 7 MB. It is still quadratic, and no
+  plan above 64 hosts has chosen relocation.
+- A decommission copies the loads of all receivers for each piece. That is unchanged: see [replication.md](replication.md#measurements).
+
+The coordinator's calls now grow with sqrt(N), but its CPU time is still linear: it encodes each view, and each manifest has
+all segments. Less would need a manifest per redundancy group.
+
 ## Election
 
 A candidate asks up to 31 registered agents to connect back to it, and stands only if half of the sample
@@ -146,5 +187,4 @@ changed twice before that, at a pause of about 7 s each.
 
 ## Open
 
-- Nothing here has run on 1,000 machines.
-- The 5 s between the election and the adoption on 256 hosts were not analyzed.
+- Nothing here has run on 1,000 machines, and no adoption through relays on separate machines.
