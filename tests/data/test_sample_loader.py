@@ -21,6 +21,7 @@ from shardembed.data.sampling import read_sample_batches
 from shardembed.data.schedule import StepSchedule
 from shardembed.errors import AbortedError, InvalidInputError, PeerError
 from shardembed.faults import fault_handlers
+from tests.support.clusters import wait_until
 from tests.support.jobs import create_job, write_job
 from tests.support.samples import convert_to_lists, list_bags, read_split
 
@@ -209,6 +210,17 @@ def test_lookahead_is_bounded(tmp_path, monkeypatch, decoded_row_counts):
     job = create_numbered_job(tmp_path, [6400], row_group_size=6400)
     for step, _ in enumerate(iterate_batches(job, list_dataset(job, "train"), "train")):
         assert sum(decoded_row_counts) <= 32 * step + 400
+
+
+def test_lookahead_grows_with_the_steps_since_the_start(tmp_path, decoded_row_counts):
+    job = create_numbered_job(tmp_path, [32 * 120], row_group_size=32)
+    loader = SampleLoader(job, list_dataset(job, "train"), "train", 110, 120, start_step=10)
+    for step in range(10, 70):
+        assert loader.read_messages(step) == {}
+        if step < 50:  # Its only extent is that of step 110.
+            assert not (loader.may_decode(loader.states[0]) or decoded_row_counts)
+    wait_until(lambda: decoded_row_counts, "the read ahead")
+    loader.close()
 
 
 def test_schedule_of_ten_billion_samples_on_a_thousand_hosts(tmp_path):

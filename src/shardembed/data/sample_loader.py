@@ -43,6 +43,8 @@ MAX_THREAD_COUNT = 8
 # A thread pauses while either limit is exceeded, unless the next step needs it.
 MAX_BUFFERED_BYTES = 32 << 20
 MAX_LOOKAHEAD_STEPS = 256
+# It grows by one per step. Otherwise all hosts would delay the first step's reads with later ones.
+INITIAL_LOOKAHEAD_STEPS = 4
 EXIT_TIMEOUT_SECONDS = 5
 
 live_loaders: "weakref.WeakSet[SampleLoader]" = weakref.WeakSet()
@@ -257,7 +259,10 @@ class SampleLoader:
 
     def may_decode(self, state: DecoderState) -> bool:
         distance = state.first_incomplete_step - self.next_step
-        has_capacity = state.buffered_bytes < MAX_BUFFERED_BYTES and distance < MAX_LOOKAHEAD_STEPS
+        max_distance = min(
+            INITIAL_LOOKAHEAD_STEPS + self.next_step - self.start_step, MAX_LOOKAHEAD_STEPS
+        )
+        has_capacity = state.buffered_bytes < MAX_BUFFERED_BYTES and distance < max_distance
         return distance <= 0 or has_capacity
 
     def run_decoder(self, thread_index: int) -> None:
