@@ -142,3 +142,21 @@ Unless a figure below names other machines, it is of a half-size model on a busy
 - That slow reads needed hedging. They are hedged already; the 13.9 s above were mostly page faults.
 - That the rate of a host count without a quiet period could be taken from its median step. A repair slows half of those steps,
   which hid most of its cost. The benchmark falls back to the lower quartile, and the published runs have a quiet period for each count.
+- That 50 s after the first commit of all rows are a quiet period. They were slower than later steps, so most runs have a negative
+  remainder, of up to 15 s per fault. A later quiet period should follow the schedule too.
+
+### Result
+
+**The targets for a destroyed host and a restarted agent are missed, and the runs show no gain over 0.4.1.** Detection, restore and replay
+add up to 25 to 26 s with a spare, 25 s without, and 18 to 28 s for a restart. The join's target is met within an uncertainty that exceeds it.
+The comparison is weak: three clusters shared one disk, 0.4.1 used a tmpfs, half of the runs were overloaded, and none was repeated.
+
+| Gap | Evidence | Next |
+|---|---|---|
+| Replay, 8 to 17 s | I had assumed 4. Commits followed each other after 8 to 35 s, and a repair delayed the first one after a recovery by 20 to over 35 s | Commit new steps before the repair of old files ends |
+| Detection, 7 s instead of 4 | The wait is a quarter of the predicted cost, which includes the replay | It shrinks with the replay |
+| Loads into a new process | 7 to 13 s for a spare, a joining or a restarted host in the overloaded runs, against bounds of 1.6 to 3.3. The shared disk and first-touch page faults were not separated | One cluster per disk, with counters of read bytes and faults |
+| A restarted agent is ready after 8 s instead of 3.3 | Overloaded runs. Its preload shares the two cores, so it may delay the start by as much as it saves | Compare with and without that preload |
+| A local snapshot after that preload | 7.7 s more in the one case that had both | Preload the snapshot instead of the head |
+
+Spares that replace slow hosts do not preload. On 500 machines that pause was 16 s after the stop's commit.
