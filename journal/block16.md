@@ -59,6 +59,11 @@ One core, 3 million rows, skewed IDs, medians of 11 alternating rounds in ns per
 **An update is 20% slower, where the target was 15%.** The early step size did not change that ratio, so the cost is the
 decoding and rounding, through a scratch buffer. Keeping the row in registers was not tried.
 
+The float32 update has since [become faster](row-kernels.md#one-shard-at-a-time), and block16's takes 4% to 55% longer on one core, most with AVX2.
+Blocks of 16, 32 or 64 lanes gained at most 6%, and decoding a row once for its factored gradient and its update nothing. Neither was kept.
+On loaded hosts the smaller rows repay the arithmetic: with 4 hosts of 4 workers, the updates of `marketplace` took 39.7 and 37.7 us per sample against
+38.7 and 36.4, and the steps 193 and 194 against 214 and 197.
+
 The reference on `demo` with 2 million samples and width 64, in units of 0.00001 of AUC:
 
 | Settings | Seeds | float32: mean, standard deviation | Change with block16: mean, standard deviation |

@@ -52,6 +52,10 @@ medians 6.3%. So the target is within the noise on 4 hosts, and not shown to be 
 | The other four Python tasks | 2.6 | 1.3 and two below 0.5 |
 | Sockets, for 3.5 and 3.9 kB more | 2.7 | 4.9 |
 
+Static tables have since become faster, and the keys have not. On a busy EPYC of family 26, with 8 million rows and no link limit, three pairs of runs
+of 70 steps on 4 hosts of 4 workers took 211, 216 and 220 core microseconds per sample against 194, 186 and 191. **That is 13% longer, and misses the target.**
+The managers took 7, the other key tasks 6, and the idle time, which includes the agents' decoding, 9 more.
+
 A manager touches about 2.5 lines per key there, so most of its time is memory. Not tried: timestamps apart from the keys, with which an
 eviction reads 8 lines instead of 24 but a hit one more; deduplicated keys in the sample messages, which would save 0.6 kB; and leaving
 a freed row of a relocated table where it is, instead of moving it to its manager for the reset.

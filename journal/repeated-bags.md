@@ -39,3 +39,6 @@ Where nothing repeats, the search takes 0.36 us per `marketplace` sample in a ba
 We had expected more from two thirds of the lookups. But a repeated row was already in the cache, and `dedup` already sent it once.
 What remains is the candidates' rows, of which none repeats, and the dense model, whose group sums mix both sides.
 
+With [factored gradients](factored-gradients.md), 8 million rows and 4 hosts of 4 workers on a busy machine, the median step took 87.5, 86.9 and 84.6 core
+microseconds per sample, against 112.4, 109.2 and 106.3 with 0.4.1. That is 1.26 times. On 2 hosts of 2 workers the CPU time was 1.29 to 1.38 times lower.
+The target is still missed: the dense layers, the sockets and the Python of each step take half of the time, and no repeat shortens them much.

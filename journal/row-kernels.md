@@ -256,3 +256,18 @@ Bursts of page walks pay only where consecutive rows are far apart, so the kerne
 
 We also tried to overlap the memory-bound updates with the model, by giving those of the first rounds its priority. Within one run of `uniform` on 4 hosts of 4 workers,
 the median step took 55.0 ms without that, 59.2 with two of four rounds, and 60.3 with three. On 2 hosts of 8 workers it took 73.7, 73.7 and 72.8.
+
+## Local work and other shapes
+
+`marketplace` on one host of 16 workers, with 8 million rows, on a busy EPYC of family 26. Core microseconds per sample at the median step, in alternating
+runs: 140.3, 129.6 and 129.9 with 0.4.1, and 96.4, 96.6 and 88.1 now. That is 26% less, and 22% without the idle time. The updates take 30 to 34 in both.
+
+Single runs of 400 steps on four cores of that machine, with 2 million rows, a batch of 1,024 and 2 hosts of 2 workers at 5 Gbit/s. They last 4 to 17 s, so
+their only commit weighs heavily. `one_worker` has its own shape. TorchRec split the longest bags of the first two cases.
+
+| Times TorchRec | `long_bags` | `multihot` | `tapered` | `mixed` | `one_worker` | `narrow` | `low_skew` | `requests` |
+|---|---|---|---|---|---|---|---|---|
+| Committed | 1.5 | 1.8 | 1.9 | 2.0 | 2.1 | 2.9 | 3.3 | 3.4 |
+| Median step | 2.1 | 2.3 | 2.1 | 2.5 | 2.7 | 3.7 | 4.5 | 4.4 |
+
+Of the 140 microseconds of `long_bags`, the updates take 45, the replies and micro-batches 34, and the index 22.
