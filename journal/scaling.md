@@ -14,6 +14,39 @@ One machine cannot answer these questions, because its processes share cores, me
 2. On the largest cluster available: the committed rate and the step's p99 against 0.4.1 on the same machines, and the time to
    train again after a tenth of the machines is destroyed. Slow hosts appear only among hundreds, and so does a saturated coordinator.
 
+### 64 machines
+
+58 members, 200 million rows, `grid`, 250 steps, revision `7c182fe4`. All commits had the reference's digest. The step's p50 was
+0.57 s and its p99 3.8 s: each commit sent its 170 to 290 MB at once, within one step of 6 to 9 s. That led to
+[paced commits](commit-pacing.md). 0.4.1 had such steps too, and did not finish in the 220 s that it was given. After 6 of 63
+machines were destroyed, the next step took 26 s, of which 13 were a spare's preload that all others waited for.
+
+### 500 machines
+
+1,000 were not available. [The manual](../docs/scaling.md#500-machines) has each run.
+
+| Target | Result |
+|---|---|
+| Twice the committed rate of 0.4.1 | **Missed**: 0.92 times by the medians of three runs, and 1.15 in the one run without a replacement |
+| A p99 of at most 1.5 times p50 | **Missed**: 2.3 to 5.0 times, and 4.7 to 9.1 for 0.4.1. With 100 steps, the p99 is about the second longest step |
+| Training within 30 s after a tenth is destroyed | Met in one run: 25 s. A race in `get_live_bytes` then ended an agent, so training continued for good after 42 s |
+
+- **Replacing slow hosts did not pay.** In the run with the most reports, 145 named a slow CPU, and which hosts are slow changes
+  with their steal time. 26 or 27 were replaced at once, without a preload: 10 s for the commit and 10 to 26 s for the slowest spare's load.
+  The policy had assumed about 10 s. The median step of such a run was no shorter than that of the run without one. Untried: a
+  preload before the stop, and a pause that is predicted from the launch's load time.
+- **All hosts read 256 steps ahead at the start**, 5 GB from one S3 server, and the first step took 11 to 33 s in both releases.
+  With a lookahead that grows by one step per step, it took 3 to 4 s. That wait had also named 25 healthy hosts as slow readers.
+  The third run of `61bafb75` got this change during its launch, too late for most or all agents.
+- Early replies on the grid add 21% to the messages. One run without them had the same median step, 1.07 against 1.06 s.
+- Relays that forward parts, together with everything else, shortened the median step from 1.11 to 0.99 s. Members are still 65% idle.
+- Paced commits removed the step of 5 to 10 s in the run without a replacement, but took up to 30 s. The first commit after a
+  replacement still caused steps of 3 to 5 s.
+- 4 million rows per member fit only with the smallest snapshot buffer. The fullest host used 3,902 of 3,984 MiB.
+
+The reference needs 170 GB for these 100 steps. `evicting_reference.py` keeps only the rows that a later step reads, and ran in
+8 minutes within 50 GB.
+
 ## Memory: fixed
 
 The planner took a host's physical memory as its limit, and fills some hosts to the limit because it
