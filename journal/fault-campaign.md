@@ -473,3 +473,39 @@ last commit was reported. The whole of `check_faults.sh` was not run: only its s
 - Seed 3 of `preemptions` had failed on `3d7f8ce7`, because a power loss brought back the deleted filler of a full disk.
   An fsync after the deletion ends that, but also makes an agent's unsynced rename durable, which would hide a missing fsync.
   So the filler is deleted again after the power loss. All three behaviors were reproduced on a loop device without an agent.
+
+## Relays, paced commits, listing files and preloads
+
+The suite's jobs never reached these mechanisms: relays of calls need 32 agents, a listing file 1,001 input files, a relay's
+part 32 KiB, and no commit is paced for 10 minutes after a fault. Features now lower those thresholds, and the scenarios
+wait for a fault point inside the mechanism. A client polls `status`, whose replies are checked like commits.
+
+The jobs ran two or three at a time on 4 cores, with a load average of 25 to 100 on the machine's 32.
+
+| Job | Revision | Faults | Commits |
+|---|---|---|---|
+| Relays of calls, deleted and corrupt listings, `stop`, `export` and `predict` | `b31e0263` | 18 | 88 |
+| Faults and notices during paced commits, with relocation | `b31e0263` | 12 | 71 |
+| `commit.url` on S3, with paced commits, outages and the loss of all disks | `b31e0263` | 11 | 43 |
+| A spare that preloads | The same, with the first two fixes below | 29 | 99 |
+| 9 hosts on the grid: relays that fail between parts, flipped bits, a lost rack | The same | 10 | 41 |
+| `dcn_v2` with dense parts and rotated workers: kills in tasks, a flipped bit, NaN | The same | 9 | 22 |
+| Two random jobs, one of them on S3 | `ffd77a63` | 34 | 192 |
+| 9 hosts: a lost rack and two spot waves, each during a paced commit | `ffd77a63` | 3 | 37 |
+| Two jobs with a spare that preloads | `ffd77a63` | 34 | 114 |
+
+Every commit had the reference's digest and sample count, also in the three jobs that the first defect ended. `tests.simulation`
+passed 9 rounds of faults with 40 agents, which use relays without a lowered threshold.
+
+- **A heartbeat ended its agent with an `IndexError`,** in those three jobs. The new commit interval made heartbeats read
+  `live_bytes`, which `begin_snapshot` extends only after it has raised the dirty version. Any commit could meet that.
+  The first guess was the sweep's helper threads. The agent printed no traceback, so the suite's handler now stores them.
+  The tracker's lock was no option: a sweep holds it, and a heartbeat must not wait. The read is now consistent without it.
+- **The listing file was written without the manifest's detours.** A coordinator with a broken link to one of three
+  members could not commit. Reading the writer showed that, and a test of the checkpoint layer confirmed it.
+- **Open: a restore waited for a spare's preload until the progress timeout** of 20 s, once in 32 preloads. The job then
+  continued without the spare. The member had been paused just after a commit's report. Probably the preload got the previous
+  head, whose files only the paused member still had, and read them from it with the timeout of a last resort.
+- One commit on failure spent 13 s in the workers' setup, and another 1 s. The load is the likely cause, but that is not shown.
+
+Not run: the whole of `check_faults.sh`, a notice with slow sources on real links, and the replacement of several slow hosts.
