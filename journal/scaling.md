@@ -31,7 +31,7 @@ machines were destroyed, the next step took 26 s, of which 13 were a spare's pre
 | A p99 of at most 1.5 times p50 | **Missed**: 2.3 to 5.0 times, and 4.7 to 9.1 for 0.4.1. With 100 steps, the p99 is about the second longest step |
 | Training within 30 s after a tenth is destroyed | Met in one run: 25 s. A race in `get_live_bytes` then ended an agent, so training continued for good after 42 s |
 
-- **Replacing slow hosts did not pay.** In the run with the most reports, 145 named a slow CPU, and which hosts are slow changes
+- **Replacing slow hosts did not pay.** In one run, 145 reports named a slow CPU, and which hosts are slow changes
   with their steal time. 26 or 27 were replaced at once, without a preload: 10 s for the commit and 10 to 26 s for the slowest spare's load.
   The policy had assumed about 10 s. The median step of such a run was no shorter than that of the run without one. Untried: a
   preload before the stop, and a pause that is predicted from the launch's load time.
@@ -40,8 +40,8 @@ machines were destroyed, the next step took 26 s, of which 13 were a spare's pre
   The third run of `61bafb75` got this change during its launch, too late for most or all agents.
 - Early replies on the grid add 21% to the messages. One run without them had the same median step, 1.07 against 1.06 s.
 - Relays that forward parts, together with everything else, shortened the median step from 1.11 to 0.99 s. Members are still 65% idle.
-- Paced commits removed the step of 5 to 10 s in the run without a replacement, but took up to 30 s. The first commit after a
-  replacement still caused steps of 3 to 5 s.
+- Pacing was hardly tested: the automatic interval made no large periodic commit in the run without a replacement. Commits of 40 to
+  90 MB per host took up to 30 s, and still had steps of 3 to 5 s. 0.4.1 had steps of 5 to 10 s, with 110 to 180 MB.
 - 4 million rows per member fit only with the smallest snapshot buffer. The fullest host used 3,902 of 3,984 MiB.
 
 The reference needs 170 GB for these 100 steps. `evicting_reference.py` keeps only the rows that a later step reads, and ran in
