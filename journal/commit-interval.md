@@ -172,3 +172,28 @@ schedule of `run_faults`, whose host is destroyed 120 s after the previous recov
 fault came just before a commit, replayed 366 steps and cost 173 s. With the last, it came 9 s after one was
 confirmed, replayed 58 steps and cost 54 s. Those are the two extremes, with one run each. The runs kept 63% and
 82% of their quiet rates.
+
+## Details of the implementation in 0.5.0
+
+### Commit interval
+
+By default a commit begins once its predicted cost is 5% of the time since the previous one, which is 6 s to 10 minutes.
+The prediction is the size of the changed rows times the cost per byte of the last four commits, measured by comparing
+the steps during each with at least five after it. The first commit begins after 10 s.
+
+A periodic commit is paced to slow each step by about 15%, so it lasts a third of an automatic interval, and at most
+half of a fixed one. A lost host meanwhile replays the steps since the commit before it. It runs at full speed
+when training waits, stops or pauses, while redundancy is degraded, and for 10 minutes after a fault.
+
+For an hour after a fault, the interval is at most `sqrt(cost * time between faults)`, down to 3 s.
+One fault sets that time to 10 minutes plus its age, and further ones move it toward their measured
+spacing. A fault that needs no rollback to the commit counts a third.
+
+`commit.interval_seconds` or `commit.interval_steps` fixes the interval. No commit starts in the last
+half of an automatic interval, or the last tenth of `interval_seconds`, before the final step, because
+it would only delay the final commit.
+
+Local snapshots are measured in the same way. Without faults they are
+at least 20 s apart, and cost 1.8% of the training time, so a job may take none
+between two commits. After any fault they are at most `sqrt(2 * cost * time between faults)` apart, down to 5 s.
+`commit.local_snapshot_seconds` fixes their interval.

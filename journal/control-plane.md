@@ -188,3 +188,24 @@ changed twice before that, at a pause of about 7 s each.
 ## Open
 
 - Nothing here has run on 1,000 machines, and no adoption through relays on separate machines.
+
+## Details of the implementation in 0.5.0
+
+### Large clusters
+
+From 32 agents on, the coordinator sends heads, views and inventory requests through one relay per √N agents. It
+repeats directly each call that a relay has not answered, so a failed relay costs at most 2.5 s per round.
+
+Training continues while such a coordinator is replaced. Its successor takes over the plan and the
+commit in progress, so no step is replayed, and a commit follows at once. Standbys stand for election
+first, and an agent is elected only if half of a sample of 32 can connect to it. Without a standby a
+member takes over, and gives up its shards in the next generation. So does one that is elected after a
+restart and has a local snapshot. A coordinator that is lost during a recovery restarts that recovery.
+If the members lack memory, the standbys and then the coordinator get shards too. Without `--coordinator-hosts`,
+standbys also train if some members would otherwise get one more micro-batch than up to 8.
+
+In a partition of any cluster, the side with the commit trains, even if cut-off spares outnumber it.
+The coordinator of the smaller side resigns after two host timeouts if the other side has as many of the commit's hosts.
+If the other side only may have the commit, it resigns after three failed generations without a new commit.
+One of the other side resigns after two attempts to restore. After 1.5 host
+timeouts without a coordinator, an agent with commit files needs to reach only two others.

@@ -109,3 +109,47 @@ The fault injection ran 56 preemptions in four jobs, 48 of them with another fau
 
 Not covered: a notice that ends during the first stage loses the model if three or more hosts leave. At
 31 GB per host the last commit alone takes most of 30 s. `commit.url` is the remedy there.
+
+## Details of the implementation in 0.5.0
+
+### Leaving hosts
+
+An agent that gets SIGTERM assumes that its disk is deleted when it exits, as on a spot machine. Training stops, and a
+running evaluation or export is repeated later. The links then serve one priority at a time:
+
+1. **The reported commit becomes readable without the leaving hosts.** The remaining hosts copy only the pieces that
+   they lack, even if they are too few to train. Within the commit's loss tolerance, they lack none.
+2. **The finished steps are committed.** That commit is reported, and replaces the previous one, only once it is
+   readable without the leaving hosts too. If the notice ends first, or its copies fail, the steps are replayed.
+3. **The remaining hosts verify their pieces,** for which each reads about its committed rows from its disk. Then they
+   copy the pieces that let the commit survive one more loss.
+
+Training then continues, and the agent exits with status 75. If the others can repair the redundancy quickly, it stays
+for that, until at most 20 s after the signal. An agent without commit files exits at once.
+
+While another agent could take its files, an agent never exits before these steps are complete: not without etcd,
+or while the remaining disks are full. `stop`, the wait timeout, an error and the end of the job all wait
+for them, and `status` names the obstacle. Only a second Ctrl-C or SIGKILL ends it earlier. A notice that is too short
+for step 1 loses the commit.
+
+**Receivers.** Any connected agent without a signal is one, also one with `--workers 0` or one that starts during
+the notice or a `stop`. After a second, a receiver gives up copies that run at under a quarter of the link's rate, if
+another source or receiver can replace them. After three such attempts, copies run to their end. Idle
+receivers repeat late copies, also those that have joined or failed meanwhile. A disk that blocks for two host timeouts is left
+out if another exists.
+
+**With `commit.url`,** no copy is needed. The agent reads back the files that it has cached, and replaces corrupt
+ones at the URL. If it cannot read the URL, another agent does that, and if none can, it exits after three host timeouts.
+If the coordinator cannot read the URL for two host timeouts, the remaining hosts copy the cached files instead.
+
+| The agent waits for | Until |
+|---|---|
+| A last commit that stalls, or that etcd does not store | Two host timeouts, or one for etcd, if several hosts are leaving or redundancy is missing. If all are leaving, two progress timeouts |
+| A last commit during an outage of `commit.url` | The progress timeout after the signal |
+| Members that wait for samples | One host timeout. A recovery then commits their steps without input |
+| A coordinator | The wait timeout after the signal. After two host timeouts, agents without one make the copies themselves, but release nobody |
+| A successor, if it is the coordinator | An agent with workers and no signal connects or stores in etcd that it could be elected, or the wait timeout. It releases the other hosts meanwhile |
+| An absent receiver, if all connected agents have the signal | The progress timeout for a paused or cut-off one, and 20 s for one that has exited. The agents then repair the commit's redundancy and exit, and **their disks must be kept** |
+
+If the connected agents cannot restore the commit, `stop` waits for absent ones, which may be leaving: up to the
+progress timeout for one that accepts connections, and 20 s for one that does not answer.

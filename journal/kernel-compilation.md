@@ -50,3 +50,12 @@ initializing 8 GB of rows took 5 to 12 s more. Only initializing rows on first u
 The small job is still about 1 s slower than in 0.2.0. We guessed that loading the kernels after
 importing PyTorch was the main cost, but it takes 0.6 s, against 1.4 s for that import and 1.1 s for
 the other imports. All of these are mostly Python code, so threads were not tried.
+
+## Details of the implementation in 0.5.0
+
+### Containers and resource limits
+
+- Compiled kernels are cached in the first writable one of `NUMBA_CACHE_DIR`, the installed package,
+  `~/.cache/numba` and the temporary directory. The first run compiles them, which takes about 30 s
+  on 16 cores and 2 minutes on 2. Hosts that share a cache share that work. The cache also holds up to 256 MiB of
+  compiled models: without the model's entry, a host needs g++.

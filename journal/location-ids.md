@@ -20,3 +20,15 @@ Now absence never means that nothing was rolled back. It is an outage, so the ex
 The last row is a limit: a rerun of such a first job on hosts that all lack the mount exports below the mount point.
 So does a new run there, since nothing has been recorded yet. A copy of an output has its ID, so the check for the
 coordinator's attempt file stays.
+
+## Details of the implementation in 0.5.0
+
+### Locations
+
+A bare mount point looks like an empty directory, so the output and `commit.url` have a random ID in `location.json`.
+A new run records the ID that the largest group of its first members reads. `warm_start.path` is recognized by its record of the loaded model.
+
+A host that finds another ID, or none, is named in `status`. It does not stay the coordinator. Without the output
+it does not export, and without `commit.url` it does not train. If no host finds the location, the job waits as in an outage, and its message says how to continue without it.
+A rerun creates a deleted output again only if the job is finished and the output had no earlier export.
+A `commit.url` that was emptied on the same mount is filled again.

@@ -105,3 +105,17 @@ The 4.1 s are the commit (1.0), the new generation (0.2), the assignment (1.1), 
    step's graph that holds back replies and moves. Indexing is 0.7 s of the first step.
 3. The joining host has rows in over 16 segments, so its next commit rewrites all of them: 1.5 GB beside the others' 0.8.
 4. A spare loads nothing while the host that it replaces commits after SIGTERM. It would have to read stripes, not that host's link.
+
+## Details of the implementation in 0.5.0
+
+### Joining hosts
+
+An agent that starts while the job has fewer than `--max-hosts` members joins it.
+
+1. It loads its shards of the next plan from the last commit, while training continues.
+2. The members commit, and it loads their files as they are written. Each step meanwhile waits up to 1 s, so
+   that the next commit is smaller. This repeats until the uncommitted steps took under 0.75 s, or no longer shrink.
+3. Training stops at one more commit, and the next generation starts from it.
+
+A model whose rows cross a link in under 0.75 s skips step 2, unless its files need a repair.
+Fault testing has the length of the pause.

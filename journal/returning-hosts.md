@@ -68,3 +68,24 @@ The target is 3 s. Six joins took 15.6 to 27.0 s from the stop request to the fi
 I built the first remedy: a commit count in the heartbeat reply, which `advance_preload` raises. It passed a
 test on real agents, but its one run on separate machines ended before the join, so it is not in the code.
 The prediction is a pause of 7 s, and about twice the commit bytes, so it may lower the throughput.
+
+## Details of the implementation in 0.5.0
+
+### Absent hosts
+
+Continuing without a member costs a replay, a restore, a repair, and further commits when it
+joins again. The coordinator predicts that cost as the time of the uncommitted steps plus three transfers of
+one host's committed rows, or two if a spare exists.
+
+| The member | The job |
+|---|---|
+| Is silent, and its machine accepts connections | Keeps the generation for the predicted cost, at most half the progress timeout. If the member continues, nothing is restored or replayed |
+| Is silent, and its machine does not answer | The same, for a quarter of that time |
+| Has exited | Continues without it at once, or waits up to 10 s if its local snapshot would save a replay |
+| Returns before the others have committed without it | Goes back to the earlier plan if that is predicted to be cheaper. The member keeps its index and loads its rows from its own disk. After SIGTERM, only until training has resumed |
+
+All members load the commit while the workers of a restarted one start.
+
+No wait is shorter than the host timeout, or longer while a host is leaving or `stop_at_deadline` is about to stop training. From half the host timeout on, a spare loads
+the member's shards, and then takes its index. Without a spare, and if the machine does not answer, the others
+repair the commit's files meanwhile.

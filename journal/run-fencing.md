@@ -41,3 +41,23 @@ The lease remains, so that a second run does not supersede a healthy one.
 - Fence files are empty and never deleted: one per run and one per generation.
 - NFS clients that cache directory listings can hide a new token for the duration of that cache.
 - Up to 0.4.0 agents were fenced only by etcd. They now [use this fence too](bug-two-etcd-clusters-share-commit-url.md).
+
+## Details of the implementation in 0.5.0
+
+### Job IDs
+
+`agent` takes its ID from `--job-id`. `train` keeps it in the state directory, and chooses it on the
+first run:
+
+The model code includes its constants. Bits that differ only by rounding, as on another CPU type,
+make no other job: that resume is refused. The input includes `data.eval` if the quality gate compares on it,
+so a gated job continues no job without that setting, and no shorter job that began without it.
+
+So any `train` jobs can share a URL. A run renews a `lease-` file there every 3 s. Another state
+directory of the same job is refused while the lease is renewed, and waits up to 12 s for that of a
+killed or suspended run. A suspended run that continues after that reports no further commit, and
+exits with status 2. If a job's head or manifest at the URL cannot be read, it may be the one to resume, so `train`
+waits for an outage to end, and otherwise takes no new ID and names the files to delete.
+
+Agents of two etcd clusters with one job ID and URL are fenced likewise, without a lease: those that start later resume
+the job, and the others exit with status 2.
