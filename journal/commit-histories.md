@@ -72,3 +72,24 @@ continues, and would silently start again on another CPU type, where the compari
 - A backup of etcd cannot know later commits on absent disks.
 - A backup from before `resume --from-commit` has the earlier run, which refuses the disks of the new one. Adopting the run
   of a head that continues the backup's would not help if the chosen commit was older than that, so the command is repeated.
+
+## Details of the implementation in 0.5.0
+
+### Runs
+
+A *run* is all commits of a job that continue one start. Its record in etcd has a random `run_id`. The first
+matching row gives a generation its run:
+
+| What knows the job | Result |
+|---|---|
+| etcd, also from a backup or an earlier release | That run, from the latest head that continues the stored one |
+| A running agent, the disks of `train`, or `commit.url` | That run. Agents pass it on by heartbeats until a generation has filled etcd again |
+| Only the disks of agents | The job waits, since an absent disk may have a later commit. `status --etcd` lists each disk's commit, and `resume --from-commit` continues one as a new run |
+| Nothing | A new run |
+
+No generation starts below a step that a reachable agent has seen reported in its run: the job waits and names that agent.
+
+A disk whose reported head neither precedes the run's nor continues it in the same run is left unchanged, and its agent exits with status 2:
+at its start, or else when a generation or a hand-over begins.
+If `commit.url` has such a head, the job is refused. The heads of a job that began before 0.4.1 identify no run, so they
+match only themselves, except within the state directory of `train` or after `resume --from-commit`.

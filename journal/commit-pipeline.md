@@ -125,3 +125,42 @@ Memory and disk use stay bounded with a commit after every step. For 240 commits
 4 hosts (`shardembed generate marketplace small --rows 400000 --files 2 --batch-size 512`, and
 `--set commit.interval_steps=1`), the peaks of the four quarters were 3.79, 3.89, 3.93 and 3.90 GiB of
 memory, and 0.87, 0.97, 0.98 and 0.98 GiB of disk.
+
+## Details of the implementation in 0.5.0
+
+### Writing a commit
+
+1. After the agreed step, each host freezes its set of changed rows. No row is read yet.
+2. A thread sweeps those rows into a local file. If training is about to update a row that the sweep
+   has not reached, the row is first copied to a buffer, whose size is a quarter of the host's shards
+   (`commit.buffer_fraction`) plus 128 MiB. Training waits only while that buffer is full. More than
+   half of a large buffer uses no memory unless the disk is slow.
+3. Another thread reads the file back and sends its stripes. A periodic commit paces
+   both threads. While no step runs, it sends directly from memory. Every receiving host fsyncs its piece.
+4. The coordinator writes the manifest.
+5. The coordinator compares and swaps the head in the metadata store. **This is the commit point.**
+6. The hosts fsync the head, so that it outlives the metadata store, and `commit.url` gets it. The coordinator
+   records that in the metadata store. Then the commit is reported, and obsolete files are deleted.
+
+If a receiving host's disk is full or fails, or its link to the writer is broken, the stripes are
+written again without that host, with a lower `k`. A broken link is recognized in about 7 s. If the
+writer's own disk fails, training rolls back once, and that host then puts its full copy on a peer.
+After `stop` or SIGTERM, the finished steps are committed in that way instead of rolled back.
+A failed disk is tried again after 10 minutes. A failed write or fsync is never repeated on the same
+file. No commit is made while at most `t` members of a group have a
+working disk. With `commit.url`, a commit omits a local copy that cannot be written, without a rollback.
+Its rows are then read at the speed of the URL, for which steps wait once the snapshot buffer is full.
+
+### Cost
+
+The automatic interval limits the share of the time that commits take.
+A commit occupies the link for the bytes in Redundancy. Memory and disk use stay bounded
+even with a commit after every step.
+
+```sh
+python -m benchmarks.throughput.commit_cost marketplace/job.toml --hosts 4 --workers-per-host 4 --pin-cores \
+    --link-bandwidth 5gbit --set training.epochs=100 --set training.max_steps=1750
+```
+
+The command compares the steps during commits with those between them, and samples memory and disk use.
+`python -m benchmarks.micro.commits --directory DIRECTORY` times commits and rollbacks without training.

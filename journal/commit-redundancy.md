@@ -194,3 +194,19 @@ synthetic manifest with 600 tables and ten pieces per file, as in 0.4.1:
 Groups of 24 make the list of pieces 2.4 times as long: 20 MB for 8 files per host. Checking those against the loss policy
 takes 0.17 s, and the tolerance for `status` 0.04 s. Choosing between copies and rewrites takes 0.1 s after one loss. After
 333 it took 36 s, and takes 5.3 s since the files of one layout share a plan.
+
+## Details of the implementation in 0.5.0
+
+### Redundancy
+
+Hosts are contiguous in the order of their failure domains, and then of their addresses. A manifest of up to
+1 MiB has `t + 1` copies, and every agent stores the head.
+
+**The actual tolerance** is `loss_tolerance` in `status --json` and `inspect --json`: the commit survives the loss of any
+`host_count` hosts, or of any `domain_count` domains. `status` counts the pieces that connected agents have listed since their start, and `inspect` those
+in the given locations. It is below the table's after a loss, a join or an upgrade, until the next commit. It is null if a
+file is unreadable, and in `status` until the coordinator has read the manifest. `inspect` also prints `recorded_loss_tolerance`,
+that of the commit when it was made, which needs only the manifest.
+
+If a file cannot be reconstructed, the job waits and names the missing pieces and the hosts that had them. It never
+falls back to an older commit.

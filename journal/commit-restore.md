@@ -34,3 +34,25 @@ The fault campaign cut the link between two hosts. One became a spare that the c
 still reach, and the other waited the full read timeout for its pieces: a pause of 31 s. A read now
 gets 2 s, after which the host is used only for data that nothing else can provide, with the long
 timeout. A short timeout alone would have made a slow host with the only copy look like data loss.
+
+## Details of the implementation in 0.5.0
+
+### Restore
+
+Each host reads the chunks that overlap its shards, from its own disk if it has a piece and otherwise from
+other members. It reads a leaving host or a spare only if the members' pieces do not suffice. It decodes only the newest
+version of each row, unless the row was stored in narrower column shards. A read that takes four times as long as the recent
+ones, and at least 1 s, is hedged with other pieces. A chunk with a wrong checksum, or on a host that sends nothing for 2 s,
+is reconstructed from other pieces, or else read through a third host. A host that keeps a shard reloads only the rows that changed since the commit. The
+digest of the restored rows must equal the head's. A chunk is read once by each column shard that
+overlaps it.
+
+With relocation, a host writes the rows that it holds, and a *slot map*
+that names the row in each slot and the segment with its value. A restore reads only the chunks that
+have a needed row, and decodes only those rows.
+
+| Plan | Where relocated rows are restored |
+|---|---|
+| The commit's | In the same slots. A host reloads the slots that changed since the commit, from its own disk. A replacement reads its predecessor's files from their stripes |
+| Another | On the member whose disk has them, as far as its slots suffice. It copies unchanged rows to their new slots in memory. A joining host gets the rows of its own shards. The rows of a lost host fill the remaining free slots evenly |
+| Without relocation; also for an export, a commit of format version 1, and after corruption or a stall | In their shards, which reads the segments of all hosts |

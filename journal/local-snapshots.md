@@ -109,3 +109,25 @@ The restarted host's two cores are busy throughout. None of these is built:
 | Survivors load the snapshot while they wait | Up to 3 s, and only if the restarted host is not the slowest |
 | Put no stripes on the restarted host | It saves that host 0.8 cores, but the others receive 17% more |
 | Resume before the commit is confirmed | None on a full link, where a commit costs training as much as it takes, and it breaks P5 |
+
+## Details of the implementation in 0.5.0
+
+### Local snapshots
+
+If the same disks return after a restart, a power loss or a rollback, the hosts load the newest snapshot
+that all of them have, compare its digest, and commit it. Training resumes when that commit is confirmed.
+A host that kept its memory loads only the rows that changed since the snapshot. New hosts join
+afterwards, unless the replay would cost less than that join.
+
+| The job restores the last commit instead if | |
+|---|---|
+| A member is missing, is left out after repeated failures, or has another disk | A host whose agent has exited is awaited for up to 10 s, or half of the replay at stake. The job also goes back if it returns later, while that is predicted to pay |
+| A file is missing, truncated or corrupt, or the digest differs | The host deletes its snapshots. If only the newest one is incomplete, the previous one is used |
+| The release, the job's settings or a host's number of workers has changed | |
+| A worker crashed, memory was corrupt, the job stalled, or storage failed twice | The snapshots are deleted |
+| Three restores of the snapshot did not reach a commit | |
+
+A host keeps two snapshots, which share their files and hold at most three times the rows that changed since
+the commit. They use only space that commits do not need: a host skips a snapshot unless twice its size is
+free, and deletes all of them if less than three times the size of a commit is free. The planner therefore
+counts their space as available. A disk error loses the snapshots and does not pause training.

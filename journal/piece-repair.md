@@ -116,3 +116,39 @@ machines had such a link.
 2. Let a spare preload while a new coordinator waits for its predecessor. In one run that spare loaded for 13 s
    after the wait.
 3. Resume an interrupted copy. The pieces of one receiver finish together, so a canceled request loses all.
+
+## Details of the implementation in 0.5.0
+
+### Compaction, repair and deletion
+
+A segment is the file that one host wrote in one commit. A commit *retires* an old segment by also
+writing, from memory, the rows for which that segment is still the newest. A host retires
+
+- the emptiest segments, while its replaced rows would take more space than its current rows;
+- the smallest segments, when it has 16;
+- every segment that it knows to have a corrupt piece, or whose lost pieces would cost more to copy.
+
+Otherwise pieces are added until the file has the tolerance of the current members. A file that still has it is left alone,
+whichever hosts join or leave. An added piece has the name of the original, and readers find it in the hosts' listings.
+
+| Lost piece | Repair | Bytes sent per byte of the file |
+|---|---|---|
+| A stripe | The writer computes it from its full copy. A host without a piece of the file copies it, or else `t` hosts do | `1 / k` or `t / k` |
+| The full copy | A host decodes it from `k` stripes. If that host has a stripe too, `t` others copy the stripe | 1 or `1 + t / k` |
+
+The copies begin while the job waits for an unreachable host, and the next
+commit completes them before its manifest is written. If they fail, that commit is discarded. The hosts then
+commit their last finished step at once, and rewrite the rows of those files from memory.
+
+Lost redundancy brings the next commit forward. Training first runs for three times the
+cost of a commit, at most 30 s, so that the repair also saves new steps.
+A new plan over intact files is committed at once, without rewriting rows.
+
+Between commits a host's segments therefore hold at most twice its stored rows, and three times
+while a commit is written. The last commits before a join may leave
+20 segments. A segment loses redundancy when a piece is missing, corrupt or on a host
+that is no longer a member. Each host checks the sizes of its pieces every second, and their
+checksums after it starts and then every 10 minutes, reading at most 64 MiB/s.
+
+A host deletes only files that the confirmed head makes obsolete, the unfinished commit of an
+earlier generation, and interrupted copies. It leaves other files in its directory alone.

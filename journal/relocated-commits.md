@@ -70,3 +70,19 @@ Not built: keeping unchanged rows in their slots through a rollback. It needs th
 of the commit, and most relocated rows change within one interval.
 
 Since then, commits have slot maps, and rows stay in their slots: [local-rollback.md](local-rollback.md).
+
+## Details of the implementation in 0.5.0
+
+### Files
+
+The value of a row is the one in the segment with the highest sequence, or its seeded value. A reader
+therefore does not need the slot maps.
+
+**A slot map** is a MessagePack map. The manifest has its offset and checksum, for the latest commit
+only. slots.py defines slots and entries.
+
+| Field | Contents |
+|---|---|
+| `sources` | A byte per slot of the host: 0 if it is empty, 1 if it has its own row with the seeded value, 2 if the value is in this segment, and `3 + i` if it is in `segment_names[i]` |
+| `entries` | An int32 per slot with a source of 2 or more: the entry of its row |
+| `segment_names` | The earlier segments that have rows of this host |
