@@ -32,3 +32,28 @@ interval already makes such commits where they are cheap.
 
 With relocation, the export reads the rows back from the last commit, and without the evaluation's result it would write parts
 that the quality gate may withhold. It also shares the commit's limit wherever both use one disk or link. It was not built.
+
+## Details of the implementation in 0.5.0
+
+### agent
+
+An agent that starts after its job has finished prints the summary and exits with the job's status, also after a rollback,
+unless the job has changed or its export was deleted. One with `--workers 0` first waits 20 s for other agents,
+and is never ended by the refusal of another's settings.
+After a failure, agents try the job again. If they reach the wait timeout before they train, the job stays
+`failed`, and they exit with its status.
+
+### status and stop
+
+`status` shows the phase (at the end `finished`, `stopped` or `failed`, with the cause), the step, time
+remaining, age of the last commit, the latest evaluations, what the job waits for, and each
+host's read, compute, exchange and commit time per step. It names a slow host with its
+resource. The directory of
+an agent that is not the coordinator lists only the 16 busiest hosts. With `--etcd`, it also lists as `disks` each
+state directory whose agent has failed, with the reason, or whose commit no run continues.
+
+| `stop` exits with | When |
+|---|---|
+| 0 | The job has stopped at the step that it prints. It also interrupts the final evaluation and export, and waits out an outage of `commit.url` |
+| 1 | The job has begun to replace `model.json`, and completes that. Or it finished or failed first, or is still running at the timeout, as when only a spare reaches etcd. Or no agent has used this ID yet, so it may be mistyped |
+| 75 | The last steps could not be committed. Or no member answers and none is known to have exited: members that are cut off train until they reach etcd. A machine that does not answer is awaited for 30 s |
