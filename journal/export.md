@@ -96,3 +96,13 @@ shards that are being written.
 
 In three further runs the 6.2 GB export took 3.5 to 4.8 s, and the plain write 4.0 to 14.7 s.
 One core predicts a `marketplace` sample in 75 to 110 us.
+
+## Details of the implementation in 0.5.0
+
+### `model.json`
+
+| Key | Meaning |
+|---|---|
+| `progress` | The step and sample counts, Adam's steps before a warm start, and those of its dynamic tables (`clock_offset`). `gradient_exponents` and `exponent_limits` are unused |
+| `provenance` | The `run_key`, `work_key` (the same without the model code) and `run_name`, a hash of the evaluation files, what ended training (`end_reason`), the `output` that the run recorded, and the digests, IDs, keys and names of up to 400 `ancestors`: its warm start, that one's warm start, and so on. Absent before 0.4.0, and null after an import |
+| `publication` | The state of the output: the stored `exports`, `keep_count`, the `marker_names` of withdrawn models and runs, the `revoked_marker_names` of restored ones, the digests and keys of the last 400 published `results`, and random `change_ids`. Absent before 0.4.1, and null in a copy of an index. Without it, the `index.*` files and the markers give the state |

@@ -136,3 +136,22 @@ out, so such a variable is refused too, with the line that accepts it.
 - `reference` refused every model with `torch.autocast` for hidden state, also in 0.4.1. Its own
   `autocast(enabled=False)` block kept PyTorch's cache of cast weights alive. The first guess, an
   exception in `autocast.__enter__` under a function mode, was wrong.
+
+## Details of the implementation in 0.5.0
+
+### Model code
+
+With `model.execution = "eager"`, or from a release before 0.5.0, there is no graph. Keep the code of such an
+export, and pass it as `--code-directory`. A warm start with `training.max_steps = 0` gives the
+weights new code, or a graph. A load of the code refuses these differences with exit status 2:
+
+| Record | Covers |
+|---|---|
+| SHA-256 of the source, since 0.3.0 | The modules of the factory and the loss, and those that they import from their own packages or the job file's directory. Comments and formatting may differ, if the Python version is the same |
+| Hashes of files and environment variables, since 0.5.0 | Those that an eager model reads |
+| Outputs on fixed samples, since 0.4.0 | Bags of up to 3 IDs and dense values up to 1e6. Since 0.4.1 also full bags of up to 512 IDs, within 3%. Outputs that rounding can change, as with bfloat16, are omitted |
+| Constants, in 0.4.0 and 0.4.1 | Numbers and small arrays that are attributes of a layer are restored. Others are compared. A missing number is refused |
+
+Such a load imports a module again if your process has already imported it, unless it is installed and unchanged,
+or the second import fails or makes the factory fail. Several loaded models may have different code under one module
+name. `pickle` can therefore fail for their classes: save the `state_dict`.

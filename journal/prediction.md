@@ -59,3 +59,23 @@ pandas stores a nullable ID as a float, so one field can be an integer in one fi
 | Arrow's common type | IDs became floats, and those above 2^53 were refused |
 | The first candidate type that holds all values (0.4.1) | Read the input twice. Candidates were per column, so a struct with a mixed ID and a mixed price had none |
 | `--keep-type` for each such field, and an error for an inexact cast (chosen) | One pass. The output's schema no longer changes with a day's values |
+
+## Details of the implementation in 0.5.0
+
+### Using an export
+
+`evaluate` and `predict` run one worker process per core (`--workers`), and accept
+`--code-directory`. For input in another text format than that of training, use for example
+`--set data.header=false`. `--set 'data.sample_weight=""'` evaluates without weights, and
+`--set data.label=click` selects some of the labels. They stream the input, and hold only the results of a few row groups per
+worker. A compressed text file counts as one row group: its results take 12 bytes per row for one
+label, plus the kept columns.
+
+### Prediction files
+
+- In CSV, text that a spreadsheet would evaluate gets a leading apostrophe: `=1+1` becomes `'=1+1`.
+  This applies to text that starts with `=`, `+`, `-`, `@`, a tab or a line break, except numbers.
+  Parquet keeps every value unchanged.
+- A failed command leaves an existing file unchanged. If only the final rename fails, the error
+  names the complete temporary file.
+- On S3 the file is one multipart upload, which is aborted on failure. It can reach 5 TiB.

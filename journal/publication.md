@@ -206,3 +206,44 @@ Gating every cold start was rejected: replacing a model by a new one is a docume
 Leaving them out would silently change the digest of an existing job file, so a new job is refused and a
 resumed one continues. Comparing paths misses links and copies, and comparing footers has false matches.
 The check compares contents, and `validate` reads only the files whose footers match.
+
+## Details of the implementation in 0.5.0
+
+### Replacing an export
+
+1. The files of abandoned attempts are deleted. Each host then writes its parts under names that are
+   unique to the attempt, calls fsync, and reads them back to verify the checksums.
+2. One host checks that the slices cover every table exactly once and that every file exists with
+   its size. It reads `model.json`, checks that the model may replace it,
+   and replaces it only if it is still unchanged. Otherwise it checks again.
+3. It keeps the latest `export.keep_count` exports, by default 3, and deletes older and withdrawn
+   ones. Other files are left alone. Exporting the same model again evicts no other export, and
+   `shardembed export` never lowers the output's count.
+
+Jobs, `export` and `rollback` may change one output at the same time. After a crash or power loss at any
+point, it holds the old export or the new one. It needs room for `keep_count` exports, and one for each
+attempt. A host for which the output is full is left out. If it is full for all, the run ends with exit status 75, at the wait
+timeout unless no host can be omitted. The same command then repeats the export.
+A model that is already loaded keeps working after its files are deleted.
+
+An attempt is abandoned if a later generation of its job exports, if its process on the same machine has
+exited, or if it has written nothing for 10 minutes by the clock of the storage. If it still runs, it fails.
+
+Two exports are the same model if they have the same digest, code, constants and settings, apart from those
+that act only through the weights, such as `[optimizer]`.
+
+| Output | How `model.json` is replaced |
+|---|---|
+| A directory, or a URL other than `s3://` | By a rename, which must be atomic. No lock is used |
+| `s3://` | By `PutObject` with `If-Match` or `If-None-Match`. A store that ignores or rejects them is refused with status 2 before training. The parts of an attempt that got no reply stay for two more changes of `model.json` |
+
+On S3, durability is that of a completed upload. A lifecycle rule for incomplete multipart uploads removes
+what a killed host or an outage leaves behind.
+
+### Which model is published
+
+Rollbacks of releases before 0.5.0 still withhold descendants. They refuse a retry if the withdrawn export was still stored at the
+upgrade, and is of 0.4.0 or later. Until the next publication, such an output requires `training.run_name` with `stop_at_deadline`.
+
+`python -m benchmarks.micro.export_paths DIR --rows 12000000 --samples 655360` reports the time and
+memory of writing, verifying, loading and scoring an export of the `marketplace` workload.
