@@ -98,3 +98,18 @@ delimit elements, except for spaces, which NumPy prints for alignment.
 
 The page decoder discards Parquet's definition levels, so it leaves a row group with a null element in
 a sequence to Arrow.
+
+## Details of the implementation in 0.5.0
+
+### Text files
+
+- `list_separator` splits `1,2` and printed lists such as `[1, 2]`, `{1,2}`, `(1, 2)`, `['a', 'b']`
+  and `array([1, 2])`, also with Python's `UUID(...)`, `Decimal(...)` and `datetime.date(...)`.
+  This applies to string and binary columns of Parquet files too. A printed list
+  is refused if it is nested or truncated, has other objects or another separator, or has an escape or the separator in quotes.
+- Another delimiter, with or without a header, a title above the header, a decimal comma or a line with
+  too few fields is refused with its cause.
+
+Quotes that can merge or split rows are refused before training: text after a closing quote, `\"`
+inside a value, and a quoted value whose lines look like rows. Up to three such lines must also have a
+field that is a number or a boolean, as a label is.

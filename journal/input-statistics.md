@@ -94,3 +94,12 @@ CPU time per `marketplace` step of 1.2 million IDs, on a loaded AMD EPYC. Decodi
 
 Counting non-empty bags adds 0.5 ms, and the rest 0.3 ms. The difference between whole runs with and
 without statistics varied from 1 to 7 ms on that machine, so the benchmark times the calls.
+
+## Details of the implementation in 0.5.0
+
+### Input statistics
+
+In a large input, both estimates cover a random subset of the extents: at least 128 for up to 2,048 features, and 218 for 600.
+
+For `marketplace`, counting takes 2.6 ms of CPU time per step of 4,096 samples, 1% of a step on one host. The statistics add
+364 KB to a manifest, and twice that after a warm start (`python -m benchmarks.throughput.input_statistics_cost`, AMD EPYC).

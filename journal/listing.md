@@ -104,3 +104,34 @@ Skipping every file that is not Parquet would drop truncated files and JSON samp
 alone, the first version, would drop `clicks.md` or `part-0.ready`. A file is skipped if it has a known
 name, at most 1 MiB, and no Parquet signature. Small text samples under such a name were skipped too,
 until [the content decided](bug-marker-like-data-file-skipped.md).
+
+## Details of the implementation in 0.5.0
+
+### Files
+
+The files of an entry are sorted by name, with numbers by value: `day_2` precedes `day_10`. A file
+that is listed twice is an error, also through a symbolic link such as `latest -> day_3`. So is a
+broken link that a pattern matches, or that a wildcard would search as a directory, unless it is named
+like a log or a note (`job.log`, `notes.txt`). File names must be UTF-8. Hard links count as copies. Every host must be able to read every
+file, under any mount path.
+
+Wildcards and directories skip names that begin with `.` or `_`, such as `_SUCCESS`. Directories and
+patterns that end in `*` also skip marker, schema, checksum and documentation files, such as
+`schema.pbtxt`, `manifest.json` and `README.md`, unless they are Parquet, exceed 1 MiB or have
+rows of the job's columns. With `column_names`, half of the lines must be such rows, and if they name no label,
+a single line counts as a marker. A file of 0 bytes has no rows. `validate` and the summary count files without
+rows.
+
+### The listing
+
+The first commit stores the listing: the name, size, row counts and checksums of each file. The
+checksums cover all of a text or ORC file, and the footer and the used columns of a Parquet file. Resuming
+with an added, missing or changed file is refused. The directory that holds the files may have another
+name. A file that changes during a run ends the job with status 2 at its next read, before a changed
+row is trained on.
+
+To build the listing, `train` and `agent` read this data once before the first step. The hosts share
+the work, and `status` shows the progress. No timeout applies while it advances. Each host saves the
+results in `listing/` in its state directory, so a restart opens only unfinished or rewritten groups
+of up to 256 files. A host with its own copy of the input, or another mount path, reads all of it. So does
+every host if there are at most 16 files of 256 MiB in all, where a file that is not on a local disk counts once per host.

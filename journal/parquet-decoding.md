@@ -113,3 +113,27 @@ Packing costs 0.9 to 1.5 us per `marketplace` sample and unpacking 0.5 to 0.7. A
 After a read fails, each column is read by itself. If Arrow refuses the schema, it opens nothing, so
 each column's schema elements are copied into a footer of their own. The first attempt parsed the
 footer with the function that unpickles `FileMetaData`, which crashed the process on a corrupt one.
+
+## Details of the implementation in 0.5.0
+
+### Speed and memory
+
+A host decodes input in one thread per four workers, with at most 8 threads. Each thread pauses when
+it is 32 MiB of samples ahead. The fastest input is Parquet with all of these properties:
+
+`python -m benchmarks.micro.input_paths /tmp --samples 262144 --threads N` measures one host. These
+figures are from an AMD EPYC (family 26) that ran other work too.
+
+| Input | CPU per sample, µs | Thousand samples/s: 1 thread, 4 threads | Added MiB: 1 thread, 4 threads |
+|---|---|---|---|
+| `marketplace` | 5.9 | 186, 362 | 171, 586 |
+| `marketplace`, shuffled | 9.7 | 107, 185 | 293, 777 |
+| `marketplace`, Zstandard | 15 | 68, 227 | 261, 824 |
+| `marketplace`, one row group | 12 | 88, 68 (128 with free cores) | 534, 891 |
+| `multihot` | 2.9 | 370, 917 | 85, 217 |
+| `long_bags` | 12 | 93, 305 | 225, 832 |
+| Criteo's shape, hashed, Parquet | 4.1 | 250, 381 | 165, 234 |
+| The same as TSV | 5.7 | 173, 600 | 65, 193 |
+| The same as one gzip file | 7.6 | 134, 166 | 104, 104 |
+
+These listings read only the footers of Parquet files, like those of `plan` and `reference`.

@@ -24,3 +24,10 @@ order on one thread, so the reference does not depend on the claim that their or
 
 A float64 trainer that imports nothing from the package checks the reference itself. See
 [arithmetic.md](arithmetic.md).
+
+## Details of the implementation in 0.5.0
+
+### Public data sets
+
+The three seeds were run with `shardembed reference`. For seed 1, the commands above give the same
+model digests, and so does the Criteo sample converted to Parquet.

@@ -44,3 +44,16 @@ Eleven malformed URLs in 25 arguments gave tracebacks, and two silent errors: `-
 from an unset variable, exported to the local directory `s3:`, and `report --output s3://...` wrote a
 local file. `config/urls.py` now checks the syntax before any normalization, and arguments that must
 be local refuse every URL.
+
+## Details of the implementation in 0.5.0
+
+### Files
+
+All S3 requests, for input, commits and exports, use the settings of the AWS CLI: `AWS_ENDPOINT_URL` or
+`AWS_ENDPOINT_URL_S3`, `AWS_REGION`, `AWS_CA_BUNDLE` and the credentials, each from the environment or else the
+profile, and `http_proxy`, `https_proxy` and `no_proxy`. An unknown `AWS_PROFILE` or an invalid AWS file is refused.
+Without credentials, requests are anonymous.
+A denied request is repeated if the profile has new keys in `~/.aws/credentials`. So is the denied renewal of a role with a `source_profile`.
+An endpoint without a scheme uses HTTPS. Uploads have the checksum that
+Object Lock requires. An unreachable server or a truncated reply is a recoverable fault. A missing,
+denied or corrupt file ends the job.

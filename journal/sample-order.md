@@ -52,3 +52,16 @@ against 4.9 kB as a `SampleBatch`.
   eight. That is 1.3 ms per row group of `marketplace` against 66 ms to decode one, so it matters
   from about 50 row groups per file, with shuffling or many hosts. Fewer, larger segments would
   avoid it, but run into the first limit.
+
+## Details of the implementation in 0.5.0
+
+### Sample order
+
+Hosts decode extents in turn, up to 32 MiB ahead, and send the samples bit-packed to the hosts that
+train on them: 724 bytes per sample for `marketplace`, 571 for `multihot`. Resuming decodes only
+from the beginning of the current extents. No timeout applies while it skips rows. After a start or a recovery,
+hosts read 4 steps ahead and one more with each step, so that the first steps do not share the storage with later ones.
+
+One thread decodes an extent. Row groups of 8,192 to 65,536 rows, and many compressed files rather
+than one, therefore spread the work best. Memory does not grow with the number of rows, but a large
+row group holds a page and a dictionary per column, and shuffling keeps up to eight extents open.
