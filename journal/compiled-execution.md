@@ -84,3 +84,39 @@ A micro-batch of one request is split in two, since a symbolic size must be at l
 - A length that the code reads from the mask is a size without a hint, on which Inductor's slices failed. The capture now
   asserts that it is from 2 to the dimension's size. A trimmed DIN went from 144 (traced) to 80.
 - A product of micro-batches in lockstep gives each a slice, whose alignment a BLAS call could see. Such a slice is copied.
+
+## Details of the implementation in 0.5.0
+
+### Compiled execution
+
+With `model.execution = "compiled"`, each host compiles the forward pass, the loss and the backward pass into one
+program before training. PyTorch's Inductor fuses the elementwise operators, and the matrix products run in
+shardembed's kernel. `"auto"` selects this if one epoch has at least 4,096 samples and 10^12 operations (about 20
+core-seconds), and the model can be compiled. That depends only on the job and its input, so `reference` and
+`validate` select alike.
+
+| Topic | Behavior |
+|---|---|
+| Cache | A compilation takes 10 to 35 s on one core. The program is stored in the kernel cache, and applies until the model's code, constants or shapes, PyTorch or shardembed change |
+| Results | They differ from traced execution in rounding only, and dropout has the same masks. Every launch compares both on a fixed micro-batch. Commits store the choice, and a resume with the other is refused. Commits of releases before 0.5.0 resume with either |
+| Variable sizes | Sequences without `max_length`, `get_unpadded_sequence`, `get_bags`, boolean masks and `vectors[:, :lengths.max()]` need no padding and no further compilation |
+| Wide layers | A worker runs up to 4 micro-batches side by side, and reads each large weight once for all. Each keeps its own bits, so `micro_batch_size` needs no tuning |
+| Zeros | Products skip repeated rows, gradients of zero, and units that a ReLU makes zero for many samples. That changes no bit |
+| Evaluation | Runs the scoring graph, as a loaded model does |
+
+These do not compile: a tensor's value as a size other than the end of a slice, and a
+recurrent layer with its own `dropout` or without `max_length`. `"auto"` then prints the reason and uses `"traced"`. It does
+so above 10,000 operators too: a GRU of 64 steps has 3,000, and compiles in up to a minute.
+
+### bfloat16
+
+The forward and backward passes of MLPerf's DCN then take 57% of the time, those of the attention and DIN benchmarks 75% to 80%,
+and those of HSTU, which memory limits, about the same. Means over 5 seeds, or 3 for the synthetic log:
+
+| Data, model | AUC in float32 | Spread of the seeds | Change in bfloat16 |
+|---|---|---|---|
+| Criteo sample, `dcn_v2` and `dlrm` | 0.7307, 0.7347 | 0.0055, 0.0063 | +0.0006, +0.0006 |
+| MovieLens-100K, `dcn_v2` and `dlrm` | 0.7806, 0.7781 | 0.0047, 0.0037 | -0.0005, -0.0002 |
+| Synthetic request log, DIN and HSTU | 0.6649, 0.6686 | 0.0003, 0.0031 | +0.0001, -0.0001 |
+
+These runs are short. Compare a long job of your own:

@@ -99,3 +99,11 @@ for random inputs after 12 steps, as the sum over 1,024 samples:
 |---|---|---|---|---|---|
 | 64 | 27.1 | 38.0 | 35.8 | 34.9 | 35.9 |
 | 256 | 23.4 | 31.5 | 30.2 | 29.7 | 30.8 |
+
+## Details of the implementation in 0.5.0
+
+### Micro-batches and state
+
+| Element | Behavior |
+|---|---|
+| Buffers | Every micro-batch starts from the step's values. The step adds the mean of their changes, without micro-batches of only skipped rows, in float32, so a value that a step shrinks by a large factor keeps the absolute precision of the earlier one. Integer buffers count exactly up to 2^24 |

@@ -155,3 +155,44 @@ weights new code, or a graph. A load of the code refuses these differences with 
 Such a load imports a module again if your process has already imported it, unless it is installed and unchanged,
 or the second import fails or makes the factory fail. Several loaded models may have different code under one module
 name. `pickle` can therefore fail for their classes: save the `state_dict`.
+
+### Micro-batches and state
+
+| Element | Behavior |
+|---|---|
+| Tied parameters | Assign one `nn.Parameter` to both attributes. It is stored and updated once. The forward pass may tie them too, before their first use and in both modes |
+
+| Element | Behavior |
+|---|---|
+| `train` and `eval` methods | Evaluation and scoring see their effects, also on buffers. If an eager model overrides `eval`, evaluation runs on a second instance, with a copy of the weights in each worker |
+| Layers built at module level | Each instance of the model has its own weights, mode and attributes of such a layer. Random initial values need your own seed |
+
+Before training, each host runs the model on fixed micro-batches. It stops with exit status 2 and
+names the cause if:
+
+- two runs on the same micro-batch differ, or two calls of the factory give different values;
+- a number, tensor or container attribute of a module changes from call to call, as a step counter
+  does (register it as a buffer instead);
+- a result depends on an earlier call, as with a random constant that the first call draws, or a cache
+  of the weights that the module's `train` method does not clear;
+- the forward pass writes to a parameter, also through `.data` or to a frozen one, or replaces it by a new one;
+- a parameter that `state_dict` omits gets a gradient;
+- the forward pass reads a view of a parameter or of a changing buffer that the constructor took;
+- the forward pass or the loss raises an exception. The check first retries with equal bag lengths for all
+  features, with full sequences, with full micro-batches, and with labels of the training data instead of 0 and 1.
+  A model that rejects small micro-batches, as with `squeeze()`, is refused only if a step or an epoch ends with one.
+
+The check cannot see a branch of an eager model that the fixed micro-batches do not reach. If such a branch writes to a
+parameter, the job ends there with status 2.
+
+### Tracing
+
+The check evaluates each condition for every size that an input can have, so an accepted model scores whatever its code
+accepts. It compares the graphs with your code at small sizes, at a length of 257 and next to each threshold.
+
+### Mixed CPUs
+
+You can enable the setting when you resume a job, to move it to other CPUs. The digest of a PyTorch
+model then differs from the reference's, because the earlier steps used other arithmetic. Changed
+model code is still refused, except that a commit of a release before 0.3.0 is then checked only for
+the names, shapes and types of its dense tensors.

@@ -306,3 +306,14 @@ padding. The other model gains 29% to 39%. The losses agree to 1e-7, so a model 
 
 A profile found nothing of ours to remove. Scattering the vectors and their gradients takes 6 of about 550 us
 per sample. Every `mm` and `addmm` above the size limit runs in our kernel, and fused attention takes 87 us.
+
+## Details of the implementation in 0.5.0
+
+### Built-in models
+
+They read only pooled features. `mlp` and `deepfm` train in Numba kernels that skip empty bags.
+`dlrm` and `dcn_v2` run like your own model, on the padded tensor. The number of dot products in `dlrm`
+grows with the square of the feature count.
+
+On AMD processors with AVX-512, workers also run the large matrix products of evaluation and of uncompiled
+training in shardembed's kernel, for the shapes on which it gives the same bits as PyTorch.

@@ -31,3 +31,20 @@ A float64 trainer that imports nothing from the package checks the reference its
 
 The three seeds were run with `shardembed reference`. For seed 1, the commands above give the same
 model digests, and so does the Criteo sample converted to Parquet.
+
+### The reference
+
+The tests compare it with a float64 trainer in plain PyTorch. After 10 steps of `deepfm`, the error
+norm over the update norm is (median of 25 seeds):
+
+| Sparse, dense optimizer | Embeddings | Same in plain float32 | Dense parameters | Same in plain float32 |
+|---|---|---|---|---|
+| `rowwise_adagrad`, `adam` | 2.0e-7 | 1.5e-7 | 1.3e-6 | 1.3e-6 |
+| `adam`, `adam` | 5.9e-7 | 3.7e-7 | 1.4e-6 | 1.4e-6 |
+| `sgd`, `sgd` | 2.0e-6 | 2.4e-6 | 1.6e-6 | 1.7e-6 |
+
+The tests require 1e-5 on each of three seeds on which plain float32 meets it, for every pair of
+optimizers. Elementwise `adagrad` has outliers above 1e-5 in plain float32 too.
+With inputs or sample weights whose scales differ by 10^12, they require at most three times the error of
+plain float32.
+`measure_errors` in `tests/reference/test_float64_agreement.py` computes these figures.

@@ -68,3 +68,16 @@ to interleave, on 4 hosts sharing 4 cores of a busy machine: median steps of 162
 
 The planner still counts distinct rows in consecutive samples. For an interleaved job on a session
 log it should underestimate the traffic (not measured).
+
+## Details of the implementation in 0.5.0
+
+### Batch normalization and in-batch negatives
+
+On MovieLens-100K in time order, after 20 epochs with otherwise default settings (mean of 3 seeds):
+
+| Model | shardembed | Plain PyTorch |
+|---|---|---|
+| Batch normalization, AUC | 0.766 | 0.765 |
+| Two towers with in-batch negatives, recall@50 | 0.256 | 0.258 |
+
+`python -m benchmarks.micro.sample_mixing u.data --set training.epochs=20` computes these figures.

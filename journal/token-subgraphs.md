@@ -73,3 +73,18 @@ A compilation takes 3 to 15 s longer, since Inductor runs twice.
 | A sequence without `max_length`, or `get_requests()` | Its sizes are symbolic, and it gets no subgraph. On Zen 5 the HSTU with shared requests took 75 us, more than the unchanged one |
 | A last layer of which one token is read | All tokens are computed. Only the backward products skip the others |
 | DIN's product of a concatenation with the repeated candidate | Computing that part once per sample would save a quarter of one layer, or 3% of the model (an estimate) |
+
+## Details of the implementation in 0.5.0
+
+### Sequences in a compiled model
+
+The operators on a sequence with a `max_length` of 8 or more run for a few samples at a time, so that their activations stay
+in the caches. The code needs no change. Where the graph proves that the updates stay the same, the program also skips:
+
+| Work | Condition |
+|---|---|
+| Padding | Each sum, softmax and maximum over positions masks it: by a factor of zero, a causal mask, `masked_fill` with at most -1,000, or an addend of at most -10,000. Tokens may be concatenated before or after the sequence. An unmasked mean, `flatten` or batch normalization of tokens keeps the padding |
+| Repeated sequences | Samples of a micro-batch have equal IDs in the sequence, as a request's candidates do, and its operators read no other feature and draw no random number. They then run once, with the sum of the gradients |
+
+The proof assumes that the values at padded positions are finite, and that scores are smaller than a quarter of an additive mask.
+A NaN that arises only there may not reach the loss, as it does in PyTorch.
