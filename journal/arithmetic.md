@@ -215,3 +215,26 @@ both signs cancelled. An expansion per worker would need a kernel and a bound fo
 `training.portable_arithmetic` pins PyTorch's, oneDNN's and MKL's code paths. It is off by default, because
 MKL's compatible path is slower, and a host whose bits differ is refused when it joins. A mixed fleet
 therefore gets a message, not a wrong model.
+
+## Details of the implementation in 0.5.0
+
+### Exact arithmetic
+
+**Gradients** may have any magnitudes. Their sum is rounded once to float64 by the row's owner, and equals
+`math.fsum` of the addends. Hosts add in float64 and check each addition. An inexact one turns the sum into
+an *expansion*: float64 *terms* with the same exact total (`numerics/expansions.py`). That takes addends
+whose magnitudes differ by about 2^29. An expansion crosses a link in 64 bits per value and term.
+
+Nearly all expansions have two terms. None has more than its addends, or than 7 for 8,191 addends and
+14 for 2^31. The planner reserves memory for all possible terms of a host's dense sums, and for messages
+with two terms in every dense sum and in one of 32 row sums. Larger messages use the host's unplanned memory. They are
+allocated from the workers' heap, whose limit is the host's memory less its processes, shards, replicas, snapshot buffer
+and dense sums. An allocation above that limit is a worker fault that names this cause: the hosts
+commit the finished steps, and unless other hosts can take over, the job exits with status 75
+at the wait timeout. It resumes with more memory.
+
+Rounded vectors are small integers times one power of two. With `plan.packing`, each crosses a link in
+as many bits per value as it needs, typically 24 to 28 instead of 32. The encoding is lossless; a
+vector that would not shrink is sent as plain floats. The gain on weights falls as they grow: it is
+6 bits at magnitude 0.01 and none from magnitude 0.5. Packing also sends replicas as the integer
+differences of their bits from the previous ones, in about 23 bits per dense parameter with Adam.

@@ -73,3 +73,11 @@ The reference on `demo` with 2 million samples and width 64, in units of 0.00001
 
 **Wrong guess:** the first seven seeds were all lower, which looked like a bias. Three of the next four were higher, and
 changing `initializer_scale` by 0.003% moves float32 by up to 7.
+
+## Details of the implementation in 0.5.0
+
+### 16-bit weights
+
+With `weight_dtype = "block16"`, a table stores an int16 per weight and one exponent byte per 32 columns: 260 bytes
+instead of 512 at width 128. Replies, moves and commits copy a row as it is. Optimizer state, gradients, replicas and
+exports stay float32, and so do shards of at most 9 columns, or of 17, which hold the same rounded values.

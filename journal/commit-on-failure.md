@@ -136,3 +136,15 @@ Three more jobs with both had 42 faults and no violation. Without the reload aft
 [killed-workers.md](killed-workers.md) lets a replacement of the worker finish the step, and changes `"auto"`.
 Copying in idle time was not built: it needs two logs, and at 5 Gbit/s the cores are idle for only about a
 tenth of a step.
+
+## Details of the implementation in 0.5.0
+
+### Undoing a step
+
+| Change | How it is undone | Where |
+|---|---|---|
+| An update | The update task first copies the row to a log in shared memory. A row that has just moved needs no copy | `storage/pre_images.py` |
+| A move | The vacated slot still has the row, because it is reused only three steps later | `training/step_history.py` |
+| Row locations | Each host sends the managers the contents of its slots | `exchange/relocation/location_table.py` |
+| Replicas | They are checked against their running checksum, and filled again | `exchange/replicas.py` |
+| An unconfirmed commit | Its rows are marked as changed again | `checkpoint/snapshot/tracker.py` |

@@ -126,3 +126,17 @@ One table of 12.8 million rows of 32 values at 80% load, on 4 cores of a busy AM
 
 With all 600 tables of `marketplace` dynamic and full, a served request of 500 rows took 87 ms instead of 75, and on an overloaded machine
 369 instead of 282 ms of CPU time. A step of the reference took 338 instead of 217 ms of CPU time, since it resolves every lookup, table by table.
+
+## Details of the implementation in 0.5.0
+
+### Key resolution
+
+resharding treat them like other rows. The owner of a bucket *manages* its keys. `training/key_resolution.py` has the nodes.
+
+1. Up to 6 steps ahead, each host sends the managers the distinct keys of its samples.
+2. A manager resolves the steps in order, in a *live* copy of its buckets, and replies with one byte per key. All later nodes see row indices.
+3. It tells the holder of each row that it has freed. That host resets the row as an update of the same step, with a pre-image, a
+   dirty mark and replicas. No step both uses and frees a row, and admission writes no weights.
+
+Each write to the live copy is first logged. For a snapshot, an evaluation or a recovery, the agent copies the changed buckets to
+`__keys__` and undoes the later steps there, while the managers continue (`storage/key_store.py`).

@@ -54,3 +54,31 @@ checksum that subtracts a row's actual bits as it is overwritten. 16 of 16 flips
 
 Numba's cache compares only the file of the cached function, so an upgrade that changed an inlined
 function would have kept the old machine code. The cache key now covers every file that a kernel's file imports.
+
+## Details of the implementation in 0.5.0
+
+### Processes
+
+The host is the unit of ownership and the network endpoint. Its **workers** run the steps, on one
+`memfd` that all processes of the host map. They are forked from a template process that has already
+loaded the model, so replacing them takes milliseconds. The **agent** decodes input, marks the rows
+that a step will write, commits, and supervises the workers. One agent is also the **coordinator**.
+It takes part in membership changes and commits, never in a step.
+
+### The engine
+
+A step is one iteration of a task graph, which is built once per plan. A node is released when its
+dependencies have finished and its messages have arrived, and its tasks then run in parallel. Nine
+iterations are open at once.
+
+Each worker runs one compiled loop: it serves the ready sockets, claims the most urgent task, runs it
+and releases its successors. Vectors, updates, replicas, `deepfm` and `mlp` are compiled tasks. The
+loop returns to Python for other models, to start the index kernels, and for a few decisions per step.
+A compiled model is a Python function that calls native kernels: `models/compilation/`
+builds it in a fork of the template, and `models/programs/` runs it.
+An idle worker spins for 50 microseconds if it has a core of its own, and then sleeps. A standby thread
+serves the sockets while all workers are in long tasks. The template rotates the workers that run a
+PyTorch model or a large `mlp` over their cores every 10 ms, so that a slow core delays all of them equally.
+
+The agent and the workers exchange requests through two pipes and share no lock, so killing the
+workers fences the engine.

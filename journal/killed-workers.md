@@ -80,3 +80,21 @@ less than its 10 s, so the method understates losses: the quiet period includes 
 
 - Kill a stopped or hung worker instead of ending the generation, so that its replacement finishes the step.
 - If the worker was in the model, the step cannot finish and need not. The host still waits 0.5 s or two steps.
+
+## Details of the implementation in 0.5.0
+
+### Finishing a step
+
+With `commit.pre_images = false`, a step cannot be undone once its updates have begun. So when SIGKILL ends a worker,
+its agent forks a replacement and marks the rows of no further step. It reports the fault when all hosts
+have finished the open step, or when none of its tasks has ended for two steps' time, at least 0.5 s.
+
+| The worker was | Its replacement |
+|---|---|
+| Idle, or had only claimed a task | Serves all sockets, and runs that task |
+| Updating rows | Restores the one row that was being written, from a copy in shared memory, and continues |
+| Encoding vectors | Encodes that frame again |
+| In a socket call | Continues with the byte count that the kernel has written to shared memory |
+| In another task, or holding a lock | Leaves it. The step finishes only if it does not depend on that |
+
+`engine/kernels/resumption.py` and `cluster/agent/open_step.py` implement this.

@@ -104,3 +104,20 @@ queries. The variants ran alternately and gave equal orders.
 | `decide_moves` lists the moved rows first, prefetches their entries, and has no division per row | 19.6 to 12.1 |
 | Entries are prefetched 64 queries ahead instead of 16 | 32.4 to 27.9, in two kernels |
 | `write_orders` without branches | 25.0 to 24.9. Not kept |
+
+## Details of the implementation in 0.5.0
+
+### Row relocation
+
+there. A row that one host needs then crosses a link once instead of twice.
+
+- Each row of a relocated shard is a *slot* for any row with the same width, optimizer settings and
+  initializer scale. A pool adds spare slots for about three steps' moves. Without a free slot, a row
+  stays where it is and is served as usual.
+- Each host *manages* an equal share of all slots, and decides every move among them. Of several hosts
+  that use a row, it prefers one that also uses it in the next step.
+- Each host commits the rows that it holds, and evaluation looks up their locations, so either can
+  follow any step. A restore leaves the rows on those hosts. An export
+  reloads them into their shards from the last commit.
+- It applies to `dedup` tables with `sgd` or `rowwise_adagrad`, without replicas or column shards, and
+  to at most 2^28 rows per host.

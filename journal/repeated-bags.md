@@ -42,3 +42,27 @@ What remains is the candidates' rows, of which none repeats, and the dense model
 With [factored gradients](factored-gradients.md), 8 million rows and 4 hosts of 4 workers on a busy machine, the median step took 87.5, 86.9 and 84.6 core
 microseconds per sample, against 112.4, 109.2 and 106.3 with 0.4.1. That is 1.26 times. On 2 hosts of 2 workers the CPU time was 1.29 to 1.38 times lower.
 The target is still missed: the dense layers, the sockets and the Python of each step take half of the time, and no repeat shortens them much.
+
+## Details of the implementation in 0.5.0
+
+### Requests
+
+The owner does not know which scheme made a request. Both sides derive the order of all vectors from
+the list of requests, so a vector crosses with a 2-byte header and no identifier. The kernels sum
+vectors where they lie, in table rows, gradient buffers and received messages.
+
+A *repeated bag* equals that of the previous sample of its micro-batch, as the user's bags do in the samples of one
+ranking request. Their gradients are added exactly before they are sent or applied, so no bit changes. A feature is searched
+for repeats if its first 64 samples on the host have enough to gain, unless it is a sequence or has weights. `shuffle` separates such samples.
+The lookups and bags that `plan` prints omit repeats.
+
+`deepfm` stores neither a vector that has one source nor its gradient. It stores each sample's *factors*, from which the update or the
+encoder computes that gradient (journal). This needs rows of at least 64 values, two features per group,
+and sum pooling without weights.
+
+Dense parameters are replicated rows of 128 values. Every host has a gradient for each, so they need no requests.
+
+On the `grid` route, requests go to a relay, which is an owner to the hosts of its
+column and a requester to those of its row. A pooled request then covers all shards of a column block
+in that row. `exchange/relay.py` cuts it by shard, and merges the requests for the same row. Its complete sums
+leave before a late host's vectors arrive (`exchange/relay_parts.py`).

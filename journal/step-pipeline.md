@@ -160,3 +160,22 @@ waited for the summaries for three reasons:
 
 Urgent updates save up to 9% of the busy time, but leave nothing to fill the gap, and would delay the gradients on a slow
 link. Four jobs of one host gained only 1.5% (386 to 380, with idle time from 34 to 5): memory was their limit.
+
+## Details of the implementation in 0.5.0
+
+### A step
+
+`training/step_graph.py` connects these nodes, and `training/priorities.py` orders them. Rounds overlap:
+one computes while others are on the link. On each connection the most urgent frame goes first. No row
+is ever stale: step t + 1 reads every update of step t.
+
+Work that the adjacent step does not wait for leaves the critical path:
+
+| Work | When it runs | Where |
+|---|---|---|
+| Moves of rows that step t does not use, or on 8 or more hosts without relocation, their replies | During step t, as *background frames*: a host has at most 4 MiB of them unacknowledged, until step t + 1 begins | `engine/kernels/send_queues.py` |
+| Other moves | Beside the replies. The row's other users read its old slot | `training/relocation.py` |
+| On 8 or more hosts, the block sums and updates of column-split rows that step t + 1 does not read | Beside the replies of step t + 1, striped over up to 8 paths. Step t finishes after them | `training/split_rows.py` |
+
+Hosts also move work away from late hosts, in
+`training/load_balancing.py`.
