@@ -85,3 +85,17 @@ which an agent otherwise never loads. The writer module imports in 0.2 s with `t
 
 Events are streamed. For a job of 8 hours, the report took 1.4 s with 6 hosts and 4.2 s with 64, in
 63 MiB of memory, on one core of a busy AMD EPYC virtual machine.
+
+## Details of the implementation in 0.5.0
+
+### Cost
+
+`python -m benchmarks.throughput.evaluation_cost`, with 4 hosts of 4 workers at 5 Gbit/s on one AMD
+EPYC virtual machine, and batches of 4,096:
+
+| Workload | Evaluation samples | Seconds | Relative to 1,000 steps |
+|---|---|---|---|
+| `marketplace` | 10,000 | 0.3 | 0.3% |
+| `marketplace` | 100,000 | 1.6 | 1.7% |
+| `narrow` | 100,000 | 0.6 | 2.3% |
+| `multihot` with `group_column` | 100,000 | 0.5 to 0.7; the first 1.1 | 1.4 to 2.0%; the first 3.1% |

@@ -103,3 +103,11 @@ In a large input, both estimates cover a random subset of the extents: at least 
 
 For `marketplace`, counting takes 2.6 ms of CPU time per step of 4,096 samples, 1% of a step on one host. The statistics add
 364 KB to a manifest, and twice that after a warm start (`python -m benchmarks.throughput.input_statistics_cost`, AMD EPYC).
+
+### Corrupt input
+
+- The share of trained IDs is the `id_overlap`. It is compared with the warm start's own overlap, or that
+  between the two halves of its input, so session IDs in a log that is ordered by time pass. IDs that an earlier ancestor
+  has trained pass too, as does a feature with fewer than 32 distinct IDs, such as a date.
+- The loss of half of the clicks is found from about 300 clicks on. Renamed IDs are found if the usual overlap is at least
+  10%, or 40% with 600 features, and more if the two inputs differ greatly in size.

@@ -101,3 +101,36 @@ loss and normalized entropy, so exports of 0.3.0 work too.
 The limit of half of the lift is a judgment. On MovieLens in time order, the largest fall from one night to
 the next was from 0.73 to 0.62, just under half. Metrics on training files are ignored as a record, since any
 new data would look corrupt. Corruption of a small part of a log is not detected.
+
+## Details of the implementation in 0.5.0
+
+### The quality gate
+
+The gate is active for a warm start, unless `max_log_loss_increase` is `"off"`. Without evaluation data it checks only
+the training input. The run and `validate --output` say if either applies. It withholds a model in three cases:
+
+### Gate metrics
+
+The sampling error is 2.9 standard errors of the difference between both models on the same samples,
+slightly more with several metrics, and at most 20% of a loss. It allows for correlation between
+neighboring samples, as in a session. A larger holdout therefore makes the gate stricter.
+
+### The baseline
+
+The baseline is the export in `warm_start.path` as it serves, and `warm_start_metrics` has its metrics.
+If the job changes no feature, label, transform, text setting (see below), model code or constant of the model, that is step 0, whose
+evaluation reads the new rows of a grown table as null. Otherwise the hosts also score the export itself,
+with its own settings, in one additional process each. If `grouped_auc` is gated, one host scores all samples. The job's first plan leaves 256 MiB of each host
+to it, which `shardembed plan` does not show. A process that is killed or fails is started again,
+and the job does not train without its result.
+
+The text settings are `list_separator`, `quoting`, `backslash_escapes`, and a `column_names` that keeps its length and the
+indexes of the labels and the sample weight. The export is scored with each combination of their old and new values,
+without the rows that the job skips. The one with the lowest loss counts, where two are compared on the rows that are valid in both.
+A combination may have `data.max_invalid_rows` invalid rows, plus 1% of the evaluation rows. If it has over 1% fewer valid
+rows than another, its loss must be lower by 3 standard errors, and with half as many it does not count.
+
+Scoring the export needs:
+
+- at a URL, at most 32 GiB of weights, which one host downloads to `TMPDIR`, and twice their size of free space there.
+  It first deletes the downloads that killed agents have left there.
