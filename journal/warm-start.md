@@ -89,3 +89,40 @@ Its manifest could name the export instead. That was not built, because no defau
 | Refer to the export until compaction has rewritten its rows | A commit must survive the loss of any two hosts, and an export has no redundancy. Publishing also deletes old exports, and a user may move one. Rows that are never updated would depend on it for the whole job |
 | Hard-link its files into the state directories | Works only on one file system, and adds no redundancy |
 | Refer to it, and copy its rows in the background | The same bytes as now. Training already runs beside this commit, and a fault before its end loads the export again |
+
+## Details of the implementation in 0.5.0
+
+### Warm start
+
+With evaluation data, the quality gate withholds a model that is
+worse than its warm start.
+
+`shardembed validate job.toml` prints what would be loaded, and training prints the first 200 lines:
+
+```
+Warm start from s3://models/ranking: 1 table initialized, 1 table grown, 1 table loaded, 1 dense tensor resized, 3 dense tensors loaded
+  table 'city' initialized: not in the export
+  table 'item' grown: from 200 to 333 rows
+  ...
+```
+
+### Retries
+
+- A resumed run is checked again if its key has changed, as by a higher `max_steps`.
+- Files are recognized by their contents under any name.
+- An export remembers its last 400 ancestors and 4 million files. Above 16,000 files, a job copies them from its warm start
+  when it publishes. If that export is gone by then, it warns and keeps only the latest.
+- If the job reads other columns than an ancestor, a Parquet file with a known size and footer is read again to compare it.
+  After 4 GiB, such files count as repeated. Different files rarely share a footer unless they are uncompressed.
+
+### What each host reads
+
+A host reads the blocks (about 4 MiB) that contain its rows and columns, and verifies their
+checksums. If a table's `num_embeddings` is unchanged, that is about the size of the host's shards.
+
+Growing a table changes the order in which rows are assigned to hosts. Every host with a shard of a
+grown table then reads all rows of its columns, and keeps its share. The same holds for an export
+from `reference` or `import-torchrec`, which store rows in the order of their IDs.
+
+From the page cache, 4 cores of an AMD EPYC virtual machine load 3.1 GB in 1.3 s (the median of 11 runs,
+from 1.0 to 2.4 s). `python -m benchmarks.micro.export_paths DIR --rows 6000000` times this as `warm_start`.
