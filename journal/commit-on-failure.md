@@ -148,3 +148,10 @@ tenth of a step.
 | Row locations | Each host sends the managers the contents of its slots | `exchange/relocation/location_table.py` |
 | Replicas | They are checked against their running checksum, and filled again | `exchange/replicas.py` |
 | An unconfirmed commit | Its rows are marked as changed again | `checkpoint/snapshot/tracker.py` |
+
+### `[commit]`
+
+| Key | Default | Meaning |
+|---|---|---|
+| `pre_images` | `"auto"` | Whether each step saves its rows before it updates them, so that a recovery can undo it. `"auto"` means true. False saves 1% of the step time on a slow link and up to 8% on a fast one, but about half of all stopped workers and broken connections then replay steps. A killed worker rarely does |
+| `buffer_fraction` | `0.25` | The snapshot buffer relative to a host's shards, besides 128 MiB. The planner lowers it to 1/8 or 1/16 (above 128 hosts to 1/16) if the job does not fit otherwise, or if a plan on the `grid` route is then faster. Steps wait while the buffer is full |
