@@ -288,3 +288,62 @@ been run. Twelve single runs on 4 cores of a busy EPYC of family 26, with 2 mill
 
 One host gains nothing measurable from more rounds (81 to 92 microseconds per sample with one, and 75 to 89 with four), and the
 planner keeps one.
+
+## Details of the implementation in 0.5.0
+
+### Calibration
+
+| Measurement | Method | Duration |
+|---|---|---|
+| Host | Memory limit, free disk space, usable cores | |
+| Kernels | All workers of all hosts at once read, encode, decode and update random rows of 128 and 32 columns, with the job's optimizer | 0.25 s, with the next two |
+| Dense model | The job's own model, on a micro-batch with the sampled number of vectors. If the model raises an exception on it, its time is estimated | |
+| Interpreter | A Python loop. The costs of indexing and decoding scale with it | |
+| Links | Up to 64 hosts time empty all-to-alls, and then a series of large ones, four at a time. That gives latency, message cost (at most that of 32 kB, or 0.1 ms), bandwidth and the CPU time per byte | 0.25 s, or 8 all-to-alls |
+
+The planner uses the median over hosts. A host that is clearly slower (2.1 times with one worker, 1.4
+times with eight) gets fewer shards, and one that joins later is assumed to be typical. Of more than 128
+hosts, only 16 are measured. A job with fewer than 10 million lookups skips the kernels and shortens the link measurement. The event
+`plan_chosen` has the results.
+
+### Cost model
+
+| Item | Counted as |
+|---|---|
+| Link | For each dependent phase (replies, gradients, block sums, dense parameters), its latency, its messages, and the bytes of the host that needs longest for them. Relocation levels the hosts' bytes. With more than 64 peers, a message costs more than was measured |
+| Workers | Encoding, sockets, pooling, the dense model, updates and indexing. A micro-batch runs on one worker. More rounds leave fewer micro-batches that share a pass over the weights |
+| Agent | Input, and marking rows for commits. It takes cores from the workers unless the host has spare ones |
+| Step | About the largest of the link's time, the CPU time per core, and the chain from the first replies through the model and the last gradients to the updates. Rounds shorten that chain, and a compiled model sends dense gradients while it computes them |
+| Commits | Rows changed per interval, with their redundancy |
+| Memory (hard limit) | Shards with optimizer state and 24 bytes per row; `commit.buffer_fraction` of that, plus 128 MiB, for snapshots; replicas and relocated rows; step buffers; 143 to 191 bytes per dense parameter, of which 37 to 85, depending on the micro-batch count, are for expansions, and 16 in each worker; about 0.8 GiB for processes, and 24 MiB for each further evaluated label. An agent leaves an eighth of the physical memory, at most 2 GiB, to the system |
+| Disk (hard limit) | Up to three times the rows that the job changes, with their redundancy; nothing with `commit.url`. Shards move off a host whose disk is too small for its share |
+
+Dimensionless constants relate the measured times to those of a running step. They are fitted by
+`benchmarks/planner/fit_cost_model.py`.
+
+### Accuracy
+
+The suite runs each generated workload with the automatic plan, and with 1, 2, 4 or 8 rounds and the
+opposite choice of relocation, and of packing (5 Gbit/s) or with `table_wise` (1 Gbit/s). These figures are
+from 4 hosts of 2 workers in network namespaces on an 8-core virtual machine (AMD EPYC, family 26), with
+4 million rows, batch 4,096 and at least 3 s of timed steps without a commit.
+
+Median step of the automatic plan, relative to the best forced one:
+
+| Workload | 1 Gbit/s | 5 Gbit/s | Workload | 1 Gbit/s | 5 Gbit/s |
+|---|---|---|---|---|---|
+| `marketplace` | 1.03 | 0.96 | `narrow` | 1.02 | 0.94 |
+| `uniform` | 1.04 | 0.99 | `tapered` | 1.01 | 0.96 |
+| `mixed` | 1.00 | 0.91 | `multihot` | 1.04 | 1.04 |
+| `low_skew` | 0.99 | 1.01 | `long_bags` | 1.05 | 1.05 |
+
+Most are single runs. Equal plans differ by about 3% between runs where the link is the limit, and by 10% or more where the cores
+are, as at 5 Gbit/s. The journal has the times.
+
+On 64 separate machines of one core, whose network runs on that core, the first prediction was from
+44% too fast to 99% too slow. The planner still chose the faster route for both jobs that were compared:
+
+| `marketplace` | `host`, ms | `grid`, ms | Automatic |
+|---|---|---|---|
+| Rows of 128 floats, batch 4,096 | 365 | 446 | `host` |
+| Rows of 16 floats, batch 2,048 | 146 | 79 | `grid` |

@@ -138,3 +138,28 @@ off). One run each, of 4 hosts of 2 workers on one machine with 4 million rows. 
 `narrow` lost to relocation, whose CPU limit was then [raised](cost-model.md) without another run. One round
 no longer wins on `long_bags`: in two more runs each, it took 124 and 137 ms, and the automatic four 124
 and 136. These runs were not repeated with 4 workers per host at 5 Gbit/s.
+
+## Details of the implementation in 0.5.0
+
+### While the job runs
+
+The coordinator measures windows of at least 5 s and 4 steps. They omit the first 20 s of a generation,
+searches, and up to 2 minutes of commits, repairs and loads.
+
+| Measurement | Method |
+|---|---|
+| Each host's link | The rates of its connections while they have unacknowledged data, summed in its slower direction. This needs 256 kB per connection and step |
+| The cost of CPU work | The workers' time in tasks, relative to the prediction |
+| The speed of a slow host | The same, relative to the median host. While there is one, the speeds of all other hosts count too |
+| The input | At a commit: lookups, requests and updates, relative to the prediction. A difference of 15% samples the coming batches again |
+
+When these change, and about every ten minutes, a background process searches for a better plan. It
+gives each host micro-batches and shards to suit its link and cores, and keeps forced settings. The
+event `plan_reviewed` reports each search. The job commits and changes its plan only if:
+
+- under the speeds of at least two later windows, the new plan is predicted to be 8% faster;
+- the time saved is twice the pause, which is a commit, a restart and the transfer of shards. A gain
+  is assumed to last 5 times as long as it has been observed, and at most until the job ends.
+
+Until the measured steps have repaid a change, the next one needs a four times longer observation. The
+job returns to the earlier plan if the new one measures 15% slower.

@@ -81,3 +81,18 @@ next 300 s. Equal cuts are placed once. A repair of `marketplace` for 4 to 256 h
   even share is 0.3. Cutting it would change the survivors' rectangles. `ShardStore` would have to keep a
   part of a shard.
 - A new coordinator has no earlier plans. Storing one in the commit would fix that.
+
+## Details of the implementation in 0.5.0
+
+### After a change of membership
+
+| Change | New plan |
+|---|---|
+| The same hosts, or new hosts instead of lost ones | The same plan, if each new host has the memory and disk for it |
+| Hosts are lost | The survivors keep their shards. The lost shards are cut so that each survivor receives about the same bytes |
+| Lost hosts return, or are replaced later | The plan before the loss, if the coordinator has not changed. The survivors only drop shards |
+| Other hosts join | They take whole shards from the busiest hosts. The planner starts over only if the result would be 20% slower than a new plan |
+
+A cut of a `pooled` shard adds a vector per bag, so a recovery compares cuts with up to 3%, 10% and 30% more
+traffic by their rate over the pause and the next 5 minutes. A lost column block moves whole if another block of its rows survives. If the repaired plan
+does not fit, the planner starts over.

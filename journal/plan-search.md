@@ -135,3 +135,50 @@ Placement ignored the disks, and a plan that exceeded one was only discarded. Me
 a job with 2% of slack was refused in 4 of 8 starts: one host needed 21.1 instead of 18.7 MiB. Disk use depends on the
 commit interval, and so on the finished plan. A discarded plan therefore gives each host's capacity in committed bytes,
 and up to three more placements respect it. A candidate that fits at once is unchanged.
+
+## Details of the implementation in 0.5.0
+
+### Showing a plan
+
+The command samples the input, builds the dense model to learn its size, and allocates no table.
+It prints four sections:
+
+| Section | Contents |
+|---|---|
+| Prediction | Step time and what limits it, bytes per sample by phase, messages, commit interval, memory, balance |
+| Tables | The choice for each table and its reason. Above 30 tables, those with equal choices are grouped |
+| Hosts | Memory, disk, traffic and CPU time. Above 16 hosts, only the extremes |
+| Alternatives | The plan that each forced setting would give, or why it does not fit |
+
+### Choices
+
+A forced split is skipped where it is impossible: with one host, one row, or at most 32 columns.
+Forced `row_wise` uses at least two hosts, not necessarily all. Forced `hot_rows` can replicate only
+rows that occur in the sample. A feature with one vector per ID is always deduplicated. Relocation
+applies to `dedup` tables under `sgd` or `rowwise_adagrad`, and not on the `direct` route: a job that
+forces both in `[plan]` is refused. Unless it is forced, it skips tables that
+would save under 8% of their traffic, and clusters on which the metadata of a recovery would take over
+2 s to send: about 600 hosts at 5 Gbit/s.
+
+### How a plan is made
+
+1. **Statistics.** The planner reads 16,384 samples in 16 runs spread over the input, or fewer if
+   they exceed 64 MiB. For each table it records bag lengths, the most frequent rows, and the
+   distinct rows in windows of 1, 2, 4, … consecutive samples. That curve serves any host count,
+   and it reflects repeats within sessions.
+2. **Calibration.** At a start or restart, the hosts measure themselves and their links
+   (below).
+3. **Options.** Every allowed combination of scheme, split and replicas is priced for each table.
+   Several strategies, which differ in the largest shard that they accept, each pick one option per
+   table. The `host` and `grid` routes have their own prices and strategies, and both are searched
+   unless one is clearly slower.
+4. **Placement.** Shards are placed largest first, then moved and swapped until replies, gradients,
+   work and memory are balanced. A shard that fits nowhere is halved. On the grid, pooled tables go
+   first, on consecutive hosts of a row, and the bytes that each row relays are balanced too.
+5. **Selection.** The cost model predicts each placement's step time for every route, round count
+   and encoding. Among nearly equal plans, the better balanced one with fewer bytes wins. The summary's
+   `messages_per_step` counts system calls, of which a large message takes several, so it can exceed
+   the predicted messages.
+
+Time and memory grow linearly with the number of tables. Above 128 hosts only the best placement is
+balanced fully.
