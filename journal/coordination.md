@@ -123,3 +123,19 @@ a host with a slow link, which counted as a recovery.
 Steps took 0.80 to 0.83 s on the `host` route (predicted 0.74 to 0.89) and 0.82 s on `grid` (0.90). A
 commit cost 0.8 to 1.4 s. No period was quiet for long enough to measure their share of the time. The
 12 of its 26 commits that were compared have the reference's digest, after each of the faults too.
+
+## Details of the implementation in 0.5.0
+
+### Metadata stores
+
+| Subject | Behavior |
+|---|---|
+| Timeouts | A call takes at most 8 s. A read or lease renewal leaves an unresponsive member after 1 s |
+| Writes | A write is sent again only if etcd cannot have applied it. Otherwise its outcome is unknown, and the agent reads it back |
+| Authentication | `--etcd-user` with a password. The gateway does not authenticate by a certificate's common name. Expired tokens, and those from before a restore, are renewed. etcd spends about 75 ms of CPU on each password, so an agent has at most one authentication in flight per endpoint, waits up to 120 s for it, and backs off with jitter for up to 10 s after a failure |
+| Limits | 128 operations and 1.4 MB per transaction, within etcd's defaults |
+
+`shardembed train` uses the file `metadata.sqlite` in its state directory, which must be on a local
+file system. Each agent runs its transactions in a small separate process, so an agent that is
+suspended never holds the database lock. If that process is frozen too, with its cgroup, the others kill it
+after 30 s. A version 1 freezer delays that signal until the thaw.

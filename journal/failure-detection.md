@@ -48,3 +48,18 @@ and leave no margin for an etcd election.
 - A thread that ignores its abort ends the agent after the progress timeout. That also ended healthy
   agents whose new workers took over 20 s to import PyTorch at a load average of 100, so starting
   workers no longer count.
+
+## Details of the implementation in 0.5.0
+
+### Broken links
+
+One thread of each agent waits on all of its connections. A heartbeat, command or other call of the
+coordinator that has no reply within 1 s is also sent through up to three other hosts, and runs once.
+A broken link to a coordinator without shards therefore costs no recovery. Restores, repairs and hand-overs
+read commit files, and reassign relocated rows, in the same way if the direct link fails, through up to 16 other hosts.
+
+Two hosts that train need a direct link. Before each generation, probes test every pair of up to 128
+hosts. A larger cluster tests the pairs of the `grid` route and the reported ones. Under another route
+or with relocation, it tests all pairs once one of those has failed. One host of each broken pair is left out:
+before a join, the joining one. If two members have a broken link that no step uses, a join removes one
+of them, unless it would remove more hosts than it adds.

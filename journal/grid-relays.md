@@ -251,3 +251,25 @@ disturbed each other, parts alone took 656, 803 and 1,207 ms with 1,387 messages
 The first version cut early and late replies each into the frames of the whole list, and a relay's sums into frames of half the size,
 because their capacity allows for float64. Counting each part's own bytes removed 20% of the messages with the barrier and 38% with both changes.
 Early replies still add a message per peer and hop, and its acknowledgment.
+
+## Details of the implementation in 0.5.0
+
+### Routes
+
+`grid` arranges any number of hosts in rows of `ceil(sqrt(H))`. Between a requester and an owner is one
+*relay*: the host in the requester's column and the owner's row. A host with slow cores or an extra micro-batch relays
+nothing if that is predicted to be faster. The other hosts of its column then share that work.
+
+| Traffic | What the relay does |
+|---|---|
+| Replies | It requests a row once for its whole column. It adds the partial sums that its row has of a bag, and sends one vector |
+| Gradients, dense ones too | It adds those of its column for each row, and copies a bag's gradient to the owners of the bag |
+| Summaries | It merges those of its column |
+| Dense parameters and replicated rows | It gets one copy for its whole column |
+| Samples, block sums and moved rows | It forwards them. Small payloads of its row share a message |
+
+A relay does not wait for a late host with the replies and gradients that need nothing from it. When at most 9, 3 and 1
+of its sources are missing, it sends the complete sums, if they have 32 KiB per destination. Smaller messages are not divided.
+
+Sums are exact, so the route changes no bit of the model. The planner puts the row blocks of a pooled
+column block in one grid row. After a loss, later hosts move up in the grid, which adds some partial sums.

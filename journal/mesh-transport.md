@@ -303,3 +303,53 @@ row from its only gradient on arrival needs all hosts' marks, which come with th
 **The gradient's encoder reads 1 kB of [factors](factored-gradients.md) per vector,** because a message is ordered by feature, and so
 takes twice as long as with stored gradients (28 against 13 on family 26). An order by sample would need the owner to know each
 request's micro-batch.
+
+## Details of the implementation in 0.5.0
+
+### Routes
+
+Many exchanges are in flight at once. Vectors are cut into frames of about 256 KiB, and between two
+frames a more urgent one overtakes. The worker that encodes a frame sends it, and any worker receives.
+A socket call locks its connection, so a pair of hosts has `4 * (W - 1) / peers` of them, from 1 to 16. A worker uses
+a further one only while another worker is sending on the first, so a slow link has no longer queue.
+Frames that are queued for one peer at the same time share a system call. The summary's
+`messages_per_step` counts those calls.
+
+### Frames
+
+A frame of an exchange is a 40-byte little-endian header and a payload, padded to 8 bytes.
+
+| Bytes | Field |
+|---|---|
+| 4, 4 | Iteration and node of the task graph |
+| 2, 2 | Source and destination host. Destination 65,535 is every host of the receiver's grid column |
+| 4 | The message's frame count in one of its frames, and 0 in the others |
+| 4, 4 | First vector and vector count |
+| 4 | Length of the payload |
+| 4 | Checksum of the header, the job ID and the generation |
+| 8 | Checksum of the payload |
+
+Remote calls have their own frames of up to 4 MiB, with XXH3 checksums.
+
+A frame with a wrong checksum, job, generation, length or node closes its connection, and nothing
+of its message is delivered. Training then resumes from the last commit. Nothing is unpickled.
+
+| Limit | Value |
+|---|---|
+| Samples or requests for one host and step | 2 GiB |
+| Payload of a remote call | 4 GiB |
+| Handshake of an incoming connection | 20 s |
+| Unauthenticated connections; beyond that the oldest is closed | 4,096 |
+| Threads that serve commit files | 128 |
+| Threads that serve any other method | 4 each |
+
+### System settings
+
+None needs changing. The agent raises its limit of open files to the hard limit, and sets these
+options on its exchange connections:
+
+| Option | Value | Purpose |
+|---|---|---|
+| `SO_SNDBUF` | 768 KiB plus the round-trip time at 25 Gbit/s, if `net.core.wmem_max` allows it | Short queues, and equal shares of the link |
+| `TCP_NOTSENT_LOWAT` | 512 KiB | Bounds the bytes that an urgent message cannot overtake |
+| `TCP_CONGESTION` | `reno` if the system's default is BBR | BBR leaves the link idle between bursts |
