@@ -299,3 +299,21 @@ shorter than the standard 190 s, so their only commit weighs more: 22%, 12% and 
 the others. One `marketplace` run committed fewer samples per second than the run of 0.4.1 after it, although its steps were faster.
 The median steps in ms were 101, 115 and 114 against 131, 131 and 123, and on `uniform_8_workers` 143, 150 and 162 against 169, 174 and 171.
 Idle time there fell from 11% to 4%, which is about two thirds of the gain.
+
+## Details of the implementation in 0.5.0
+
+### Comparison with TorchRec
+
+| Option | Meaning |
+|---|---|
+| `--hosts`, `--workers-per-host`, `--link-bandwidth`, `--rows`, `--set` | Change the cluster or the job of each case |
+| `--seconds`, `--steps`, `--commit-seconds`, `--no-export` | shardembed's run: about 190 s with a commit every 60 s. Both trees run the same steps |
+| `--baseline="OPTIONS"` | One TorchRec configuration; can be repeated, and the fastest counts. By default, those that can win on this cluster |
+| `--baseline-margin` | A configuration that is slower than the fastest by this share, 0.15 by default, is not repeated |
+| `--systems` | A subset of `shardembed`, `checkout`, `torchrec` and `peer` |
+| `--reference-digest`, `--no-reference` | Do not run the reference |
+| `--data-directory` | Keep generated workloads there, and use those that it has |
+| `--work-directory`, `--json` | The disk for commits and exports; a file for all measurements |
+| `--append` | Add runs to those in the `--json` file, with its step counts and reference digests |
+| `--no-warmup` | Omit the run of one step that fills the caches of compiled code |
+| `--profile` | Add core microseconds per sample for each task of the trace. Idle time is split by where the model then runs: on the same host, only on others, or nowhere (`exchange`) |

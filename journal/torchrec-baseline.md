@@ -70,3 +70,17 @@ candidate, at the same cost, so their losses are not comparable with ours.
 
 A relative `--work-directory` made the rendezvous URL `file://work/...`, whose first component is a host name. The
 ranks then waited forever for a file in a missing directory.
+
+## Details of the implementation in 0.5.0
+
+### The TorchRec baseline
+
+| `--baseline` option | Default | Meaning |
+|---|---|---|
+| `--sequence-threshold` | 0.5 | A table with a lower mean bag length uses `EmbeddingCollection`, which sends nothing for an empty bag. 0 is the conventional configuration, with padded bags |
+| `--replication-ratio` | 0 | A table is data-parallel if its row count is below this share of the vectors that it would send per step |
+| `--split-bag-length` | None | A sum-pooled table with at least this mean bag length is sharded by rows over one host's ranks. `multihot` and `long_bags` also run with 50 |
+| `--transfer-precision` | `fp32` | `fp16` halves the vectors and gradients in the all-to-all, and is lossy |
+| `--compile` | Off | `torch.compile` of the dense model. Models other than `deepfm` run with and without it |
+| `--autocast`, `--bf16-all-reduce` | Off | The dense model, and the all-reduce of its gradients, in bfloat16. A job with that `model.precision` gets the first |
+| `--steps`, `--warmup-steps` | 20, 5 | |
