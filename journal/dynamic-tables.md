@@ -140,3 +140,25 @@ resharding treat them like other rows. The owner of a bucket *manages* its keys.
 
 Each write to the live copy is first logged. For a snapshot, an evaluation or a recovery, the agent copies the changed buckets to
 `__keys__` and undoes the later steps there, while the managers continue (`storage/key_store.py`).
+
+### Warm start
+
+For a table with another capacity, `ttl_steps`, `weight_dtype`, initializer or `seed`, each host reads all keys, and reads all rows of its columns. While it
+loads, it needs 21.5 bytes per stored row and 13.5 per new row of such tables, each 8 more with an admission threshold. `plan` and the job reserve that on every host.
+
+### Cost
+
+`marketplace` with all 600 tables dynamic, 64-bit IDs and 1.25 times the rows, on an AMD EPYC with 5 Gbit/s links. Medians and ranges of three alternating runs:
+
+| | Static | Dynamic | Difference |
+|---|---|---|---|
+| Samples/s before the last commit, 4 hosts of 4 workers | 33,400 (31,500 to 33,700) | 30,500 (30,300 to 31,700) | -9% |
+| The same on 16 hosts of 1 worker, batch 16,384 | 31,600 (26,900 to 33,100) | 29,600 (27,900 to 30,000) | -6% |
+| Seconds from a host's death to the next step | 7.0 (6.3 to 7.5) | 7.4 (7.1 to 8.8) | +6% |
+
+python -m benchmarks.multihost.recovery_time DIR JOB quiet destroy --worker-count 1   # 8 million rows, 4 busy cores
+python -m benchmarks.micro.key_resolution
+
+Keys take 18 to 24 core microseconds per sample in those runs. TorchRec 1.8's managed collision modules alone take 71 on the smaller job if they admit
+IDs every 16 steps, and 295 in every step (`benchmarks/torchrec_baseline/managed_collisions.py`, single runs on a busy core).
+A table of 67 million rows takes about 50 ns per known key, and 72 with 5% new ones. At 0.8 keys per row, 0.07% of them lose their rows.
