@@ -107,3 +107,17 @@ limit that allows for them.
 The two slowest of 64 hosts still had delays of 0.1 to 0.3 with all shared rows gone, below the gap for a
 micro-batch. Smaller micro-batches, or a measured effect per host, would move more. If all hosts were
 equally busy at the median stream rate, the step would take about 175 ms instead of 270.
+
+## Details of the implementation in 0.5.0
+
+### Balancing in every step
+
+On 3 or more hosts, each host measures how much later than the median host's the vectors of every other
+host arrive. Within about 20 steps, and without a pause, a late host gives work to early ones:
+
+| Work | Limit |
+|---|---|
+| Relocated rows that several hosts use | All of them. On `marketplace` they are a fifth of a host's traffic |
+| Micro-batches | A host keeps at least half of those in the plan, and takes at most a quarter more |
+
+The work returns when the host recovers. A host that stays too slow is handled as follows.

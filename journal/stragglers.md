@@ -182,3 +182,49 @@ Real agents reach the reference's digest with excluded relays, but their gain ha
 The equal division gave every ninth of 439 hosts an extra micro-batch, which in rows of 21 loads only some columns. One round
 instead of two was no remedy: 413 ms on 481 hosts. Standbys now train if that restores an even division. Without one, the
 loss of the coordinator costs a recovery of 19 s, whereas uneven steps cost 2% to 17% for the rest of the job.
+
+## Details of the implementation in 0.5.0
+
+### Detection
+
+Each resource of each member is compared with the median member's, for the same work. The evidence is kept
+across recoveries. While no step finishes, only disks are judged.
+
+| Resource | Measurement | Suspect from |
+|---|---|---|
+| `cpu` | The workers' time in tasks, relative to their work, or the hypervisor's steal time | 1.45 times slower, while some CPU delays the steps by an eighth |
+| `link` | The rate of up to 16 connections while they have unacknowledged data, and their retransmissions. Most connections from the host, or to it, must be slow. Those of a host with less than half the median's samples, or in an incomplete grid row, must also be busy that much longer | 3 times slower, or 6 times during a commit, a repair or a load |
+| `disk` | The rate of commit writes, fsync included | 4 times slower |
+| `input` | The time for which steps wait for the host's reader | 4 times longer |
+
+A host is named if it is at least 2 times slower: after 4 s for a tenfold slowdown, and 8 s for a threefold one.
+The job reacts no earlier than after 10 s, 14 s for a disk, 20 s for a CPU, and 60 s for a link that is less than
+6 times slower.
+
+### Reaction
+
+A step waits for its slowest host. So the gain of replacing the slowest ones is predicted from the next slowest
+member, or from the spares if those are slower. **Any number of named hosts leave together, once that gain is an eighth
+of the step and they have cost as much time as the pause will.** Each such change in the last 10 minutes counts
+the pause once more, so slowdowns that move between hosts cause few changes.
+
+An agent that does not train times a fixed computation every 5 s, and allows for its steal time and CPU quota. At a launch,
+hosts that take 1.45 times as long as the median become the spares, slowest first. Start more agents than `--max-hosts` to have some.
+
+Training continues while the new plan is computed. The job then commits and changes its members. If a
+slow link or disk delays that commit by more than a quarter of the uncommitted training time (at least
+3 s), the job instead replays from the last commit, which counts as a recovery.
+
+After 5 minutes a removed host is treated as healthy again. That time doubles whenever it is still slow.
+A disk that had all but stopped, as in one long fsync, returns after a tenth of that time if it writes 4 MiB in 0.5 s.
+Restart its agent to use a repaired host at once.
+
+Hosts with fewer workers or slower cores get fewer micro-batches from the start, unless the planner
+predicts that equal shares are faster because the links are the limit.
+
+### Reaction times
+
+On 8 virtual machines of 2 cores, a slow link, 20% packet loss, a disk at 1 MiB/s and a third of a CPU
+were each named after 6 to 12 s, and the work moved after 20 to 35 s. That is one run of release 0.3.0.
+The journal has its conditions and rates. `python -m benchmarks.planner.slow_hosts` lowers the
+CPU quotas of some of 20 local hosts, and prints the reaction and the rates.
