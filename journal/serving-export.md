@@ -71,3 +71,11 @@ program with the module at small sizes and on both sides of each constant in a g
 that the module refuses too. Lengths 0 and 1 matter most: PyTorch assumes 2 or more, and records no
 guard for `if length > 1`. A few harmless guards, such as that of `[:, 1:]`, are refused as well. Running
 without guards would accept them, but then an untested length could be wrong instead of an error.
+
+## Details of the implementation in 0.5.0
+
+### Files
+
+| File | Contents |
+|---|---|
+| `serving_model.py`, `serving_runtime_HASH/` | The loader above. It reads the formats `shardembed-serving-1` to `shardembed-serving-6`, each with its ID rules. Format 6 marks a program with `groups`, 5 a dynamic table, 4 a program with `masks` or a job with transforms, and 3 a model whose hashed IDs or `list_separator` the loader of 0.4.0 would decode differently |
