@@ -58,3 +58,31 @@ encoder sent a gradient of zeros as float32. Messages of a job with the setting 
 
 With 16 bits, 7 jobs of the [fault injection](../docs/fault-testing.md) (`--exchange-bits 16`) had 86 faults, and
 all 557 commits had the reference's digest.
+
+## Details of the implementation in 0.5.0
+
+### Quality
+
+Means of 3 seeds. The spread is the largest value minus the smallest. The change is relative to the
+default arithmetic.
+
+| Data | Bits | AUC | Spread | Change | Log loss | Spread | Change |
+|---|---|---|---|---|---|---|---|
+| criteo | default | 0.73343 | 0.00386 | +0.00000 | 0.47259 | 0.00117 | +0.00000 |
+| criteo | 16 | 0.73345 | 0.00386 | +0.00002 | 0.47257 | 0.00117 | -0.00001 |
+| criteo | 12 | 0.73320 | 0.00342 | -0.00023 | 0.47279 | 0.00107 | +0.00020 |
+| criteo | 8 | 0.73286 | 0.00353 | -0.00057 | 0.47283 | 0.00197 | +0.00025 |
+| criteo | 4 | 0.73289 | 0.00200 | -0.00054 | 0.47269 | 0.00113 | +0.00011 |
+| movielens | default | 0.78215 | 0.00211 | +0.00000 | 0.55546 | 0.00221 | +0.00000 |
+| movielens | 16 | 0.78188 | 0.00183 | -0.00027 | 0.55574 | 0.00209 | +0.00027 |
+| movielens | 12 | 0.78231 | 0.00215 | +0.00016 | 0.55529 | 0.00219 | -0.00018 |
+| movielens | 8 | 0.78207 | 0.00228 | -0.00008 | 0.55550 | 0.00311 | +0.00004 |
+| movielens | 4 | 0.78192 | 0.00267 | -0.00023 | 0.55586 | 0.00246 | +0.00040 |
+| synthetic | default | 0.80992 | 0.00008 | +0.00000 | 0.49757 | 0.00006 | +0.00000 |
+| synthetic | 16 | 0.80993 | 0.00006 | +0.00001 | 0.49756 | 0.00014 | -0.00001 |
+| synthetic | 12 | 0.80996 | 0.00011 | +0.00004 | 0.49754 | 0.00014 | -0.00003 |
+| synthetic | 8 | 0.80994 | 0.00002 | +0.00002 | 0.49756 | 0.00003 | -0.00002 |
+| synthetic | 4 | 0.80974 | 0.00009 | -0.00018 | 0.49779 | 0.00015 | +0.00021 |
+
+`criteo` (10,000 rows) and `movielens` (100,000) are the examples with their own job files, but hashed tables.
+`synthetic` has 5 million training samples and rows of 64 columns. Only it resolves the loss at 4 bits.
