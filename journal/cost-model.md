@@ -347,3 +347,17 @@ On 64 separate machines of one core, whose network runs on that core, the first 
 |---|---|---|---|
 | Rows of 128 floats, batch 4,096 | 365 | 446 | `host` |
 | Rows of 16 floats, batch 2,048 | 146 | 79 | `grid` |
+
+### Example: two million samples per second on 64 hosts
+
+The table assumes about 310 µs of a core per sample at 8 workers per host. Two million samples per second allow 256.
+**Memory bandwidth per worker decides how many workers they need.** These are median steps of `uniform` over the
+loopback interface, without packing, relocation or commits. A network card may cost more or less.
+
+| AMD EPYC virtual machine of 32 cores | Hosts × workers | Local work per sample | Exchange per kB | Extrapolated to 127 kB | Workers for 2 million |
+|---|---|---|---|---|---|
+| Family 26, with other jobs on the other cores | 2 × 2 | 90 µs | 0.74 µs | 185 µs | 6 per host |
+| Family 25, all cores in use | 4 × 8 | 380 µs | 1.7 µs | 600 µs | 19 per host |
+
+Local work is the step of one host with the same number of workers. With all cores of family 26 in use, it took 143 µs in
+release 0.4.1. Today's exchange has not been measured there. **Plan for 16 workers per host, and check with `--calibrate`.**
