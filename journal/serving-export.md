@@ -79,3 +79,19 @@ without guards would accept them, but then an untested length could be wrong ins
 | File | Contents |
 |---|---|
 | `serving_model.py`, `serving_runtime_HASH/` | The loader above. It reads the formats `shardembed-serving-1` to `shardembed-serving-6`, each with its ID rules. Format 6 marks a program with `groups`, 5 a dynamic table, 4 a program with `masks` or a job with transforms, and 3 a model whose hashed IDs or `list_separator` the loader of 0.4.0 would decode differently |
+
+### Latency and conversion time
+
+Median milliseconds for a request of 500 rows as Python lists, on one thread of a busy AMD EPYC virtual
+machine, with 200,000 table rows (`python -m benchmarks.micro.serving_latency`):
+
+| Workload | `ServingModel.predict` | `load_model(...).predict` |
+|---|---|---|
+| `demo` | 3.8 | 3.7 |
+| `multihot` | 43 | 32 |
+| `marketplace` | 113 | 68 |
+
+The first start of a server takes 14 to 17 s there, and 3 s with compiled kernels.
+
+With 600 tables on two busy cores of an AMD EPYC virtual machine (`benchmarks.micro.export_paths`),
+the command takes 8 to 12 s for both 0.15 and 1.2 GB of tables, in under 0.5 GiB besides mapped files.
