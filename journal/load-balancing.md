@@ -121,3 +121,11 @@ host arrive. Within about 20 steps, and without a pause, a late host gives work 
 | Micro-batches | A host keeps at least half of those in the plan, and takes at most a quarter more |
 
 The work returns when the host recovers. A host that stays too slow is handled as follows.
+
+### The benchmark of late hosts
+
+```sh
+python -m benchmarks.multihost.late_hosts job.toml --hosts 16 --set plan.route=grid --checkouts . ../release
+```
+
+As root, it prints the mean step of each checkout while one host is suspended, briefly slow or always slow.

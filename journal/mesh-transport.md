@@ -353,3 +353,21 @@ options on its exchange connections:
 | `SO_SNDBUF` | 768 KiB plus the round-trip time at 25 Gbit/s, if `net.core.wmem_max` allows it | Short queues, and equal shares of the link |
 | `TCP_NOTSENT_LOWAT` | 512 KiB | Bounds the bytes that an urgent message cannot overtake |
 | `TCP_CONGESTION` | `reno` if the system's default is BBR | BBR leaves the link idle between bursts |
+
+### The all-to-all benchmark
+
+`benchmarks/micro/all_to_all.py` measures the routes of the engine beside plain sockets, which have no
+frames, priorities or checksums. It prints one JSON line per method and size, with the slowest
+host's figures. The method `streams` keeps every connection busy without barriers. Its lowest, median
+and highest rates over the hosts are the roofline of the links.
+
+```sh
+# The traffic of a training step, 70 MB per host in 15 exchanges.
+python -m benchmarks.micro.all_to_all --test-hosts 4 --link-bandwidth 5gbit
+
+# Small messages on real machines. Run it on each, with the same SHARDEMBED_TOKEN.
+python -m benchmarks.micro.all_to_all --addresses host0:7000,host1:7000,host2:7000 --host-index 0 \
+    --methods plain host grid direct --exchanges 1 --pair-bytes 2kB 32kB 1MB
+```
+
+`--tuning '{"congestion_control": "bbr"}'` changes a field of `shardembed.transport.tuning.MeshTuning`.
