@@ -361,3 +361,15 @@ loopback interface, without packing, relocation or commits. A network card may c
 
 Local work is the step of one host with the same number of workers. With all cores of family 26 in use, it took 143 µs in
 release 0.4.1. Today's exchange has not been measured there. **Plan for 16 workers per host, and check with `--calibrate`.**
+
+### Errors of the prediction
+
+Errors of the prediction from the job's own calibration, in those 98 runs. The constants were fitted to
+other runs.
+
+| Prediction | Median | Range |
+|---|---|---|
+| Bytes per sample | +1% to +2% | -6% to +7% |
+| Peak memory per host | -3% | -15% to +4%. The lowest is 0.2 GiB too little |
+| Median step at 1 Gbit/s | +1% | -17% to +27% |
+| Median step at 5 Gbit/s | +2% | -19% to +23% |
