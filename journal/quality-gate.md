@@ -134,3 +134,18 @@ Scoring the export needs:
 
 - at a URL, at most 32 GiB of weights, which one host downloads to `TMPDIR`, and twice their size of free space there.
   It first deletes the downloads that killed agents have left there.
+
+### Three nights on MovieLens
+
+`three_nights.py` trains on 40%, 20% and 20% of
+MovieLens-100K, and evaluates each night on the remaining 20%.
+
+```sh
+python examples/movielens/three_nights.py examples/movielens/ratings.parquet nights
+```
+
+| Night | Change | AUC at step 0 | Final AUC | Final log loss | Result |
+|---|---|---|---|---|---|
+| 1 | | | 0.7153 | 0.616 | Published |
+| 2 | Adds a table | 0.7153 | 0.7435 | 0.593 | Published |
+| 3 | Inverted labels | 0.7435 | 0.2521 | 1.027 | Not published |
