@@ -129,3 +129,9 @@ python -m benchmarks.multihost.late_hosts job.toml --hosts 16 --set plan.route=g
 ```
 
 As root, it prints the mean step of each checkout while one host is suspended, briefly slow or always slow.
+
+### The rate with a slow link
+
+When one of 5 links of 1 Gbit/s drops to 60%, a job keeps 86%, 83% and 86% of its rate from 120 to 210 s
+later, commits included. That is three runs of `python -m benchmarks.planner.link_drop` on an 8-core
+virtual machine, with `marketplace` and 6 million rows.
