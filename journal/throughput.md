@@ -317,3 +317,9 @@ Idle time there fell from 11% to 4%, which is about two thirds of the gain.
 | `--append` | Add runs to those in the `--json` file, with its step counts and reference digests |
 | `--no-warmup` | Omit the run of one step that fills the caches of compiled code |
 | `--profile` | Add core microseconds per sample for each task of the trace. Idle time is split by where the model then runs: on the same host, only on others, or nowhere (`exchange`) |
+
+### Synthetic workloads
+
+The default is 16 million rows of 128 floats and 16 files of 32,768 samples; `demo` is smaller. With
+few rows the skew is lower: 25% for `marketplace` at 1 million. Time and file size do not depend on
+`--rows`. `--sorted-ids` numbers the IDs of each table by descending frequency.
