@@ -1,17 +1,0 @@
-# When training stops for a deadline
-
-After the last step, a job must commit, evaluate and export. Up to 0.4.1, the coordinator estimated that time.
-
-| Reserve | Failure |
-|---|---|
-| 5 s, the tables at 100 MB/s, and the evaluation at the recent training rate | [One stall](bug-short-stall-triggers-deadline.md) ended training long before the deadline |
-| The same without outliers | A [slow input](bug-slow-input-misses-deadline.md) or [large row groups](bug-large-row-groups-miss-deadline.md) made the model late |
-| The lowest rate of the last 32 to 1,024 steps, without [two stalls](bug-two-stalls-trigger-deadline.md) | Three stalls of 45 s after 5,000 steps of 10 ms reserved over 30 minutes. Two periodic ones reserved too little |
-| The time that the previous night needed | Not built. A first night has none, and one night with a recovery would shorten the next |
-| A required `training.deadline_reserve_seconds` (chosen) | Too small a value makes the model late, which the summary reports with the value that was needed |
-
-Isolated and periodic stalls begin alike, so no estimator can be right for both. The stop time is now a
-function of the job file, and every coordinator computes the same one.
-
-A reserve can be many minutes, so the rules for a passed deadline apply from the stop time. Otherwise a new job
-within its reserve would publish a model of a few steps, and a rerun would replace the result of the first run.

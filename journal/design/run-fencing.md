@@ -1,0 +1,43 @@
+# Fencing `train` runs at `commit.url`
+
+Two `train` runs of one job with different state directories have no common metadata store. Release
+0.2.0 kept them apart with a lease file that expires after 12 s. A run that was suspended for longer
+continued beside its successor. Each deleted the files that its own head did not reference, and a
+reported commit could not be restored.
+
+## Options
+
+Only the last one was built. The others were rejected by reasoning.
+
+| Option | Result |
+|---|---|
+| Check the lease's expiry before each commit | The run can be suspended between the check and the write |
+| A conditional write of the head | Arrow's file systems have none, and it would not fence deletions |
+| A directory per run | A successor references its predecessor's segments, so deletions still cross runs |
+| Write, then compare tokens | Needs only a listing that shows completed writes, as on S3 and local file systems |
+
+## The protocol
+
+1. A run publishes a token greater than all that it lists. Then it reads the head.
+2. A run writes a head. Then it lists the tokens. It reports the commit, deletes files or publishes
+   the export only if its token is still the greatest.
+
+One of the two sees the other's write. So a successor starts from every reported commit, and a late
+deletion removes only files that no later head references. Each commit costs one more listing.
+
+The first draft ended there, and missed that a fenced run can still write one unreported head at any
+later time. Readers select the greatest `(sequence, generation)`, so that head must either lose or be
+restorable. Two more rules ensure this:
+
+3. Each generation is registered in a fence file, and must exceed the generations of other runs.
+4. A run deletes no file of another run until it has made a commit of its own.
+
+`tests/checkpoint/test_fencing.py` writes the late head after 0, 1 and 2 commits of the successor.
+
+The lease remains, so that a second run does not supersede a healthy one.
+
+## Limits
+
+- Fence files are empty and never deleted: one per run and one per generation.
+- NFS clients that cache directory listings can hide a new token for the duration of that cache.
+- Up to 0.4.0 agents were fenced only by etcd. They now [use this fence too](../bugs/merged-commit-chains.md#two-etcd-clusters-share-commit-url).

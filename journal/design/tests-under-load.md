@@ -1,0 +1,25 @@
+# Tests that failed on a loaded machine
+
+Each failed once or twice at a load of three or more processes per core. They were rerun on 3 cores beside other
+clusters and 6 to 9 busy loops. No assertion, timeout, workload or seed was changed.
+
+| Test | Cause | Change |
+|---|---|---|
+| `test_changed_traffic_gets_a_new_plan_at_a_commit` | Reproduced in 2 of 2 runs. Workers run at nice 10, so other processes slowed the steps from 0.24 s to 0.3 to 1.5 s. The throttled link was then no longer the limit: a step's 290 kB fit its burst of 512 kB, it measured 2 to 25 times too fast, and the review rightly found no gain | The job runs at nice -15 |
+| `test_a_slow_cpu_gets_no_micro_batches_while_its_host_is_needed` | Not reproduced, and no log was kept. Its median step needs the new plan before step 150. Under load, searches took 20 to 30 s each, and the plan changed at steps 69 and 97 | The same |
+| `test_leaving_hosts_wait_for_the_files_of_restarting_ones` | Leaving hosts wait 20 s for an absent member, as documented, and a new agent's imports took longer | The new agents import their modules before the kill, and block at `agent.launched` until the others wait |
+| `test_successor_finishes_the_commit_of_a_killed_coordinator` | [A bug of the watchdog](../bugs/false-stragglers.md#starved-worker-killed-as-hung). The first failure left no log, so it may have had another cause | None |
+
+**Wrong guess.** We first blamed the first test on the search process, which runs at nice 5. It does take 20 to 30 s
+under load, but five searches ended in time, and each found no gain.
+
+**Too little.** At nice -10, beside two other jobs of that priority, the first test passed only at step 493, just after
+its first file. The measured cost of CPU work changed by more than 1.4 times between windows, and each such change
+starts a search instead of the decision on the current candidate. That delays a change of plan on a noisy machine, and
+affects no result, so it was left as it is.
+
+## The scenario `cut_off_spares`
+
+It killed the coordinator and required a new generation. If a spare was the coordinator, a member adopted the running
+generation instead, and the scenario reported a violation although the job was committing. It now restarts such a
+spare, requires a commit with a member as the coordinator, and then restarts that member as before.

@@ -1,148 +1,0 @@
-# A simulator for the replication state machine
-
-## Problem
-
-The [fault injection](fault-campaign.md) makes about 1,200 faults in half an hour, and missed every bug that 0.4.1 fixed.
-Most bugs of the hand-over needed two or three faults in one order, and a failure of real agents cannot be replayed.
-The [state machine](replication.md) reads no clock, disk or network, so it can run against simulated ones.
-
-## Design
-
-| | In `tests/replication/simulator` |
-|---|---|
-| The product's code | `replication/`, `redundancy/`, the copy planner, the placement of pieces, `DegradedFiles`, `select_run`, the rules between generations and those for leaving hosts |
-| Modeled | The executor, the steps of a commit, the agents' handlers and deletions, heartbeats, elections, etcd, and links that concurrent transfers share |
-| Absent | Commits at `commit.url`, adoption, local snapshots, the waits for silent agents, two coordinators at once (only the delayed requests of the earlier one), the bytes of files, and more than 9 members, so a second redundancy group |
-
-A schedule has 3 to 9 members, up to 2 spares and 3 racks, and up to 6 faults of 22 kinds. The oracle imports nothing of
-the product. It sees the true contents of all disks, and tries every set of losses.
-
-| Check | It fails if |
-|---|---|
-| `tolerance`, `deletion` | The promised losses would destroy a commit when it is reported, or after a deletion. Only the former includes racks |
-| `order` | A restored, stored or reported head does not continue the reported one |
-| `publication` | A head that needs leaving hosts replaces one that does not |
-| `release` | A released host has a needed piece |
-| `notice` | The commit needs leaving hosts after 7 s without a new fault, plus twice its transfer time |
-| `other_run` | The job continues another run, or changes its disk |
-| `progress`, `livelock` | 300 s after the last fault, a host is still leaving or no new commit is redundant |
-
-A schedule ends early if its faults exceed a promise: too many disks are lost, nothing has a record of the commit, or only
-disks know either of two runs.
-
-| Question | Options | Choice |
-|---|---|---|
-| The code around the machine | The real threads with a fake clock, or a model | A model: threads cannot be replayed. It does not follow changes of that code by itself |
-| Shrinking | Hypothesis, or removing one fault, host or delay at a time | The latter, in 20 lines. Its result is a literal that `--replay` accepts |
-| The time of a fault | Random, or after a named point | Both. The commit point lasts milliseconds |
-| The faults | Independent ones found 7 of 19 edits of the product in 3,000 seeds | 60% of the schedules revoke all hosts but a few, and give those the other faults: 9 in 2,000 seeds |
-
-## Reintroduced bugs
-
-`injected_bugs.py` edits one expression of the product for each. The test requires a schedule that fails with the edit and
-passes without it, and shrinks it. It begins at a known seed, since the 1,500 fixed seeds would miss the rarer ones.
-
-| Check | Found |
-|---|---|
-| `notice` | [Slow outbound link](bug-slow-outbound-link-delays-copies.md), [ignored replacement](bug-early-hand-over-ignores-replacement.md), [omitted pending head](bug-hand-over-omits-pending-head.md), [the same without a coordinator](bug-hand-over-without-coordinator.md) |
-| `other_run` | [Another run at the URL](bug-upgraded-job-waits-at-complete-url.md), [heads ordered by sequence](bug-etcd-loss-deletes-commit-of-absent-hosts.md) |
-| `release` | [Another run's pieces](bug-leaving-host-drops-archived-pieces.md), [corrupt piece](bug-corrupt-piece-on-remaining-host.md), [other history](bug-hand-over-protects-other-history.md), [lost receiver](bug-early-hand-over-ignores-lost-receiver.md), [`stop`](bug-stop-releases-leaving-hosts.md) |
-| `tolerance` | [A commit after a failed repair](piece-repair.md#a-repair-that-fails), and together with it, [leaving members refuse the repair](bug-leaving-members-prevent-repair.md) |
-| `publication` | [Head published after failed copies](bug-withheld-head-published-after-notice.md), [no copies before the last commit](bug-slow-member-delays-hand-over.md) |
-| `progress` | [Corrupt stripe](bug-corrupt-stripe-during-repair.md) |
-
-The first in each of the first four rows are the entries under "Lost data" of release 0.4.1. Two of them were in code that no
-longer exists, so only their causes are reintroduced: a head without a run ID matches any later one, and the job accepts a
-disk of another run. No archive is simulated. The slow outbound link relies on a modeled effect: a host that is sending
-receives no faster than it sends.
-
-Three edits were **not found** in 12,000 seeds, and are not in the test: [copies to a blocked disk](bug-blocked-disk-delays-hand-over.md)
-(found until the hedge was fixed), [a broken link blamed on the receiver](bug-hand-over-with-one-broken-link.md), and
-[pieces counted without a retention](bug-hand-over-counts-files-being-deleted.md).
-
-One edit was found, but removed from the test: a restore that prefers the head of a backup. It was named after a
-[bug in the summaries](bug-early-stop-lowers-reported-commit.md), which is outside the simulated code, so it did not reintroduce that bug.
-
-## Findings
-
-Each has a regression test that fails without its fix. That of the first uses real files, and the others the state machine
-alone. None was repeated with real agents.
-
-| Minimal schedule | Defect | Fix |
-|---|---|---|
-| A member is a spare for one commit, and joins again | The next generation counted pieces that it was still deleting, and deleted their replacements as surplus | An inventory omits the files of pending deletions. Waiting for them would delay every join |
-| A host is lost, and then one reply | The repair ended, and the commit was reported without its tolerance | It needs every member's inventory, and makes three attempts |
-| All members leave, and one of two spares has a slow link | The other had copied only the manifest, whose latency counted as its rate. It did not repeat the slow copies | Any idle receiver with under a tenth of the largest request hedges, as a joining host did |
-| All hosts but one leave, and it loses several replies, or its disk becomes too full for a head | The stored commit seemed unprotected, and a head that needed the leaving hosts replaced it | The head is withheld unless the inventories show missing pieces |
-| etcd is emptied, a new host is elected, and members leave together with a host of a longer run | That run was copied instead of the job's, and its receivers were then refused | The run that the agents have joined precedes those of leaving hosts |
-| One of two receivers has a full disk for 6 s, and the disk of the other blocks | The first was not tried again until the stall timeout | A disk that blocks discards the earlier errors |
-
-## A million schedules
-
-```sh
-python -m tests.replication.simulator --first-seed FIRST_SEED --count COUNT
-```
-
-A schedule takes about 12 ms of an idle core. The three runs shared a busy machine, and made 1,113,201 schedules with
-402 million events and 13,716 simulated hours. A time limit ended the first. `05e0b940` has the first three fixes.
-
-| Revision | First seed | Count | Processes | Seconds | Recovered | Exceeded a promise | Failed |
-|---|---|---|---|---|---|---|---|
-| `05e0b940` | 0 | 393,201 | 6 | 1,764 | 371,345 | 21,764 | 92 |
-| `05e0b940` | 480,000 | 520,000 | 16 | 1,498 | 490,816 | 29,060 | 124 |
-| `62c7101c` | 1,000,000 | 200,000 | 7 | 1,074 | 189,022 | 10,965 | 13 |
-
-Only the 229 failing seeds were repeated on `8aeeb707`, which has all fixes. 167 pass. Among them are all 18 failures of `release`,
-after a correction of the oracle: in the three traces read, it had expected the wrong head once etcd had lost an unreported one.
-
-The other 62 had four kinds. Each ended by one rule, and 50,000 or more new schedules then passed with each rule.
-
-| Check | Count | Seeds | Cause | Rule |
-|---|---|---|---|---|
-| `tolerance` | 46 | 22582, 550188, 514018 | After a loss, a corrupt piece (38 schedules), a blocked disk, a broken link or lost replies failed the repair, and the commit was reported | [That commit fails](piece-repair.md#a-repair-that-fails), and the next one rewrites the rows |
-| `notice` | 5 | 26545, 625058, 296912 | A receiver that had failed was not tried again, and a hedge replaced only receivers, one at a time | Errors expire, and [a receiver gives up a slow copy](replication.md#slow-and-failed-hosts-during-a-notice). Three attempts per receiver were too many if all sources are slow (2013280), so there were three in all |
-| `progress` | 8 | 502505 | etcd was emptied, and a leaving host had another run. Only a generation refused a disk, so a `stop` waited forever | A decommission refuses it too |
-| `other_run` | 3 | 625038, 648473 | The same, and a new coordinator did not learn the run before the others restarted | [Heartbeats carry the run](commit-histories.md#while-etcd-has-no-run) in both directions |
-
-One more schedule is no longer generated: with an emptied etcd, a leaving host of another run of 0.4.0 gave its later head to a member,
-which was then refused. Heads without a run ID have only an order, and ignoring the later one would omit needed copies after
-a restore of etcd.
-
-## The second million
-
-On a busy machine. Each run has the fixes of the failures that the previous one had shown by its start.
-
-| Revision | First seed | Count | Processes | Seconds | Recovered | Exceeded a promise | Failed |
-|---|---|---|---|---|---|---|---|
-| `fbc9b58a` | 4,000,000 | 1,000,000 | 24 | 1,674 | 945,177 | 54,814 | 9 |
-| `6b1ffb9c` | 6,000,000 | 94,601 | 2 | 1,101 | 89,397 | 5,202 | 2 |
-| `5cc5e8f8` | 7,000,000 | 70,601 | 4 | 480 | 66,743 | 3,857 | 1 |
-
-None was a `tolerance` failure. The fixes were tested only in the simulator.
-
-| Check | Seeds | Cause | Fix |
-|---|---|---|---|
-| `release` | 4712926 | etcd was emptied, and a leaving host of another run lost the reply with its inventory | Without a stored head, a release needs that inventory |
-| `notice` | 4465376 | After three lost replies the last commit was no longer suspended, and its stripes slowed the receiver | It is suspended during every urgent copy |
-| `notice` | 4336706 | The end of the generation restarted the three attempts | Only a change of the hosts does |
-| `notice` | 4867661, 6031501 | Up to three hedges read one piece from the same slow source | Such a hedge can always be abandoned, and its receiver does not repeat it |
-| `release`, `notice` | 4159061, 7034031, 4046756, 4274449 | The oracle expected the reported head, where a restore selects a later one that etcd has lost or stored since | In the oracle |
-
-### Slow sources
-
-Three `notice` failures had several leaving hosts with slow links: 4510843 and 6052569 used up their three attempts, and in 4298319
-a fast host returned after them. [A suspended copy now keeps its bytes](replication.md#slow-and-failed-hosts-during-a-notice), so the
-attempts need no limit. `--slow-notices` generates only such schedules, of which 16 in 3,000 failed before.
-Afterwards none of 13,202 failed, nor any of 31,503 new ordinary schedules. Those are too few to repeat a failure of one in 400,000.
-
-The oracle is unchanged, but the model is closer to the product: a receiver runs 8 copies at once instead of one, and a fast source
-gets the part of its link that slow ones leave idle. With equal shares, seed 8381 of `--slow-notices` failed on a link that was 70% idle.
-
-## Wrong guesses
-
-- The first 4,000 schedules had one failure, which seemed to show a correct machine. The reintroduced bugs showed a weak oracle.
-- It counted disks that were lost before a commit among that commit's promised losses, which hid every failed repair.
-- It checked a notice only at its end, when the small files had arrived anyway. It now assumes that the notice may end at any time.
-- It blamed the faults if etcd applied a delayed head that nobody had copied. That head must be protected too.
-- The `notice` check was once weakened, so that a receiver with an earlier fault counted with the rate of the slowest one. That hid
-  real delays. It is restored, and also expects a slow source to be avoided.
