@@ -45,6 +45,9 @@ DIN on one host of 4 workers with a batch of 1,024, on a busy EPYC of family 26.
 Most of the remaining idle time is spent waiting for a slower host. Passing micro-batches to another host was not built: 17 take
 4 workers as long as 20, and in lockstep all of them have begun when the delay becomes visible.
 
+On the machine of the problem, the idle time of DCN, attention, DIN and HSTU fell from 18%, 19%, 21% and 27% to 10%, 11%, 14% and 18%.
+That compares two versions with many other changes. Rotation was not measured there by itself.
+
 ## Index tasks
 
 An index task of a later step was released when a step ended, and ran in the wait for the next replies. It takes up to 11 ms, and
