@@ -182,3 +182,16 @@ Real agents reach the reference's digest with excluded relays, but their gain ha
 The equal division gave every ninth of 439 hosts an extra micro-batch, which in rows of 21 loads only some columns. One round
 instead of two was no remedy: 413 ms on 481 hosts. Standbys now train if that restores an even division. Without one, the
 loss of the coordinator costs a recovery of 19 s, whereas uneven steps cost 2% to 17% for the rest of the job.
+
+## The pause on 500 machines
+
+Four of five runs on 468 members [replaced 26 or 27 hosts](scaling.md#500-machines), with 50 to 70 steps left. That took 31 to 43 s where
+the policy had assumed about 10, of which the slowest spare's load was 10 to 26 s.
+
+| Option | Outcome |
+|---|---|
+| Spares preload before the stop, as for a silent host | Chosen for slow CPUs. A slow link or disk also delays commits, so its host leaves at once |
+| The rounds of a join, which also shorten the last commit | Not built: they slow down every step, and gain at most the 10 s of that commit |
+| Predict the pause from the running generation's restore and first step | Chosen. It gives about 17 s on those machines, against about 20 that should remain with a preload |
+
+Neither has run on separate machines. The predicted gain is unchanged, and was too high there, because other hosts became slow.

@@ -34,6 +34,7 @@ from shardembed.cluster.coordinator.straggler_tracker import (
 from shardembed.config.progress import TrainingProgress
 from shardembed.planner.cluster import HostDescription
 from shardembed.telemetry.resource_usage import ResourceUsage, Straggler
+from shardembed.telemetry.status import StepTimes
 
 HEALTHY_USAGE = ResourceUsage(
     task_fraction=0.3,
@@ -157,23 +158,29 @@ def observe_loads(usage, get_step):
 
 def observe_usages(usages, get_step, route="host"):
     """Return the stragglers after a minute. `usages` has each member's usage by name."""
+    tracker = run_monitor(usages, get_step, route)
+    return [(each.name, each.resource) for each in tracker.list_stragglers()]
+
+
+def run_monitor(usages, get_step, route="host", restore_seconds=0, step_count=10**6, spares=()):
     plan = SimpleNamespace(embedding_tables=[SimpleNamespace(route=route)], excluded_relays=())
     tracker = StragglerTracker()
     straggler_monitor = StragglerMonitor(tracker, SimpleNamespace(append=lambda event: None))
     estimate = SimpleNamespace(embedding_seconds=1.0, dense_seconds=1.0, lookup_count=0.0)
-    for second in range(60):
+    for second in range(-restore_seconds, 60):
         heartbeats = [
             structs.replace(
                 HEARTBEAT,
                 member=structs.replace(HEARTBEAT.member, agent_id=name, name=name),
                 progress=TrainingProgress(step=get_step(second)),
                 usage=usage,
+                times=StepTimes(step_seconds=1.0),
             )
             for name, usage in usages.items()
         ]
         generation_monitor = SimpleNamespace(
             state=SimpleNamespace(
-                phase="training",
+                phase="training" if second >= 0 else "restoring",
                 start_step=0,
                 estimate=SimpleNamespace(hosts=[estimate] * len(usages), step_seconds=1.0),
                 transfer_seconds=1.0,
@@ -184,11 +191,25 @@ def observe_usages(usages, get_step, route="host"):
                 review_steps=lambda *_: None,
                 get_descriptions=lambda: [HostDescription(1)] * len(usages),
                 get_plan=lambda: plan,
-                get_step_count=lambda: 10**6,
+                get_step_count=lambda: step_count,
             ),
         )
-        straggler_monitor.check_generation(generation_monitor, (), float(second))
-    return [(each.name, each.resource) for each in tracker.list_stragglers()]
+        straggler_monitor.check_generation(generation_monitor, spares, float(second))
+    return tracker
+
+
+@pytest.mark.parametrize(
+    ("restore_seconds", "step_count", "is_replaced"),
+    [(1, 70, True), (20, 70, False), (20, 10**6, True), (50, 10**6, False)],
+)
+def test_a_replacement_must_repay_the_measured_start(restore_seconds, step_count, is_replaced):
+    usages = dict.fromkeys("abcd", structs.replace(HEALTHY_USAGE, task_fraction=0.2))
+    usages["a"] = structs.replace(HEALTHY_USAGE, task_fraction=0.8)  # It costs 0.6 s per step.
+    spares = [(structs.replace(HEARTBEAT.member, agent_id="e"), 1.0)]
+    tracker = run_monitor(
+        usages, lambda second: second, "host", restore_seconds, step_count, spares
+    )
+    assert any(each.is_replaceable for each in tracker.penalized.values()) == is_replaced
 
 
 @pytest.mark.parametrize(
@@ -385,6 +406,26 @@ def test_a_commit_with_a_straggler_has_a_timeout(resource, stopping_seconds, exp
     assert isinstance(decide_action(observation, policy), expected_type)
     stopping = replace(observation, is_stop_requested=True)
     assert not isinstance(decide_action(stopping, policy), decisions.Pause)
+
+
+@pytest.mark.parametrize(
+    ("names", "resource", "preloaded_names", "expected_type"),
+    [
+        ("abcde", "cpu", "", decisions.Preload),
+        ("abcde", "cpu", "bcde", decisions.Stop),
+        ("abcde", "link", "", decisions.Stop),
+        ("abcd", "cpu", "", decisions.Stop),
+    ],
+)
+def test_a_spare_preloads_before_it_replaces_a_cpu(names, resource, preloaded_names, expected_type):
+    observation = build_observation(
+        names,
+        4,
+        {"resource": resource, "slowdown": 9},
+        planned_ids=tuple(names[1:]),
+        preloaded_ids=tuple(preloaded_names),
+    )
+    assert isinstance(decide_action(observation, Policy(max_host_count=4)), expected_type)
 
 
 def test_a_better_plan_does_not_wait_for_a_slow_disk():

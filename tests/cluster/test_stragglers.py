@@ -43,3 +43,14 @@ def test_a_slow_disk_is_replaced_by_the_spare_or_removed(harness, etcd, member_c
     assert wait_for_next_members(harness, "disk") == set("abcd") - {get_faulty_host(harness)}
     for agent in agents:
         harness.check_result(agent)
+
+
+def test_the_spare_loads_the_shards_of_a_slow_cpu_before_training_stops(harness, etcd):
+    harness.write_job(300, commit={"interval_steps": 10})
+    harness.faults.add_rule("slow", "worker.gradients", "delay", is_repeated="process")
+    agents = [harness.start_agent(name, etcd, 3, "--max-hosts", 3) for name in "abcd"]
+    assert wait_for_next_members(harness, "cpu") == set("abcd") - {get_faulty_host(harness)}
+    stop_time = harness.read_events("stop_requested")[0]["time"]
+    assert harness.read_events("shards_preloaded")[0]["time"] < stop_time
+    for agent in agents:
+        assert harness.check_result(agent)["recovery_count"] == 0

@@ -19,7 +19,8 @@ from shardembed.telemetry.resource_usage import Straggler
 CHECK_INTERVAL_SECONDS = 0.5
 # One long step is evidence for at most this time, unless the previous step was long too.
 MAX_EVIDENCE_SECONDS = 1.0
-# A change of members takes this time and these steps, besides a commit and the load of its shards.
+# A change of members takes this time and a commit. It then takes these steps, or as long as the
+# running generation took from its restore to the end of its first step.
 CHANGE_SECONDS, CHANGE_STEP_COUNT = 5.0, 4
 MIN_SAMPLE_FACTOR = 0.5  # A step never passes more of a host's micro-batches to others.
 
@@ -65,6 +66,8 @@ class StragglerMonitor:
         self._evidence_time: float | None = None
         self._previous_seconds = 0.0
         self._step = 0
+        self._restore_time: float | None = None  # Until the generation's first step has ended.
+        self._start_seconds = 0.0
 
     def check_generation(
         self,
@@ -74,6 +77,10 @@ class StragglerMonitor:
     ) -> None:
         if monitor is None or monitor.state.phase != "training":
             self._step, self._evidence_time = 0, None
+            if monitor is None or monitor.state.phase != "restoring":
+                self._restore_time = None
+            elif self._restore_time is None:
+                self._restore_time = now
             return
         if now - self._check_time < CHECK_INTERVAL_SECONDS:
             return
@@ -86,6 +93,8 @@ class StragglerMonitor:
         self._step = min(steps)
         planning, estimate = monitor.planning, monitor.state.estimate
         if has_advanced:
+            if self._restore_time is not None:
+                self._start_seconds, self._restore_time = now - self._restore_time, None
             speed_factors = [*map(self._tracker.get_speed_factor, agent_ids)]
             mean_speeds = [*map(self._tracker.get_mean_speed, agent_ids)]
             planning.review_steps(heartbeats, speed_factors, mean_speeds)
@@ -104,11 +113,11 @@ class StragglerMonitor:
         members = [beat.member for beat in heartbeats]
         seconds = self._measure_evidence_seconds(now)
         self._report_stragglers(self._tracker.record_measurements(members, measurements, seconds))
-        pause_seconds = CHANGE_SECONDS + CHANGE_STEP_COUNT * estimate.step_seconds
+        start_seconds = max(CHANGE_STEP_COUNT * estimate.step_seconds, self._start_seconds)
         step_seconds = max(beat.times.step_seconds for beat in heartbeats)
         conditions = ChangeConditions(
             spares,
-            pause_seconds + monitor.state.transfer_seconds,
+            CHANGE_SECONDS + start_seconds + monitor.state.transfer_seconds,
             (planning.get_step_count() - self._step) * step_seconds,
         )
         self._report_stragglers(self._tracker.penalize_hosts(members, conditions, time.time()))

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from shardembed.cluster.common.messages import Failure
 from shardembed.cluster.coordinator.decisions import (
     Pause,
+    Preload,
     SearchPlan,
     Stop,
 )
@@ -36,8 +37,8 @@ def select_spares(observation: Observation, policy: Policy) -> list[AgentView]:
 
 def handle_stragglers(
     observation: Observation, generation: GenerationView, policy: Policy, ready: Sequence[AgentView]
-) -> SearchPlan | Stop | Pause | None:
-    """Training continues until the plan without the stragglers is known.
+) -> SearchPlan | Preload | Stop | Pause | None:
+    """Training continues until the plan without the stragglers is known, and spares have loaded it.
 
     A straggler that stays gets less work if the review of the plan finds that this pays.
     """
@@ -52,7 +53,14 @@ def handle_stragglers(
     if len(removed) > 1:
         description += f", like {len(removed) - 1} more"
     if not generation.is_stopping:
-        return Stop(description) if generation.planned_ids == agent_ids else SearchPlan(agent_ids)
+        if generation.planned_ids != agent_ids:
+            return SearchPlan(agent_ids)
+        # A slow link or disk delays the commits, so a preload would only prolong its effect.
+        needs_preload = not any(straggler.delays_commits for straggler in removed)
+        needs_preload &= not set(generation.agent_ids).issuperset(agent_ids)
+        if needs_preload and generation.preloaded_ids != agent_ids:
+            return Preload(agent_ids)
+        return Stop(description)
     is_overdue = is_commit_overdue(generation.stopping_seconds, generation.uncommitted_seconds)
     if is_overdue and any(straggler.delays_commits for straggler in removed):
         return Pause(Failure(kind="peer", message=description))
