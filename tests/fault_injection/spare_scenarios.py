@@ -8,6 +8,8 @@ from tests.fault_injection.threshold_scenarios import ThresholdScenarios
 
 # Before the load, and between two of its reads.
 PRELOAD_POINTS = ("cluster.preload", "commit.read")
+# A host that has returned may not preload at once.
+BACKOFF_SECONDS = 5
 
 
 class SpareScenarios(ThresholdScenarios):
@@ -17,8 +19,7 @@ class SpareScenarios(ThresholdScenarios):
         testbed.start_agents(testbed.hosts)
         testbed.wait_for_generation(0, lambda names: len(names) == member_count, "all members")
 
-    def start_preload(self, point):
-        """Return a silent member, the spare whose load is blocked, and the time of the fault."""
+    def wait_for_spare(self):
         testbed = self.testbed
 
         def find_spare():
@@ -26,10 +27,16 @@ class SpareScenarios(ThresholdScenarios):
             status = read_latest_status([testbed.get_coordinator().disk.state_directory])
             return status and status.spare_count == len(spares) == 1 and spares[0]
 
+        self.choose_members(1)
+        spare = testbed.wait_until(find_spare, "one spare")
+        testbed.wait_for_commit()
+        return spare
+
+    def start_preload(self, point):
+        """Return a silent member, the spare whose load is blocked, and the time of the fault."""
+        testbed = self.testbed
         while True:
-            self.choose_members(1)
-            spare = testbed.wait_until(find_spare, "one spare")
-            testbed.wait_for_commit()
+            spare = self.wait_for_spare()
             members = [h for h in testbed.get_members() if h is not testbed.get_coordinator()]
             spare.arm_trigger(point, "block")
             (member := self.rng.choice(members)).send_signal(signal.SIGSTOP)
@@ -92,3 +99,17 @@ class SpareScenarios(ThresholdScenarios):
         testbed.wait_for_recovery(fault_time)
         member.send_signal(signal.SIGCONT)
         testbed.start_agents([] if host.process else [host])
+
+    def pause_member_before_view(self):
+        """The others delete the files of the previous head, which the spare then preloads."""
+        testbed, coordinator = self.testbed, self.choose_coordinator()
+        spare = self.wait_for_spare()
+        member = self.rng.choice([h for h in testbed.get_members() if h is not coordinator])
+        coordinator.arm_trigger("commit.confirmation", "block")
+        testbed.wait_until(coordinator.has_trigger_fired, "a commit")
+        member.send_signal(signal.SIGSTOP)
+        fault_time = self.record_fault("pause_member_before_view", member, spare)
+        coordinator.disarm_trigger()
+        testbed.wait_for_recovery(fault_time, [member])
+        member.send_signal(signal.SIGCONT)
+        testbed.sleep(BACKOFF_SECONDS)
