@@ -503,9 +503,11 @@ passed 9 rounds of faults with 40 agents, which use relays without a lowered thr
   The tracker's lock was no option: a sweep holds it, and a heartbeat must not wait. The read is now consistent without it.
 - **The listing file was written without the manifest's detours.** A coordinator with a broken link to one of three
   members could not commit. Reading the writer showed that, and a test of the checkpoint layer confirmed it.
-- **Open: a restore waited for a spare's preload until the progress timeout** of 20 s, once in 32 preloads. The job then
-  continued without the spare. The member had been paused just after a commit's report. Probably the preload got the previous
-  head, whose files only the paused member still had, and read them from it with the timeout of a last resort.
+- **A restore waited for a spare's preload until the progress timeout** of 20 s, once in 32 preloads. The member had been paused
+  between a commit's head and its view. The preload so got the previous head, whose retired files only that member still had, and
+  read them as a last resort. A preload now reads nothing from absent hosts. In `pause_member_before_view`, two of three
+  recoveries took 21 s before, and each of five takes at most 0.5 s. Publishing the new head to preloads before its views would keep
+  their gain in this case, but `confirmed_head` also means that the commit is reported.
 - One commit on failure spent 13 s in the workers' setup, and another 1 s. The load is the likely cause, but that is not shown.
 
 Not run: the whole of `check_faults.sh`, a notice with slow sources on real links, and the replacement of several slow hosts.

@@ -81,7 +81,8 @@ inject_faults control-relays --first-seed 112 --job-count 2 --worker-count 1 \
     --feature={call_tree,listing_file,status_client} --scenario={pause,kill,partition}_control_relay \
     --scenario={delete,corrupt}_listing --scenario={stop,export}_during_fault
 inject_faults spares --first-seed 120 --job-count 3 --worker-count 1 --no-start \
-    --scenario=start_with_spare --scenario={return,fail,restore}_during_preload{,,}
+    --scenario=start_with_spare --scenario={return,fail,restore}_during_preload{,,} \
+    --scenario=pause_member_before_view{,}
 inject_faults grid-relays --first-seed 107 --job-count 1 --host-count 9 --worker-count 1 \
     --feature=relay_parts --scenario={fail_grid_relay,kill_worker_in_relay_part}{,}
 inject_faults thresholds --first-seed 111 --job-count 3 --fault-count 12 \

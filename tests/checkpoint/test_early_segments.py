@@ -1,11 +1,14 @@
 """A joining host loads a commit before its confirmation, which may never come."""
 
+import contextlib
+
 import pytest
 
 from shardembed.checkpoint import committer
 from shardembed.checkpoint.assignment import drop_absent_pieces
 from shardembed.checkpoint.compaction import SegmentUsage, select_retired_segments
 from shardembed.checkpoint.early_segments import CommitRequest
+from shardembed.checkpoint.errors import CommitUnavailableError
 from shardembed.errors import PeerError
 from shardembed.planner.cost.memory import COMMIT_FILE_FACTOR
 from shardembed.system.cancellation import Cancellation
@@ -131,3 +134,15 @@ def test_pieces_of_a_deleted_disk_are_not_reported_as_corrupt(cluster, is_droppe
     plan = build_row_wise_plan(cluster.layouts, 1)
     host.checkpointer.preload_shards(host.store, plan, 0, segments, 0, Cancellation())
     assert bool(host.checkpointer.get_inventory().corrupt_files) != is_dropped
+
+
+@pytest.mark.parametrize("absent_count", [2, 3])
+def test_preload_reads_no_piece_of_an_absent_host(cluster, absent_count):
+    cluster.begin_generation(range(3), spares=[3])
+    cluster.train()
+    host, segments = cluster.hosts[3], cluster.coordinator.manifest.segments
+    absent = [member.server.address for member in cluster.members[:absent_count]]
+    arguments = build_row_wise_plan(cluster.layouts, 1), 0, segments, cluster.head.sequence
+    with pytest.raises(CommitUnavailableError) if absent_count == 3 else contextlib.nullcontext():
+        host.checkpointer.preload_shards(host.store, *arguments, Cancellation(), absent)
+    cluster.begin_generation([3])  # This compares all rows.

@@ -12,6 +12,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from shardembed.checkpoint.assignment import drop_absent_pieces
 from shardembed.checkpoint.committer import HostCommitter
 from shardembed.checkpoint.directory import CommitDirectory
 from shardembed.checkpoint.early_segments import CommitRequest, EarlySegment
@@ -405,10 +406,13 @@ class HostCheckpointer:
     ) -> None:
         """Outside a generation, load commit `sequence`, or its unconfirmed successor.
 
-        A restore then reads only later ones.
+        A restore then reads only later ones. It waits for this load, which therefore fails instead
+        of waiting for a piece at `absent_addresses`.
         """
         retained_state = self._take_retained_state(sequence)
-        reader = self.create_reader(absent_addresses)
+        reader = self.create_reader()
+        for address in absent_addresses:
+            segments = [drop_absent_pieces(segment, address, ()) for segment in segments]
         store.assign_shards(plan, host_index)
         slot_map = read_own_slot_map(reader, segments, store.slots) if store.slots else None
         tracker = self._load_shards(store, segments, slot_map, retained_state, reader, cancellation)
@@ -504,7 +508,7 @@ class HostCheckpointer:
         self.maintainer.close()
         self.local_snapshots.close()
 
-    def create_reader(self, absent_addresses: Collection[str] = ()) -> FileReader:
+    def create_reader(self) -> FileReader:
         """A host that fails a direct read is then read on any route, as a last resort."""
 
         def get_store(locations: Locations, read_timeout: float, address: str) -> FileStore:
@@ -517,7 +521,7 @@ class HostCheckpointer:
             self.locations.address,
             self.maintainer.report_corruption,
             functools.partial(get_store, self.locations, FAST_READ_TIMEOUT_SECONDS),
-            {*absent_addresses, *(view.non_member_addresses if (view := self._view) else ())},
+            view.non_member_addresses if (view := self._view) else (),
         )
 
     def create_writer(

@@ -43,7 +43,7 @@ class PreloadRequest(Struct, frozen=True):
     # They let a host load its shards before its workers have described the model.
     dense_row_count: int
     layout_hash: str
-    absent_addresses: tuple[str, ...] = ()  # Their pieces are the last resort.
+    absent_addresses: tuple[str, ...] = ()  # Their pieces are not read.
 
 
 class RunningPreload(NamedTuple):
