@@ -27,12 +27,12 @@ from shardembed.config.job import WarmStartConfig
 from shardembed.config.loader import load_job
 from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import build_table_layouts
-from shardembed.data.synthetic import generate_workload
-from shardembed.export.inspection import verify_export
-from shardembed.export.model import load_model
-from shardembed.export.rows import build_array_source, get_table_region
-from shardembed.export.warm_start import WarmStart
-from shardembed.export.writer import write_export
+from shardembed.data.generator.synthetic import generate_workload
+from shardembed.export.inference.model import load_model
+from shardembed.export.initialization.warm_start import WarmStart
+from shardembed.export.publishing.writer import write_export
+from shardembed.export_format.inspection import verify_export
+from shardembed.export_format.rows import build_array_source, get_table_region
 from shardembed.storage.plan import Shard
 from shardembed.storage.shards import LocalShard
 from shardembed.telemetry.summary import Summary
@@ -42,7 +42,7 @@ DISK_BLOCK_BYTES = 2**22
 
 
 def build_layouts(directory):
-    from shardembed.models.runner import DenseRunner
+    from shardembed.models.execution.runner import DenseRunner
 
     job = load_job(directory / "data" / "job.toml")
     runner = DenseRunner(job)

@@ -28,11 +28,11 @@ from pyiceberg.catalog.sql import SqlCatalog
 from shardembed.config.job import Job
 from shardembed.config.loader import load_job
 from shardembed.data.dense_vectors import load_expanded_job
+from shardembed.data.generator.synthetic import generate_workload
 from shardembed.data.kernel_loading import load_page_kernels
 from shardembed.data.listing import list_dataset
+from shardembed.data.loading.sample_loader import SampleLoader
 from shardembed.data.reader import iterate_batches, iterate_loader
-from shardembed.data.sample_loader import SampleLoader
-from shardembed.data.synthetic import generate_workload
 
 CRITEO_JOB = Path(__file__).parents[2] / "examples/criteo/job.toml"
 HASHING_OVERRIDES = (

@@ -22,16 +22,16 @@ from shardembed.config.loader import load_job
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
 from shardembed.jit.addresses import allocate_aligned
-from shardembed.models.environment import get_worker_environment
 from shardembed.models.products.blocks import PRODUCT
 from shardembed.models.products.gradients import OperandStore
 from shardembed.models.programs import execution
 from shardembed.models.programs.kernel_library import get_addresses
 from shardembed.models.programs.replay import MULTIPLY
+from shardembed.models.user_modules.environment import get_worker_environment
 from shardembed.numerics.dense_sums import DenseSums
 from shardembed.reference.trainer import MicroBatch, ReferenceTrainer
-from shardembed.training.deferred_products import NO_VALUES, select_deferred_tensors
-from shardembed.training.merged_groups import MAX_MERGED_COUNT
+from shardembed.training.dense.deferred_products import NO_VALUES, select_deferred_tensors
+from shardembed.training.dense.merged_groups import MAX_MERGED_COUNT
 
 MICRO_BATCH_COUNT, RANGE_VALUE_COUNT = 16, 2**18
 seconds = collections.defaultdict[str, float](float)

@@ -16,7 +16,7 @@ import numpy as np
 from shardembed.config.loader import load_job
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
-from shardembed.data.schedule import StepSchedule
+from shardembed.data.reading.schedule import StepSchedule
 from shardembed.numerics.digest import format_digest, hash_rows
 from shardembed.reference.kernels import EMPTY, assign_slots
 from shardembed.reference.table import SparseTable

@@ -15,7 +15,7 @@ import pyarrow.parquet as pq
 import typer
 
 from shardembed.config.loader import load_job
-from shardembed.data.synthetic import generate_workload
+from shardembed.data.generator.synthetic import generate_workload
 
 ROW_GROUP_SAMPLE_COUNT = 8192
 SWEEP_FILE_COUNT = 2

@@ -24,7 +24,7 @@ from shardembed.checkpoint.reader import open_commit
 from shardembed.cluster.common.cluster_state import ClusterState
 from shardembed.config.job import Job
 from shardembed.config.tables import build_table_layouts
-from shardembed.data.synthetic import ROW_GROUP_SIZE, generate_workload
+from shardembed.data.generator.synthetic import ROW_GROUP_SIZE, generate_workload
 from shardembed.engine.monitor import TRACE_DIRECTORY_VARIABLE
 from shardembed.planner.cluster import (
     ClusterDescription,

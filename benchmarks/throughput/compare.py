@@ -52,7 +52,7 @@ from benchmarks.throughput.training_runs import (
     run_shardembed,
 )
 from shardembed.config.loader import load_job
-from shardembed.data.synthetic import generate_workload
+from shardembed.data.generator.synthetic import generate_workload
 from shardembed.errors import ShardembedError
 from shardembed.planner.cluster import parse_bandwidth
 

@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from shardembed.data.synthetic import MAX_THREAD_COUNT, ROW_GROUP_SIZE
+from shardembed.data.generator.synthetic import MAX_THREAD_COUNT, ROW_GROUP_SIZE
 from shardembed.system.threads import map_in_threads
 
 # Of a table once all of its IDs have occurred.

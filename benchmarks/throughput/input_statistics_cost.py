@@ -12,7 +12,7 @@ import msgspec
 
 from shardembed.config.loader import load_job
 from shardembed.data.listing import list_dataset
-from shardembed.data.sample_loader import SampleLoader
+from shardembed.data.loading.sample_loader import SampleLoader
 from shardembed.data.statistics.collector import CountCollector
 from shardembed.data.statistics.counts import add_host_counts, create_statistics
 

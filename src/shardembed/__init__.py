@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
     from shardembed.config.job import Job
-    from shardembed.export.model import ExportedModel
+    from shardembed.export.inference.model import ExportedModel
 
 __all__ = ["load_job", "load_model", "train"]
 
@@ -69,7 +69,7 @@ def load_model(
 ) -> "ExportedModel":
     """Open an exported model in a directory or at a URL. See docs/export-format.md."""
     from shardembed.config.error_redaction import redact_exceptions
-    from shardembed.export import model
+    from shardembed.export.inference import model
 
     with redact_exceptions():
         return model.load_model(

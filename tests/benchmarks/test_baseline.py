@@ -20,8 +20,8 @@ from benchmarks.throughput.resource_monitor import MemoryMeter
 from benchmarks.throughput.training_runs import Conditions
 from benchmarks.torchrec_baseline.heads import Head
 from shardembed.config.loader import load_job
-from shardembed.data.synthetic import generate_workload
-from shardembed.models.factory import build_module
+from shardembed.data.generator.synthetic import generate_workload
+from shardembed.models.construction.factory import build_module
 from shardembed.models.specification import ModelSpec
 from shardembed.system.linux import create_memfd
 from tests.support.etcd import reserve_addresses

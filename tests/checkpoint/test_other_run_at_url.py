@@ -8,7 +8,7 @@ import pytest
 from shardembed.checkpoint import coordinator
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.cluster.agent.departure import is_head_at_url
-from shardembed.export.provenance import Provenance, ProvenanceSection
+from shardembed.export_format.provenance import Provenance, ProvenanceSection
 from tests.checkpoint.test_decommission import decommission_hosts
 from tests.support.checkpoints import CheckpointCluster, Host, build_job, check_commit
 from tests.support.replication import ReplicationRun

@@ -3,7 +3,7 @@ import pytest
 
 from shardembed.checkpoint.assignment import assign_segments
 from shardembed.checkpoint.errors import DigestMismatchError
-from shardembed.export.rows import RowChunk
+from shardembed.export_format.rows import RowChunk
 from shardembed.system.cancellation import Cancellation
 from tests.support.checkpoints import (
     CheckpointCluster,

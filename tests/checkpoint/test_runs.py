@@ -15,7 +15,7 @@ from shardembed.checkpoint.format.ancestry import (
 from shardembed.checkpoint.format.records import CommitHead, Inventory, Piece, StoredFile
 from shardembed.checkpoint.redundancy.piece_copier import COPY_METHOD, CopyRequest, CopyResult
 from shardembed.cluster.common.job_metadata import JobState
-from shardembed.cluster.coordinator.run_selection import select_run
+from shardembed.cluster.coordinator.generation.run_selection import select_run
 from shardembed.config.run_record import RunRecord
 from shardembed.errors import InvalidJobError
 from shardembed.transport.methods import call_method

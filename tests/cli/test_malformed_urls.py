@@ -44,7 +44,9 @@ def test_argument_is_refused(tmp_path, monkeypatch, command):
     (directory := tmp_path / "job").mkdir()
     monkeypatch.chdir(directory)
     monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
-    monkeypatch.setattr("shardembed.data.s3.client.create_client", None)  # No request is sent.
+    monkeypatch.setattr(
+        "shardembed.filesystems.s3.client.create_client", None
+    )  # No request is sent.
     (directory / "job.toml").write_text(JOB)
     (directory / "train.csv").write_text("label,item\n0,1\n1,2\n")
     for url in MALFORMED_URLS + ["s3://bucket/a"] * (command in PATH_COMMANDS):

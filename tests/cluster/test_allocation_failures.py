@@ -7,7 +7,7 @@ import torch
 
 from shardembed.cluster.common.failures import classify_error
 from shardembed.errors import InvalidJobError
-from shardembed.models.user_code import report_model_errors
+from shardembed.models.user_modules.user_code import report_model_errors
 from shardembed.workers.calls import convert_error
 
 

@@ -10,7 +10,7 @@ import pytest
 from shardembed.checkpoint.shared_location import LocationView
 from shardembed.cluster.common.job_metadata import JobMetadata
 from shardembed.cluster.common.messages import FENCE_CHECK_NAME, StorageCheck
-from shardembed.cluster.coordinator.exclusions import Exclusions, exclude_other_locations
+from shardembed.cluster.coordinator.hosts.exclusions import Exclusions, exclude_other_locations
 from shardembed.cluster.coordinator.state import CoordinatorState
 from shardembed.cluster.coordinator.store_watcher import StoreSnapshot
 from shardembed.metadata.embedded import EmbeddedStore

@@ -8,7 +8,7 @@ import pytest
 
 from shardembed.cluster.common.messages import Failure
 from shardembed.cluster.coordinator import decisions
-from shardembed.cluster.coordinator.failure_history import FailureHistory
+from shardembed.cluster.coordinator.generation.failure_history import FailureHistory
 from shardembed.cluster.coordinator.observation import GenerationView
 from shardembed.cluster.coordinator.rules.action import decide_action
 from tests.cluster.test_decisions import CLEAN_PROBE, IDS, POLICY, observe

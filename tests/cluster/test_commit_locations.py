@@ -13,12 +13,12 @@ from shardembed.checkpoint.object_store import open_store
 from shardembed.checkpoint.redundancy.retention import write_head
 from shardembed.checkpoint.shared_location import LocationView
 from shardembed.cluster.common.location_checks import LocationReport
-from shardembed.cluster.coordinator.exclusions import exclude_other_locations
-from shardembed.cluster.coordinator.location_survey import select_location_id
+from shardembed.cluster.coordinator.generation.location_survey import select_location_id
+from shardembed.cluster.coordinator.hosts.exclusions import exclude_other_locations
 from shardembed.cluster.coordinator.observation import AgentView, select_ready
 from shardembed.config.loader import load_job
 from shardembed.errors import InvalidInputError, InvalidJobError
-from shardembed.export.index import InvalidExportError
+from shardembed.export_format.index import InvalidExportError
 from shardembed.launcher import job_ids
 from shardembed.launcher.local_cluster import read_job_id
 from shardembed.reference.trainer import run_reference

@@ -6,7 +6,7 @@ import pytest
 
 from shardembed.cluster.common.messages import StorageCheck
 from shardembed.cluster.coordinator import decisions
-from shardembed.cluster.coordinator.exclusions import Exclusions
+from shardembed.cluster.coordinator.hosts.exclusions import Exclusions
 from shardembed.cluster.coordinator.observation import GenerationView, ProbeResult
 from shardembed.cluster.coordinator.rules.action import decide_action
 from tests.cluster.test_blocked_members import BLOCKED

@@ -17,9 +17,9 @@ from shardembed.cluster.common.messages import (
     HeartbeatResponse,
 )
 from shardembed.cluster.common.rpc import BROADCAST_FANOUT
-from shardembed.cluster.coordinator.agent_registry import AgentRegistry
-from shardembed.cluster.coordinator.probes import MAX_PROBE_TARGET_COUNT, probe_agents
-from shardembed.cluster.coordinator.responses import assign_relays
+from shardembed.cluster.coordinator.hosts.agent_registry import AgentRegistry
+from shardembed.cluster.coordinator.hosts.probes import MAX_PROBE_TARGET_COUNT, probe_agents
+from shardembed.cluster.coordinator.hosts.responses import assign_relays
 from shardembed.config.deadline import parse_deadline
 from shardembed.errors import InvalidJobError, PeerError
 from tests.support.control_network import InMemoryNetwork

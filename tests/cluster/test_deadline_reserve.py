@@ -7,7 +7,7 @@ from unittest.mock import MagicMock
 
 import pytest
 
-from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor
+from shardembed.cluster.coordinator.generation.generation_monitor import GenerationMonitor
 from shardembed.config.job import TrainingConfig
 from shardembed.errors import InvalidJobError
 from tests.support.jobs import write_job

@@ -22,15 +22,15 @@ from shardembed.cluster.common.membership import Membership, Refusal
 from shardembed.cluster.common.messages import FENCE_CHECK_NAME, Failure, StorageCheck
 from shardembed.cluster.common.rpc import build_ping_payload
 from shardembed.cluster.coordinator import decisions
-from shardembed.cluster.coordinator.exclusions import Exclusions, delay_suspect_joins
-from shardembed.cluster.coordinator.input_errors import InputErrors
+from shardembed.cluster.coordinator.hosts.exclusions import Exclusions, delay_suspect_joins
+from shardembed.cluster.coordinator.hosts.input_errors import InputErrors
+from shardembed.cluster.coordinator.hosts.probes import probe_agents
 from shardembed.cluster.coordinator.observation import GenerationView, ProbeResult
-from shardembed.cluster.coordinator.probes import probe_agents
 from shardembed.cluster.coordinator.rules.action import decide_action
 from shardembed.cluster.coordinator.rules.members import find_excluded
-from shardembed.data.extents import InputReader
+from shardembed.data.input_files.read_errors import FileKey
 from shardembed.data.listing import list_dataset
-from shardembed.data.read_errors import FileKey
+from shardembed.data.reading.extents import InputReader
 from shardembed.errors import InvalidInputError, InvalidJobError, PeerError, ShardembedError
 from shardembed.faults import fault_handlers
 from tests.cluster.test_decisions import IDS, POLICY, observe

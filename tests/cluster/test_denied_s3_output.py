@@ -1,6 +1,6 @@
 """One host can read an S3 output, but its writes are denied."""
 
-from shardembed.export.inspection import describe_export, verify_export
+from shardembed.export_format.inspection import describe_export, verify_export
 from tests.cluster.test_host_exclusions import SHORT_TIMEOUT, wait_for_exclusion
 from tests.support import s3, s3_outage
 

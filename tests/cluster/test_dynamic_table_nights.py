@@ -8,7 +8,7 @@ import numpy as np
 
 from shardembed import load_model
 from shardembed.config.loader import load_job
-from shardembed.export.inspection import verify_export
+from shardembed.export_format.inspection import verify_export
 from shardembed.reference.trainer import run_reference
 from tests.support.clusters import JobHarness, wait_until
 from tests.support.dynamic_tables import KEYS, create_keyed_job, draw_keyed_samples, list_tables

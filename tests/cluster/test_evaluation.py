@@ -9,7 +9,7 @@ from tensorboard.backend.event_processing.event_accumulator import EventAccumula
 
 import shardembed
 from shardembed.errors import QualityGateError
-from shardembed.export.rollback import restore_previous_export
+from shardembed.export.publishing.rollback import restore_previous_export
 from shardembed.reference.trainer import run_reference
 from tests.support.exports import run_command
 

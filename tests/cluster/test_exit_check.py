@@ -10,9 +10,10 @@ from shardembed.cluster.agent.departure import Departure, is_head_at_url
 from shardembed.cluster.common.job_metadata import JobState, MemberRecord
 from shardembed.cluster.common.messages import AgedMember, Failure, Heartbeat
 from shardembed.cluster.common.settings import Timeouts
-from shardembed.cluster.coordinator import decisions, silent_agents
-from shardembed.cluster.coordinator.agent_registry import AgentRegistry
-from shardembed.cluster.coordinator.generation_state import GenerationState
+from shardembed.cluster.coordinator import decisions
+from shardembed.cluster.coordinator.generation.generation_state import GenerationState
+from shardembed.cluster.coordinator.hosts import silent_agents
+from shardembed.cluster.coordinator.hosts.agent_registry import AgentRegistry
 from shardembed.cluster.coordinator.observation import (
     GenerationView,
     Observation,

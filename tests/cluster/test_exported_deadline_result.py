@@ -4,7 +4,7 @@ import datetime
 
 import pytest
 
-from shardembed.export.rollback import restore_previous_export
+from shardembed.export.publishing.rollback import restore_previous_export
 from tests.cluster.test_nightly_publication import interrupt_training
 from tests.export.test_run_keys import check_refused
 from tests.support.candidates import (

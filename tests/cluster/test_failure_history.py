@@ -1,7 +1,7 @@
 import pytest
 
 from shardembed.cluster.common.messages import Failure
-from shardembed.cluster.coordinator.failure_history import FailureHistory
+from shardembed.cluster.coordinator.generation.failure_history import FailureHistory
 
 
 def test_only_a_commit_ends_a_repeated_storage_failure():

@@ -9,7 +9,7 @@ from shardembed.checkpoint.reader import open_commit
 from shardembed.cluster.agent.peer_decommission import PeerReport, select_driver_id
 from shardembed.cluster.common.job_metadata import MemberRecord
 from shardembed.cluster.common.messages import Heartbeat
-from shardembed.cluster.coordinator.responses import select_spare_addresses
+from shardembed.cluster.coordinator.hosts.responses import select_spare_addresses
 from shardembed.errors import ShardembedError
 from tests.cluster.test_preemption import (
     OPTIONS,

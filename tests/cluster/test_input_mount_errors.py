@@ -10,8 +10,8 @@ from shardembed.cluster.common.failures import classify_error
 from shardembed.cluster.coordinator import decisions
 from shardembed.cluster.coordinator.observation import GenerationView
 from shardembed.cluster.coordinator.rules.action import decide_action
-from shardembed.data.files import InputUnavailableError, translate_read_errors
-from shardembed.data.read_errors import FileKey, attach_file_key
+from shardembed.data.input_files.files import InputUnavailableError, translate_read_errors
+from shardembed.data.input_files.read_errors import FileKey, attach_file_key
 from tests.cluster.test_decisions import IDS, POLICY, observe
 
 

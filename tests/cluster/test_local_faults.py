@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from shardembed.export.location import LOCATION_FILE_NAME, encode_location_id
+from shardembed.export_format.location import LOCATION_FILE_NAME, encode_location_id
 from tests.cluster.test_host_exclusions import (
     SHORT_TIMEOUT,
     UNSHARE_COMMAND,

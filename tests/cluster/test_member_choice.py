@@ -16,16 +16,22 @@ from shardembed.cluster.common.job_metadata import JobMetadata, MemberRecord
 from shardembed.cluster.common.membership import Membership
 from shardembed.cluster.common.messages import Heartbeat, StorageCheck
 from shardembed.cluster.coordinator import decisions
-from shardembed.cluster.coordinator.agent_registry import AgentRegistry
-from shardembed.cluster.coordinator.capacity import UndersizedHostsError, find_undersized_hosts
 from shardembed.cluster.coordinator.control_loop import Coordinator
-from shardembed.cluster.coordinator.exclusions import Exclusions, find_storage_errors
+from shardembed.cluster.coordinator.hosts.agent_registry import AgentRegistry
+from shardembed.cluster.coordinator.hosts.exclusions import Exclusions, find_storage_errors
+from shardembed.cluster.coordinator.hosts.probes import MAX_PROBE_TARGET_COUNT, probe_agents
 from shardembed.cluster.coordinator.observation import GenerationView, ProbeResult, RetryState
-from shardembed.cluster.coordinator.probes import MAX_PROBE_TARGET_COUNT, probe_agents
+from shardembed.cluster.coordinator.plans.capacity import (
+    UndersizedHostsError,
+    find_undersized_hosts,
+)
 from shardembed.cluster.coordinator.rules.action import decide_action
 from shardembed.cluster.coordinator.rules.members import find_excluded
-from shardembed.cluster.coordinator.straggler_detection import SlowdownMeasurement
-from shardembed.cluster.coordinator.straggler_tracker import ChangeConditions, StragglerTracker
+from shardembed.cluster.coordinator.stragglers.straggler_detection import SlowdownMeasurement
+from shardembed.cluster.coordinator.stragglers.straggler_tracker import (
+    ChangeConditions,
+    StragglerTracker,
+)
 from shardembed.errors import InvalidJobError, PeerError
 from shardembed.metadata.embedded import EmbeddedStore
 from shardembed.metadata.store import MetadataUnavailableError

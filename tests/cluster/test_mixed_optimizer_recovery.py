@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from shardembed.export.inspection import verify_export
+from shardembed.export_format.inspection import verify_export
 from tests.support.optimizers import build_grouped_optimizer, list_mixed_tables
 
 

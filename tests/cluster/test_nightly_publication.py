@@ -10,7 +10,7 @@ import pytest
 
 import shardembed
 from shardembed.errors import QualityGateError
-from shardembed.export.rollback import describe_history, restore_previous_export
+from shardembed.export.publishing.rollback import describe_history, restore_previous_export
 from tests.support.exports import run_command
 from tests.support.jobs import REPEAT_OPTIONS
 from tests.support.nights import (

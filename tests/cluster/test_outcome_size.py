@@ -5,9 +5,9 @@ import contextlib
 import msgspec
 
 from shardembed.cluster.common.job_metadata import JobMetadata, MemberRecord
-from shardembed.export.warm_start import WarmStartEntry, WarmStartReport
+from shardembed.export.initialization.warm_start import WarmStartEntry, WarmStartReport
 from shardembed.metadata.etcd import EtcdStore
-from shardembed.models.evaluation_result import LabelMetrics
+from shardembed.models.evaluation.evaluation_result import LabelMetrics
 from shardembed.telemetry.outcome import Outcome
 from shardembed.telemetry.summary import Summary
 

@@ -9,9 +9,9 @@ import pytest
 
 from shardembed.cluster.agent.output_checks import OutputChecks, attribute_full_output
 from shardembed.cluster.common.failures import classify_error
-from shardembed.export.attempts import create_owner
-from shardembed.export.index import ExportError
-from shardembed.export.writer import register_attempt, translate_write_errors
+from shardembed.export.publishing.attempts import create_owner
+from shardembed.export.publishing.writer import register_attempt, translate_write_errors
+from shardembed.export_format.index import ExportError
 from tests.cluster.test_host_exclusions import SHORT_TIMEOUT, UNSHARE_COMMAND, wait_for_exclusion
 from tests.support.scripted_s3 import BucketHandler, start_scripted_s3
 

@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from shardembed.cluster.common.identity import describe_plan_settings
 from shardembed.cluster.common.job_metadata import MemberRecord
 from shardembed.cluster.common.messages import Heartbeat
-from shardembed.cluster.coordinator import plan_reviewer
-from shardembed.cluster.coordinator.planning import (
+from shardembed.cluster.coordinator.plans import plan_reviewer
+from shardembed.cluster.coordinator.plans.planning import (
     Hardware,
     MemberPlacement,
     Planning,

@@ -8,7 +8,7 @@ import pytest
 
 from shardembed.checkpoint.early_segments import EarlySegment
 from shardembed.checkpoint.format.records import Piece, Segment, SlotMapInfo, StoredFile
-from shardembed.cluster.coordinator import preloading
+from shardembed.cluster.coordinator.generation import preloading
 from shardembed.errors import PeerError
 
 STEP_SECONDS = 0.3

@@ -3,7 +3,7 @@
 import shutil
 import time
 
-from shardembed.export.inspection import verify_export
+from shardembed.export_format.inspection import verify_export
 
 TABLES = [
     {"name": "item", "num_embeddings": 900, "embedding_dim": 32},

@@ -1,6 +1,6 @@
 """An exclusion needs two failed probes of a pair, and later probes wait less for that pair."""
 
-from shardembed.cluster.coordinator.probes import KNOWN_PAIR_TIMEOUT_SECONDS, probe_agents
+from shardembed.cluster.coordinator.hosts.probes import KNOWN_PAIR_TIMEOUT_SECONDS, probe_agents
 from tests.support.control_network import InMemoryNetwork
 
 

@@ -4,8 +4,8 @@ import signal
 
 import pytest
 
-from shardembed.export.directory import ExportDirectory
-from shardembed.export.rollback import describe_history, restore_previous_export
+from shardembed.export.publishing.rollback import describe_history, restore_previous_export
+from shardembed.export_format.directory import ExportDirectory
 from tests.support.nights import LOG_LOSS_GATE, JobSequence
 
 PAST_DEADLINE = (

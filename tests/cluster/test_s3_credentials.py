@@ -6,8 +6,8 @@ import pytest
 from pyarrow import fs
 
 from shardembed.checkpoint.object_store import open_store
-from shardembed.data.input_storage import create_handle
-from shardembed.export.directory import ExportDirectory
+from shardembed.data.input_files.input_storage import create_handle
+from shardembed.export_format.directory import ExportDirectory
 from tests.support import s3, s3_outage
 from tests.support.clusters import wait_until
 from tests.support.s3 import connect_arrow_client

@@ -5,11 +5,11 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from shardembed.cluster.coordinator.model_publisher import ModelPublisher
-from shardembed.cluster.coordinator.planning import Planning
+from shardembed.cluster.coordinator.generation.model_publisher import ModelPublisher
+from shardembed.cluster.coordinator.plans.planning import Planning
 from shardembed.config.loader import load_job
-from shardembed.models.description import describe_model
-from shardembed.models.runner import DenseRunner
+from shardembed.models.execution.runner import DenseRunner
+from shardembed.models.preflight.description import describe_model
 from shardembed.planner.search import InfeasiblePlanError
 from shardembed.system.cancellation import Cancellation
 from tests.cluster.test_planning import HARDWARE, build_heartbeat

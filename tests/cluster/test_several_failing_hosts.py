@@ -2,7 +2,7 @@
 
 from shardembed.cluster.common.messages import Failure
 from shardembed.cluster.coordinator.decisions import End
-from shardembed.cluster.coordinator.failure_history import FailureHistory
+from shardembed.cluster.coordinator.generation.failure_history import FailureHistory
 from shardembed.cluster.coordinator.rules.action import decide_action
 from tests.cluster.test_decisions import POLICY, observe
 from tests.support.cluster_faults import DIRECTORY_VARIABLE, FaultRules

@@ -7,8 +7,8 @@ import pytest
 from shardembed.cluster.common.job_metadata import GenerationRecord, JobState, MemberRecord
 from shardembed.cluster.common.messages import Heartbeat
 from shardembed.cluster.coordinator import control_loop
-from shardembed.cluster.coordinator.agent_registry import AgentRegistry
-from shardembed.cluster.coordinator.generation_state import GenerationState
+from shardembed.cluster.coordinator.generation.generation_state import GenerationState
+from shardembed.cluster.coordinator.hosts.agent_registry import AgentRegistry
 from shardembed.cluster.coordinator.rules.copies import build_cluster_event
 from shardembed.cluster.coordinator.state import CoordinatorState, GenerationChanged
 from shardembed.cluster.coordinator.store_watcher import StoreSnapshot

@@ -15,10 +15,10 @@ from shardembed.cluster.common.job_metadata import (
 )
 from shardembed.cluster.common.late_agents import keeps_stored_outcome
 from shardembed.cluster.coordinator.decisions import End, Wait
-from shardembed.cluster.coordinator.rules.stopping import confirm_stop, decide_without_members
-from shardembed.cluster.coordinator.stop_confirmation import (
+from shardembed.cluster.coordinator.hosts.stop_confirmation import (
     StopConfirmation,
 )
+from shardembed.cluster.coordinator.rules.stopping import confirm_stop, decide_without_members
 from shardembed.cluster.coordinator.store_watcher import StoreSnapshot
 from shardembed.metadata.etcd import EtcdStore
 from shardembed.telemetry.outcome import Outcome

@@ -14,8 +14,8 @@ from shardembed.cluster.agent import stopped_job
 from shardembed.cluster.agent.stopped_job import DeferredRefusal
 from shardembed.cluster.common.job_metadata import AgentRecord, JobMetadata, JobState, MemberRecord
 from shardembed.cluster.common.settings import Timeouts
+from shardembed.cluster.coordinator.hosts.stop_confirmation import StopConfirmation
 from shardembed.cluster.coordinator.rules.stopping import confirm_stop
-from shardembed.cluster.coordinator.stop_confirmation import StopConfirmation
 from shardembed.cluster.coordinator.store_watcher import StoreSnapshot, StoreWatcher
 from shardembed.errors import JobStoppedError
 from shardembed.metadata.embedded import EmbeddedStore

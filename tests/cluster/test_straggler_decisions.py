@@ -10,23 +10,23 @@ from msgspec import structs
 from shardembed.cluster.common.job_metadata import MemberRecord
 from shardembed.cluster.common.messages import Heartbeat
 from shardembed.cluster.coordinator import decisions
-from shardembed.cluster.coordinator.link_rates import estimate_link_rates
+from shardembed.cluster.coordinator.generation.straggler_monitor import StragglerMonitor
 from shardembed.cluster.coordinator.observation import (
     AgentView,
     GenerationView,
     Observation,
     Policy,
 )
+from shardembed.cluster.coordinator.plans.link_rates import estimate_link_rates
 from shardembed.cluster.coordinator.rules.action import decide_action
 from shardembed.cluster.coordinator.rules.members import select_members
-from shardembed.cluster.coordinator.straggler_detection import (
+from shardembed.cluster.coordinator.stragglers.straggler_detection import (
     HostLoad,
     SlowdownMeasurement,
     compute_link_slowdowns,
     measure_slowdowns,
 )
-from shardembed.cluster.coordinator.straggler_monitor import StragglerMonitor
-from shardembed.cluster.coordinator.straggler_tracker import (
+from shardembed.cluster.coordinator.stragglers.straggler_tracker import (
     MIN_PENALTY_SECONDS,
     ChangeConditions,
     StragglerTracker,

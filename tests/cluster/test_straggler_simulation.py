@@ -11,9 +11,19 @@ from shardembed.cluster.coordinator.observation import (
     Policy,
 )
 from shardembed.cluster.coordinator.rules.members import select_members
-from shardembed.cluster.coordinator.straggler_detection import HostLoad, measure_slowdowns
-from shardembed.cluster.coordinator.straggler_policy import HostSpeed, Reaction, decide_reaction
-from shardembed.cluster.coordinator.straggler_tracker import ChangeConditions, StragglerTracker
+from shardembed.cluster.coordinator.stragglers.straggler_detection import (
+    HostLoad,
+    measure_slowdowns,
+)
+from shardembed.cluster.coordinator.stragglers.straggler_policy import (
+    HostSpeed,
+    Reaction,
+    decide_reaction,
+)
+from shardembed.cluster.coordinator.stragglers.straggler_tracker import (
+    ChangeConditions,
+    StragglerTracker,
+)
 from shardembed.telemetry.resource_usage import ResourceUsage
 
 PAUSE_SECONDS, CHECK_SECONDS = 14, 2

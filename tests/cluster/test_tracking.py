@@ -4,7 +4,7 @@ import pytest
 from prometheus_client import generate_latest
 from prometheus_client.parser import text_string_to_metric_families
 
-from shardembed.models.evaluation_result import LabelMetrics
+from shardembed.models.evaluation.evaluation_result import LabelMetrics
 from shardembed.telemetry.events import EvaluatedEvent
 from shardembed.telemetry.monitoring import StatusCollector
 from shardembed.telemetry.status import JobStatus

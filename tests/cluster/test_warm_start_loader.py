@@ -6,8 +6,8 @@ import pytest
 from shardembed.cluster.agent.warm_start_loader import load_warm_start
 from shardembed.config.tables import build_table_layouts
 from shardembed.errors import InvalidJobError
-from shardembed.export import parts
-from shardembed.export.warm_start import WarmStart
+from shardembed.export.initialization.warm_start import WarmStart
+from shardembed.export_format import parts
 from shardembed.numerics.rows import initialize_rows
 from shardembed.storage.plan import Shard
 from shardembed.storage.shards import LocalShard

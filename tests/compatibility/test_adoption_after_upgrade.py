@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from shardembed.checkpoint.reader import open_commit
-from shardembed.export.directory import ExportDirectory
+from shardembed.export_format.directory import ExportDirectory
 from tests.support.checkpoints import read_latest_head
 from tests.support.clusters import JobHarness, wait_until
 from tests.support.etcd import start_etcd

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from shardembed.export.directory import ExportDirectory
+from shardembed.export_format.directory import ExportDirectory
 from tests.support.clusters import JobHarness
 
 # The results of that release's `reference` command.

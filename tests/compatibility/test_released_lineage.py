@@ -16,11 +16,11 @@ from shardembed.config.identity import describe_arithmetic
 from shardembed.config.loader import load_job
 from shardembed.data.listing import list_dataset
 from shardembed.errors import InvalidJobError
-from shardembed.export.directory import ExportDirectory
 from shardembed.export.lineage.publication_decision import Candidate, decide_publication
 from shardembed.export.lineage.run import ResumedCommit, resume_run
 from shardembed.export.lineage.run_key import RunInputs
-from shardembed.export.rollback import describe_history, restore_previous_export
+from shardembed.export.publishing.rollback import describe_history, restore_previous_export
+from shardembed.export_format.directory import ExportDirectory
 from shardembed.reference.trainer import run_reference
 from shardembed.telemetry.summary import Summary
 from tests.export.test_run_keys import DEADLINE

@@ -15,7 +15,7 @@ import pytest
 
 from shardembed.config.loader import load_job
 from shardembed.errors import InvalidJobError
-from shardembed.export.directory import ExportDirectory
+from shardembed.export_format.directory import ExportDirectory
 from shardembed.reference.trainer import run_reference
 from tests.support.clusters import JobHarness
 from tests.support.jobs import allow_repeats

@@ -18,8 +18,8 @@ from shardembed.cluster.common.cluster_state import ClusterState
 from shardembed.cluster.common.job_metadata import GenerationRecord, MemberRecord
 from shardembed.config import stored_job
 from shardembed.config.job import Job
-from shardembed.export.index import ExportIndex
 from shardembed.export.serving.index import ServingIndex
+from shardembed.export_format.index import ExportIndex
 from shardembed.telemetry.outcome import Outcome
 
 RECORD_TYPES = {

@@ -9,7 +9,7 @@ import time
 import botocore.exceptions
 import pytest
 
-from shardembed.data.s3.session import create_session, register_key_reload
+from shardembed.filesystems.s3.session import create_session, register_key_reload
 
 ROLE_SECONDS = 5
 ROLE_CONFIG = "[default]\nrole_arn=arn:aws:iam::123456789012:role/test\nsource_profile=source\n"

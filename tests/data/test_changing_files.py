@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from shardembed.data import page_decoder, parquet, text
-from shardembed.data.extents import InputReader
+from shardembed.data.formats import page_decoder, parquet, text
 from shardembed.data.listing import list_dataset
+from shardembed.data.reading.extents import InputReader
 from shardembed.errors import InvalidInputError
 from tests.support.numbered_input import create_item_job, encode_items, write_files
 from tests.support.scripted_s3 import start_scripted_s3

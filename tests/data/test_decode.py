@@ -8,7 +8,7 @@ import pytest
 from shardembed.config.job import MAX_BAG_LENGTH
 from shardembed.config.loader import build_job
 from shardembed.data.batch import concatenate_batches, slice_batch
-from shardembed.data.decode import decode_table
+from shardembed.data.decoding.decode import decode_table
 from shardembed.errors import InvalidInputError
 from tests.support.samples import convert_to_lists, list_bags
 

@@ -8,9 +8,9 @@ import pyarrow.csv
 import pytest
 
 from shardembed.data.batch import remove_missing_rows
-from shardembed.data.decode import decode_table
+from shardembed.data.decoding.decode import decode_table
+from shardembed.data.formats.page_decoder import MIN_ROW_COUNT
 from shardembed.data.listing import list_dataset
-from shardembed.data.page_decoder import MIN_ROW_COUNT
 from shardembed.data.reader import iterate_batches
 from shardembed.data.statistics.collector import CountCollector
 from shardembed.errors import InvalidJobError

@@ -12,7 +12,6 @@ from shardembed.cluster.common.resume import migrate_baseline
 from shardembed.config.loader import load_job
 from shardembed.data.dense_vectors import expand_dense_vectors
 from shardembed.data.description import get_entry_key
-from shardembed.data.filesystem import resolve_filesystem
 from shardembed.data.listing import (
     check_same_listing,
     find_entries,
@@ -20,7 +19,8 @@ from shardembed.data.listing import (
     list_dataset,
 )
 from shardembed.errors import InvalidInputError
-from shardembed.export.baseline import Baseline
+from shardembed.export.gate.baseline import Baseline
+from shardembed.filesystems.filesystem import resolve_filesystem
 from tests.support.numbered_input import create_item_job, encode_items, write_files
 from tests.support.samples import read_split
 

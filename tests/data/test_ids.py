@@ -11,7 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from shardembed.config.loader import build_job
-from shardembed.data.decode import SampleDecoder, decode_table
+from shardembed.data.decoding.decode import SampleDecoder, decode_table
 from shardembed.errors import InvalidInputError, InvalidJobError
 from tests.support.samples import list_bags, read_split
 

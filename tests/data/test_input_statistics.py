@@ -6,17 +6,17 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from shardembed.data.invalid_rows import SkippedRows
 from shardembed.data.listing import list_dataset
+from shardembed.data.loading.sample_loader import SampleLoader
 from shardembed.data.reader import iterate_batches
-from shardembed.data.sample_loader import SampleLoader
-from shardembed.data.schedule import StepSchedule
+from shardembed.data.reading.invalid_rows import SkippedRows
+from shardembed.data.reading.schedule import StepSchedule
 from shardembed.data.statistics import counter
 from shardembed.data.statistics.collector import RECENT_STEP_COUNT, CountCollector
 from shardembed.data.statistics.counts import add_host_counts, create_statistics
 from shardembed.data.statistics.summary import summarize_input
 from shardembed.reference.input_validation import decode_all_rows
-from shardembed.training.indexing import OPEN_STEP_COUNT
+from shardembed.training.lookahead.indexing import OPEN_STEP_COUNT
 from tests.support.jobs import create_job
 from tests.support.samples import convert_to_lists
 

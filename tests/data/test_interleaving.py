@@ -1,6 +1,6 @@
 import numpy as np
 
-from shardembed.data.interleaving import compute_interleaved_order
+from shardembed.data.loading.interleaving import compute_interleaved_order
 from tests.support.jobs import create_job
 
 

@@ -3,9 +3,9 @@ import pyarrow.parquet as pq
 import pytest
 
 from shardembed.config.loader import build_job
-from shardembed.data.invalid_rows import SkippedRows, SkippedSampleQueue
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
+from shardembed.data.reading.invalid_rows import SkippedRows, SkippedSampleQueue
 from shardembed.errors import InvalidInputError
 from tests.support.samples import list_bags, read_split
 

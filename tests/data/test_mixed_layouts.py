@@ -6,10 +6,10 @@ import pyarrow.parquet as pq
 import pytest
 
 from shardembed.config.loader import build_job
-from shardembed.data.decode import SampleDecoder, decode_table
+from shardembed.data.decoding.decode import SampleDecoder, decode_table
 from shardembed.data.listing import check_same_listing, list_dataset
 from shardembed.errors import InvalidInputError
-from shardembed.export.model import load_model
+from shardembed.export.inference.model import load_model
 from shardembed.reference.trainer import run_reference
 from tests.support.samples import list_bags, read_split
 

@@ -6,12 +6,12 @@ import pyarrow.parquet as pq
 import pytest
 
 from shardembed.config.loader import build_job, load_job
-from shardembed.data.decode import decode_table
+from shardembed.data.decoding.decode import decode_table
 from shardembed.data.dense_vectors import expand_dense_vectors
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
 from shardembed.errors import InvalidInputError
-from shardembed.export.requests import RequestDecoder
+from shardembed.export.inference.requests import RequestDecoder
 from tests.support.jobs import write_job_file
 from tests.support.samples import list_bags, read_split
 

@@ -5,8 +5,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from shardembed.data.dense_vectors import load_expanded_job
-from shardembed.data.extents import InputReader
 from shardembed.data.listing import list_dataset
+from shardembed.data.reading.extents import InputReader
 from shardembed.errors import InvalidInputError
 from shardembed.reference.trainer import run_reference
 from tests.support.jobs import write_job_file

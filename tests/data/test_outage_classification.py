@@ -7,9 +7,9 @@ import threading
 
 import pytest
 
-from shardembed.data.files import InputUnavailableError, translate_read_errors
+from shardembed.data.input_files.files import InputUnavailableError, translate_read_errors
 from shardembed.errors import InvalidInputError, PeerError
-from shardembed.export.directory import ExportDirectory
+from shardembed.export_format.directory import ExportDirectory
 from shardembed.outages import is_outage
 
 

@@ -9,14 +9,14 @@ import pytest
 
 from shardembed.config.job import MAX_BAG_LENGTH
 from shardembed.config.loader import build_job
-from shardembed.data import page_decoder
-from shardembed.data.decode import SampleDecoder, decode_table
+from shardembed.data.decoding.decode import SampleDecoder, decode_table
+from shardembed.data.formats import page_decoder
+from shardembed.data.formats.page_decoder import PageDecoder
+from shardembed.data.formats.parquet import ParquetSource
 from shardembed.data.kernels.snappy import SLACK_BYTES, decompress_snappy
 from shardembed.data.listing import list_dataset
-from shardembed.data.page_decoder import PageDecoder
-from shardembed.data.parquet import ParquetSource
+from shardembed.data.loading.sample_loader import SampleLoader
 from shardembed.data.reader import iterate_loader
-from shardembed.data.sample_loader import SampleLoader
 from shardembed.errors import InvalidInputError
 from tests.support.samples import convert_to_lists, read_split
 

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from shardembed.config.loader import build_job
-from shardembed.data import text as text_module
+from shardembed.data.formats import text as text_module
 from shardembed.data.listing import list_dataset
 from shardembed.errors import InvalidInputError
 from tests.support.samples import list_bags, read_split

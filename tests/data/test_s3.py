@@ -5,8 +5,8 @@ import pytest
 from pyarrow import fs
 
 from shardembed.config.loader import load_job
-from shardembed.data.files import InputUnavailableError
-from shardembed.data.input_storage import create_handle
+from shardembed.data.input_files.files import InputUnavailableError
+from shardembed.data.input_files.input_storage import create_handle
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
 from shardembed.errors import InvalidInputError
@@ -37,13 +37,13 @@ def test_s3_equals_local_files_and_an_outage_is_recoverable(tmp_path):
 
 def test_page_decoder_reads_from_s3(tmp_path):
     path = write_job(tmp_path / "job", sample_counts=[4096], row_group_size=4096)
-    with mock.patch("shardembed.data.page_decoder.MIN_ROW_COUNT", 10**9):
+    with mock.patch("shardembed.data.formats.page_decoder.MIN_ROW_COUNT", 10**9):
         expected = convert_to_lists(read_split(load_job(path)))
     with start_s3(tmp_path / "s3") as bucket_url:
         filesystem, root = connect_arrow_client(f"{bucket_url}/train")
         fs.copy_files(str(tmp_path / "job/train"), root, destination_filesystem=filesystem)
         job = load_job(path, [f"data.train={bucket_url}/train"])
-        with mock.patch("shardembed.data.extents.InputReader.read_raw_rows", None):
+        with mock.patch("shardembed.data.reading.extents.InputReader.read_raw_rows", None):
             assert convert_to_lists(read_split(job)) == expected
 
 

@@ -7,16 +7,16 @@ import numpy as np
 import pytest
 
 from shardembed.checkpoint.object_store import open_store
-from shardembed.data import page_decoder, parquet, text
 from shardembed.data.description import get_entry_key
-from shardembed.data.file_operations import read_file_range
-from shardembed.data.files import InputUnavailableError
-from shardembed.data.filesystem import resolve_filesystem
+from shardembed.data.formats import page_decoder, parquet, text
+from shardembed.data.input_files.files import InputUnavailableError
 from shardembed.data.listing import find_entries, list_dataset
+from shardembed.data.loading.sample_loader import SampleLoader
 from shardembed.data.reader import iterate_batches
-from shardembed.data.sample_loader import SampleLoader
 from shardembed.errors import InvalidInputError
-from shardembed.export.directory import ExportDirectory
+from shardembed.export_format.directory import ExportDirectory
+from shardembed.filesystems.file_operations import read_file_range
+from shardembed.filesystems.filesystem import resolve_filesystem
 from shardembed.outages import is_outage
 from tests.support.numbered_input import create_item_job, encode_items
 from tests.support.samples import read_split

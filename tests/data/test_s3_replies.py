@@ -7,10 +7,10 @@ import threading
 
 import pytest
 
-from shardembed.data.s3 import upload as s3_upload
 from shardembed.errors import InvalidJobError
-from shardembed.export.directory import ExportDirectory
-from shardembed.export.writer import check_output
+from shardembed.export.publishing.writer import check_output
+from shardembed.export_format.directory import ExportDirectory
+from shardembed.filesystems.s3 import upload as s3_upload
 from shardembed.outages import get_exit_status
 
 UPLOAD_REPLY = b"<Result><UploadId>1</UploadId></Result>"

@@ -10,9 +10,9 @@ import threading
 import pytest
 
 from shardembed.checkpoint.object_store import open_store
-from shardembed.data.s3 import upload as s3_upload
 from shardembed.errors import InvalidJobError
-from shardembed.export.directory import ExportDirectory
+from shardembed.export_format.directory import ExportDirectory
+from shardembed.filesystems.s3 import upload as s3_upload
 from shardembed.outages import is_outage
 
 REPLY = b"<Result><UploadId>1</UploadId></Result>"

@@ -9,9 +9,9 @@ import threading
 import pytest
 
 from shardembed.checkpoint.object_store import open_store
-from shardembed.data.input_storage import create_handle
+from shardembed.data.input_files.input_storage import create_handle
 from shardembed.errors import InvalidJobError
-from shardembed.export.directory import ExportDirectory
+from shardembed.export_format.directory import ExportDirectory
 
 REQUESTS = {
     "input": lambda: create_handle("s3://bucket/logs/a.csv"),

@@ -5,7 +5,7 @@ import tracemalloc
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
-from shardembed.data.s3 import upload as s3_upload
+from shardembed.filesystems.s3 import upload as s3_upload
 from tests.support.clusters import wait_until
 
 PART_BYTES, UPLOAD_COUNT, PART_COUNT = 2**20, 4, 8

@@ -7,18 +7,18 @@ import pytest
 from msgspec.structs import replace
 
 from shardembed.config.loader import load_job
-from shardembed.data import columnar, parquet
-from shardembed.data import sample_loader as loader_module
 from shardembed.data.batch import concatenate_batches, permute_batch
-from shardembed.data.decode import decode_table
-from shardembed.data.extents import InputReader
-from shardembed.data.files import InputFile
-from shardembed.data.interleaving import compute_interleaved_order
+from shardembed.data.decoding.decode import decode_table
+from shardembed.data.formats import columnar, parquet
+from shardembed.data.input_files.files import InputFile
 from shardembed.data.listing import Listing, list_dataset, list_files
+from shardembed.data.loading import sample_loader as loader_module
+from shardembed.data.loading.interleaving import compute_interleaved_order
+from shardembed.data.loading.sample_loader import SampleLoader
 from shardembed.data.reader import iterate_batches
-from shardembed.data.sample_loader import SampleLoader
-from shardembed.data.sampling import read_sample_batches
-from shardembed.data.schedule import StepSchedule
+from shardembed.data.reading.extents import InputReader
+from shardembed.data.reading.sampling import read_sample_batches
+from shardembed.data.reading.schedule import StepSchedule
 from shardembed.errors import AbortedError, InvalidInputError, PeerError
 from shardembed.faults import fault_handlers
 from tests.support.clusters import wait_until

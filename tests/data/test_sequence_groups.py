@@ -12,18 +12,18 @@ import pytest
 
 from shardembed.config.loader import load_job
 from shardembed.data.batch import concatenate_batches, find_placeholders
-from shardembed.data.decode import SampleDecoder, decode_table
+from shardembed.data.decoding.decode import SampleDecoder, decode_table
+from shardembed.data.decoding.sequence_groups import split_sequence_values
 from shardembed.data.dense_vectors import load_expanded_job
-from shardembed.data.invalid_rows import SkippedRows
+from shardembed.data.formats.page_decoder import MIN_ROW_COUNT, PageDecoder
 from shardembed.data.listing import list_dataset
-from shardembed.data.page_decoder import MIN_ROW_COUNT, PageDecoder
 from shardembed.data.reader import iterate_batches
-from shardembed.data.sequence_groups import split_sequence_values
+from shardembed.data.reading.invalid_rows import SkippedRows
 from shardembed.errors import InvalidInputError, InvalidJobError
-from shardembed.export.input_baselines import add_export_baselines
-from shardembed.export.input_checks import find_input_change
-from shardembed.export.requests import RequestDecoder
-from shardembed.models.skipped_samples import remove_samples
+from shardembed.export.gate.input_baselines import add_export_baselines
+from shardembed.export.gate.input_checks import find_input_change
+from shardembed.export.inference.requests import RequestDecoder
+from shardembed.models.execution.skipped_samples import remove_samples
 from shardembed.reference.input_validation import decode_all_rows
 from tests.support.jobs import write_job_file
 from tests.support.sequence_groups import (

@@ -9,11 +9,11 @@ import torch
 
 from shardembed import load_model, train
 from shardembed.data.batch import concatenate_batches, permute_batch, slice_batch
-from shardembed.data.decode import decode_table
-from shardembed.data.extents import InputReader
-from shardembed.data.page_decoder import MIN_ROW_COUNT
+from shardembed.data.decoding.decode import decode_table
+from shardembed.data.formats.page_decoder import MIN_ROW_COUNT
+from shardembed.data.reading.extents import InputReader
 from shardembed.errors import InvalidInputError
-from shardembed.export.requests import RequestDecoder
+from shardembed.export.inference.requests import RequestDecoder
 from shardembed.export.serving.serving_model import ServingModel
 from shardembed.export.serving.writer import write_serving_export
 from shardembed.reference.trainer import run_reference

@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 
 from shardembed.config.loader import load_job
-from shardembed.data.synthetic import generate_workload
-from shardembed.data.workloads import WORKLOADS
+from shardembed.data.generator.synthetic import generate_workload
+from shardembed.data.generator.workloads import WORKLOADS
 from shardembed.errors import InvalidJobError
 from tests.support.samples import convert_to_lists, read_split
 

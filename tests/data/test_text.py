@@ -7,8 +7,8 @@ import pyarrow as pa
 import pytest
 
 from shardembed.config.loader import build_job
-from shardembed.data import text as text_module
-from shardembed.data.decode import decode_table
+from shardembed.data.decoding.decode import decode_table
+from shardembed.data.formats import text as text_module
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
 from shardembed.errors import InvalidInputError
@@ -140,7 +140,7 @@ def test_known_text_file_is_scanned_again_only_if_it_was_written(tmp_path, monke
     job = create_text_job(tmp_path, CLEAN, eval_fraction=0.25)
     train, expected = list_dataset(job, "train"), list_dataset(job, "eval")
     with monkeypatch.context() as patch:
-        patch.delattr("shardembed.data.text.TextSource.list_blocks")
+        patch.delattr("shardembed.data.formats.text.TextSource.list_blocks")
         assert list_dataset(job, "eval", known=train) == expected
     create_text_job(tmp_path, CLEAN + BODY)
     assert list_dataset(job, "eval", known=train).sample_count == 2

@@ -9,11 +9,11 @@ import torch
 
 import shardembed
 from shardembed.config.loader import load_job
-from shardembed.data.decode import decode_table
-from shardembed.data.extents import InputReader
+from shardembed.data.decoding.decode import decode_table
+from shardembed.data.formats.page_decoder import MIN_ROW_COUNT
+from shardembed.data.formats.parquet import ParquetSource
 from shardembed.data.listing import list_dataset
-from shardembed.data.page_decoder import MIN_ROW_COUNT
-from shardembed.data.parquet import ParquetSource
+from shardembed.data.reading.extents import InputReader
 from shardembed.errors import InvalidInputError, InvalidJobError
 from shardembed.export.serving.writer import write_serving_export
 from shardembed.reference.trainer import run_reference

@@ -11,11 +11,11 @@ from pyiceberg.transforms import DayTransform, MonthTransform
 from shardembed.config.loader import load_job
 from shardembed.config.table_source import TableSource
 from shardembed.data.dense_vectors import load_expanded_job
-from shardembed.data.extents import InputReader, build_extents
+from shardembed.data.formats.page_decoder import MIN_ROW_COUNT
 from shardembed.data.listing import list_dataset
 from shardembed.data.overlap import check_held_out
-from shardembed.data.page_decoder import MIN_ROW_COUNT
 from shardembed.data.reader import iterate_batches
+from shardembed.data.reading.extents import InputReader, build_extents
 from shardembed.data.warehouse.tables import pin_snapshots, pin_source, read_table_files
 from shardembed.errors import InvalidInputError, InvalidJobError
 from shardembed.export.lineage.repeated_files import find_repeated_file, identify_files

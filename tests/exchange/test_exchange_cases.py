@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from shardembed import faults
 from shardembed.errors import NumericError, ReplicaMismatchError
 from shardembed.training.hooks import CommitFlags
-from shardembed.training.host_trainer import HostTrainer
+from shardembed.training.host.host_trainer import HostTrainer
 from tests.support.hosts import ThreadCluster, build_plan, train_reference
 from tests.support.jobs import create_job, draw_samples
 

@@ -23,7 +23,7 @@ from shardembed.storage.pre_images import NO_SLOTS
 from shardembed.storage.row_keys import build_row_keys
 from shardembed.storage.shards import ShardStore
 from shardembed.system.arena import Scope
-from shardembed.training.updates import build_update_rules
+from shardembed.training.optimizer.updates import build_update_rules
 from tests.support.checkpoints import build_job, get_shared_arena
 from tests.support.hosts import build_plan
 

@@ -1,7 +1,7 @@
 import pytest
 
 from shardembed import faults
-from shardembed.export import parts
+from shardembed.export_format import parts
 
 
 @pytest.fixture

@@ -11,15 +11,15 @@ import torch
 import xxhash
 
 import shardembed
-from shardembed.models import user_code
-from shardembed.models.description import describe_model
-from shardembed.models.determinism import create_synthetic_input
+from shardembed.models.checks.determinism import create_synthetic_input
+from shardembed.models.checks.synthetic_lengths import call_with_accepted_lengths
+from shardembed.models.execution.random_draws import has_random_operators
+from shardembed.models.execution.runner import DenseRunner
 from shardembed.models.graphs.execution import GraphModule, StateContainer
 from shardembed.models.graphs.tracing import create_arguments
-from shardembed.models.random_draws import has_random_operators
-from shardembed.models.runner import DenseRunner
+from shardembed.models.preflight.description import describe_model
 from shardembed.models.specification import ModelSpec
-from shardembed.models.synthetic_lengths import call_with_accepted_lengths
+from shardembed.models.user_modules import user_code
 from shardembed.reference.trainer import run_reference
 from shardembed.system.threads import start_thread
 from tests.support.model_changes import EAGER

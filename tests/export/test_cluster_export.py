@@ -5,8 +5,8 @@ import json
 import numpy as np
 
 from shardembed.config.loader import load_job
-from shardembed.export.inspection import verify_export
-from shardembed.export.model import load_model
+from shardembed.export.inference.model import load_model
+from shardembed.export_format.inspection import verify_export
 from shardembed.reference.trainer import run_reference
 from tests.support.exports import run_command
 from tests.support.jobs import write_job

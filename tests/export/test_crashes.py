@@ -10,12 +10,12 @@ import threading
 import numpy as np
 import pytest
 
-from shardembed.export import writer
-from shardembed.export.directory import ExportDirectory
-from shardembed.export.index import ExportError, InvalidExportError
-from shardembed.export.inspection import verify_export
-from shardembed.export.model import load_model
-from shardembed.export.rollback import restore_previous_export
+from shardembed.export.inference.model import load_model
+from shardembed.export.publishing import writer
+from shardembed.export.publishing.rollback import restore_previous_export
+from shardembed.export_format.directory import ExportDirectory
+from shardembed.export_format.index import ExportError, InvalidExportError
+from shardembed.export_format.inspection import verify_export
 from tests.support.exports import (
     draw_model_values,
     publish_parts,

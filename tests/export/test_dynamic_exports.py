@@ -10,14 +10,14 @@ import pytest
 from msgspec.structs import replace
 
 from shardembed import load_model
-from shardembed.data.decode import decode_table
+from shardembed.data.decoding.decode import decode_table
 from shardembed.errors import InvalidInputError, InvalidJobError
-from shardembed.export.inspection import verify_export
+from shardembed.export.initialization.warm_start import WarmStart
 from shardembed.export.keys import transfer
-from shardembed.export.rows import build_sparse_source, list_region_rows
 from shardembed.export.serving import writer
 from shardembed.export.serving.serving_model import ServingModel
-from shardembed.export.warm_start import WarmStart
+from shardembed.export_format.inspection import verify_export
+from shardembed.export_format.rows import build_sparse_source, list_region_rows
 from shardembed.numerics.key_directory.buckets import list_keys
 from shardembed.reference.trainer import ReferenceTrainer, run_reference
 from tests.export.test_documented_reader import MANUAL_PATH

@@ -14,7 +14,7 @@ import typer.main
 from shardembed.cli.main import app
 from shardembed.config.loader import load_job
 from shardembed.errors import InvalidJobError, JobStoppedError
-from shardembed.export.inspection import verify_export
+from shardembed.export_format.inspection import verify_export
 from shardembed.reference.trainer import run_reference
 from shardembed.telemetry.outcome import Outcome
 from shardembed.telemetry.summary import Summary

@@ -15,12 +15,12 @@ import safetensors
 import safetensors.numpy
 import torch
 
-from shardembed.data.decode import decode_table
+from shardembed.data.decoding.decode import decode_table
 from shardembed.errors import InvalidJobError, ShardembedError
-from shardembed.export.index import ExportError, InvalidExportError
-from shardembed.export.inspection import describe_export, has_model, is_export, verify_export
-from shardembed.export.model import load_model
-from shardembed.export.writer import check_output
+from shardembed.export.inference.model import load_model
+from shardembed.export.publishing.writer import check_output
+from shardembed.export_format.index import ExportError, InvalidExportError
+from shardembed.export_format.inspection import describe_export, has_model, is_export, verify_export
 from shardembed.reference.trainer import ReferenceTrainer
 from shardembed.telemetry.summary import Summary
 from tests.support.exports import (
@@ -209,9 +209,9 @@ def test_table_larger_than_the_memory_limit(tmp_path):
         import resource
         import numpy as np, psutil, pyarrow.parquet
         from shardembed.config.loader import load_job
-        from shardembed.export.model import load_model
+        from shardembed.export.inference.model import load_model
         from shardembed.reference.trainer import ReferenceTrainer
-        from shardembed.data.decode import decode_table
+        from shardembed.data.decoding.decode import decode_table
         from shardembed.telemetry.summary import Summary
 
         job = load_job("job.toml")
@@ -249,11 +249,11 @@ class SparseFile(io.BufferedWriter):
 def test_last_row_of_a_table_with_more_than_2_to_the_31_values(tmp_path, monkeypatch):
     monkeypatch.undo()  # Restore the sizes of blocks and parts.
     monkeypatch.setattr(
-        "shardembed.data.file_operations.open",
+        "shardembed.filesystems.file_operations.open",
         lambda path, mode: SparseFile(io.FileIO(path, mode)),
         raising=False,
     )
-    monkeypatch.setattr("shardembed.export.writer.verify_part", lambda *arguments: ())
+    monkeypatch.setattr("shardembed.export.publishing.writer.verify_part", lambda *arguments: ())
     row_count = 2**31 // 1280 + 2
     table = {"name": "item", "num_embeddings": row_count, "embedding_dim": 1280}
     job = create_job(

@@ -6,11 +6,11 @@ import numpy as np
 import pytest
 
 from shardembed.config.progress import TrainingProgress
-from shardembed.export.index import ExportError, OutputFullError
-from shardembed.export.inspection import verify_export
-from shardembed.export.rollback import describe_history, restore_previous_export
-from shardembed.export.rows import build_array_source, get_table_region
-from shardembed.export.writer import create_attempt_id, register_attempt, write_export
+from shardembed.export.publishing.rollback import describe_history, restore_previous_export
+from shardembed.export.publishing.writer import create_attempt_id, register_attempt, write_export
+from shardembed.export_format.index import ExportError, OutputFullError
+from shardembed.export_format.inspection import verify_export
+from shardembed.export_format.rows import build_array_source, get_table_region
 from shardembed.outages import get_exit_status
 from shardembed.telemetry.summary import Summary
 from tests.support.exports import draw_model_values, write_host_parts, write_sharded_export

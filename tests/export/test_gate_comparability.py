@@ -12,9 +12,9 @@ from msgspec.structs import replace
 
 from shardembed.errors import InvalidJobError, QualityGateError, ShardembedError, WorkerError
 from shardembed.export import baseline_scoring
-from shardembed.export.baseline import Baseline
-from shardembed.export.model import load_model
-from shardembed.export.quality_gate import find_gate_failure
+from shardembed.export.gate.baseline import Baseline
+from shardembed.export.gate.quality_gate import find_gate_failure
+from shardembed.export.inference.model import load_model
 from shardembed.faults import FAULT_HANDLER_VARIABLE
 from tests.export.test_quality_gate import FACTORY, check_withheld, invert, shuffle
 from tests.support.jobs import create_job

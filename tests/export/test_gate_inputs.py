@@ -17,8 +17,8 @@ from shardembed.export.baseline_scoring import (
     merge_shares,
     run_share,
 )
-from shardembed.export.directory import ExportDirectory
-from shardembed.export.model import load_model
+from shardembed.export.inference.model import load_model
+from shardembed.export_format.directory import ExportDirectory
 from tests.export.test_gate_comparability import (
     KILL,
     check_published,

@@ -10,10 +10,10 @@ import pytest
 from shardembed.config.job import GateMetric
 from shardembed.config.loader import load_job
 from shardembed.errors import InvalidJobError
-from shardembed.export.loss_statistics import get_metric_loss
-from shardembed.export.model import load_model
-from shardembed.export.scoring import ScoringRequest, evaluate_files
-from shardembed.models.metrics import MetricAccumulator
+from shardembed.export.gate.loss_statistics import get_metric_loss
+from shardembed.export.inference.model import load_model
+from shardembed.export.inference.scoring import ScoringRequest, evaluate_files
+from shardembed.models.evaluation.metrics import MetricAccumulator
 from shardembed.reference.trainer import run_reference
 from tests.export.test_gate_comparability import TOWERS, check_published, create_nights
 from tests.export.test_quality_gate import MASKED, REGRESSION, check_withheld, shuffle

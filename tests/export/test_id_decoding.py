@@ -13,7 +13,7 @@ from shardembed.config.id_rules import adopt_unrecorded_settings, list_unrecorde
 from shardembed.config.identity import check_same_arithmetic, describe_arithmetic
 from shardembed.config.job import Job
 from shardembed.config.stored_job import migrate_job
-from shardembed.data.decode import decode_table
+from shardembed.data.decoding.decode import decode_table
 from shardembed.data.dense_vectors import load_expanded_job
 from shardembed.errors import InvalidInputError, InvalidJobError
 from shardembed.reference.trainer import run_reference

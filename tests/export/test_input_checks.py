@@ -9,12 +9,12 @@ import pyarrow.compute as pc
 import pytest
 
 from shardembed.config.loader import load_job
-from shardembed.data.invalid_rows import SkippedRows
 from shardembed.data.listing import list_dataset
+from shardembed.data.reading.invalid_rows import SkippedRows
 from shardembed.errors import InvalidJobError, QualityGateError
-from shardembed.export.index import encode_document
-from shardembed.export.input_baselines import add_export_baselines
-from shardembed.export.input_checks import find_input_change
+from shardembed.export.gate.input_baselines import add_export_baselines
+from shardembed.export.gate.input_checks import find_input_change
+from shardembed.export_format.index import encode_document
 from shardembed.reference.input_validation import decode_all_rows
 from shardembed.reference.preflight import run_checks
 from tests.support.jobs import create_job

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from shardembed import load_model
-from shardembed.data.decode import decode_table
+from shardembed.data.decoding.decode import decode_table
 from shardembed.reference.trainer import ReferenceTrainer
 from tests.support.exports import write_sharded_export
 from tests.support.jobs import DEFAULT_TABLES, create_job, draw_samples

@@ -5,8 +5,8 @@ import pytest
 from shardembed.cluster.common.resume import check_same_warm_start
 from shardembed.config.tables import build_table_layouts
 from shardembed.errors import InvalidJobError
-from shardembed.export.warm_start import WarmStart
-from shardembed.models.runner import DenseRunner
+from shardembed.export.initialization.warm_start import WarmStart
+from shardembed.models.execution.runner import DenseRunner
 from tests.support.exports import write_sharded_export
 from tests.support.jobs import create_job
 

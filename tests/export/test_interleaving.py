@@ -18,15 +18,15 @@ from msgspec.structs import replace
 
 from shardembed.config.job import WarmStartConfig
 from shardembed.config.progress import TrainingProgress
-from shardembed.data.s3 import upload as s3_upload
-from shardembed.export import attempts, publication, writer
-from shardembed.export.directory import ExportDirectory
-from shardembed.export.index import ExportError
-from shardembed.export.inspection import verify_export
 from shardembed.export.lineage.publication_decision import Candidate, publish_candidate
 from shardembed.export.lineage.run import read_published_index, record_output, record_warm_start
-from shardembed.export.provenance import Provenance
-from shardembed.export.rollback import describe_history, restore_previous_export
+from shardembed.export.publishing import attempts, publication, writer
+from shardembed.export.publishing.rollback import describe_history, restore_previous_export
+from shardembed.export_format.directory import ExportDirectory
+from shardembed.export_format.index import ExportError
+from shardembed.export_format.inspection import verify_export
+from shardembed.export_format.provenance import Provenance
+from shardembed.filesystems.s3 import upload as s3_upload
 from shardembed.telemetry.summary import Summary
 from tests.support.exports import draw_model_values, write_host_parts
 from tests.support.jobs import create_job

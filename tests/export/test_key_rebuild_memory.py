@@ -7,13 +7,13 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from shardembed.cluster.coordinator.model_publisher import ModelPublisher
+from shardembed.cluster.coordinator.generation.model_publisher import ModelPublisher
 from shardembed.config.tables import build_table_layouts
-from shardembed.export.directory import ExportDirectory
+from shardembed.export.initialization.warm_start import read_warm_start_index
 from shardembed.export.keys.transfer import KeyTransfer, compute_rebuild_bytes
-from shardembed.export.reader import create_table_readers
-from shardembed.export.rows import get_table_region
-from shardembed.export.warm_start import read_warm_start_index
+from shardembed.export_format.directory import ExportDirectory
+from shardembed.export_format.reader import create_table_readers
+from shardembed.export_format.rows import get_table_region
 from shardembed.numerics.key_directory.buckets import create_buckets
 from shardembed.reference.trainer import run_reference
 from tests.support.dynamic_tables import create_keyed_job, draw_keyed_samples, list_tables

@@ -8,7 +8,7 @@ import pytest
 
 from shardembed.config.loader import load_job
 from shardembed.errors import InvalidJobError, QualityGateError
-from shardembed.export.rollback import describe_history, restore_previous_export
+from shardembed.export.publishing.rollback import describe_history, restore_previous_export
 from shardembed.reference.trainer import run_reference
 from tests.support.jobs import allow_repeats
 from tests.support.nights import JobSequence

@@ -6,8 +6,8 @@ import shutil
 import pytest
 
 from shardembed.export.lineage.publication_decision import decide_publication
-from shardembed.export.location import LOCATION_FILE_NAME, LocationUnavailableError
-from shardembed.export.rollback import restore_previous_export
+from shardembed.export.publishing.rollback import restore_previous_export
+from shardembed.export_format.location import LOCATION_FILE_NAME, LocationUnavailableError
 from shardembed.outages import get_exit_status
 from tests.support.candidates import build_candidate, offer_result, read_index, train_unpublished
 from tests.support.nights import JobSequence

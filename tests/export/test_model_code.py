@@ -10,7 +10,7 @@ import pytest
 import shardembed
 from shardembed.errors import InvalidJobError
 from shardembed.export.serving.serving_model import ServingModel
-from shardembed.models import user_code
+from shardembed.models.user_modules import user_code
 from shardembed.reference.trainer import run_reference
 from tests.support.exports import run_command
 from tests.support.jobs import create_job

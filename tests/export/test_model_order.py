@@ -9,11 +9,11 @@ import pytest
 
 from shardembed.config.loader import load_job
 from shardembed.errors import InvalidJobError, QualityGateError, RecoverableError, ShardembedError
-from shardembed.export.directory import ExportDirectory
-from shardembed.export.index import InvalidExportError
 from shardembed.export.lineage import run
-from shardembed.export.location import LocationUnavailableError
-from shardembed.export.rollback import describe_history, restore_previous_export
+from shardembed.export.publishing.rollback import describe_history, restore_previous_export
+from shardembed.export_format.directory import ExportDirectory
+from shardembed.export_format.index import InvalidExportError
+from shardembed.export_format.location import LocationUnavailableError
 from shardembed.outages import get_exit_status
 from shardembed.reference.trainer import run_reference
 from tests.export.test_run_keys import DEADLINE, check_refused

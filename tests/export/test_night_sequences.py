@@ -9,11 +9,11 @@ import pyarrow.parquet as pq
 import pytest
 
 from shardembed.config.loader import load_job
-from shardembed.data import parquet
+from shardembed.data.formats import parquet
 from shardembed.errors import InvalidJobError, QualityGateError
-from shardembed.export import trained_files
 from shardembed.export.lineage import repeated_files
-from shardembed.export.rollback import describe_history, restore_previous_export
+from shardembed.export.publishing import trained_files
+from shardembed.export.publishing.rollback import describe_history, restore_previous_export
 from shardembed.reference.trainer import run_reference
 from tests.support.jobs import allow_repeats
 from tests.support.nights import JobSequence

@@ -12,13 +12,13 @@ import pytest
 
 from shardembed.config.progress import TrainingProgress
 from shardembed.errors import InvalidJobError
-from shardembed.export import rollback
-from shardembed.export.attempts import ATTEMPT_TIMEOUT_SECONDS, create_owner
-from shardembed.export.directory import ExportDirectory
-from shardembed.export.index import ExportError, InvalidExportError
-from shardembed.export.inspection import verify_export
-from shardembed.export.rollback import describe_history, restore_previous_export
-from shardembed.export.writer import check_output, publish_export, register_attempt
+from shardembed.export.publishing import rollback
+from shardembed.export.publishing.attempts import ATTEMPT_TIMEOUT_SECONDS, create_owner
+from shardembed.export.publishing.rollback import describe_history, restore_previous_export
+from shardembed.export.publishing.writer import check_output, publish_export, register_attempt
+from shardembed.export_format.directory import ExportDirectory
+from shardembed.export_format.index import ExportError, InvalidExportError
+from shardembed.export_format.inspection import verify_export
 from shardembed.outages import get_exit_status
 from shardembed.telemetry.summary import Summary
 from tests.support.exports import (

@@ -7,8 +7,8 @@ import pytest
 
 from shardembed.config.loader import load_job
 from shardembed.errors import QualityGateError
-from shardembed.export.directory import ExportDirectory
-from shardembed.export.rollback import describe_history, restore_previous_export
+from shardembed.export.publishing.rollback import describe_history, restore_previous_export
+from shardembed.export_format.directory import ExportDirectory
 from shardembed.reference.trainer import run_reference
 from tests.export.test_run_keys import check_refused
 from tests.support.exports import write_sharded_export

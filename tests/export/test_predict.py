@@ -14,9 +14,9 @@ import pytest
 import torch
 
 from shardembed.config.loader import load_job
-from shardembed.data.decode import decode_table
+from shardembed.data.decoding.decode import decode_table
 from shardembed.errors import InvalidInputError, InvalidJobError
-from shardembed.export.model import load_model
+from shardembed.export.inference.model import load_model
 from shardembed.reference.trainer import ReferenceTrainer, run_reference
 from shardembed.telemetry.summary import Summary
 from tests.support.exports import run_command, write_sharded_export

@@ -12,10 +12,14 @@ import pytest
 
 from shardembed import load_model
 from shardembed.errors import ShardembedError
-from shardembed.export.atomic_output import open_atomic_output
-from shardembed.export.csv_escaping import escape_formulas
-from shardembed.export.kept_columns import build_kept_schema, cast_columns, parse_kept_types
-from shardembed.export.scoring import ScoringRequest, score_files
+from shardembed.export.inference.atomic_output import open_atomic_output
+from shardembed.export.inference.csv_escaping import escape_formulas
+from shardembed.export.inference.kept_columns import (
+    build_kept_schema,
+    cast_columns,
+    parse_kept_types,
+)
+from shardembed.export.inference.scoring import ScoringRequest, score_files
 from tests.support.exports import run_command, write_sharded_export
 from tests.support.jobs import create_job, write_job
 

@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 
 from shardembed.errors import QualityGateError
-from shardembed.export.baseline import Baseline, RecordedEvaluation
-from shardembed.export.loss_statistics import get_label_loss
-from shardembed.export.quality_gate import find_gate_failure
-from shardembed.export.scoring import ScoringRequest, evaluate_files
+from shardembed.export.gate.baseline import Baseline, RecordedEvaluation
+from shardembed.export.gate.loss_statistics import get_label_loss
+from shardembed.export.gate.quality_gate import find_gate_failure
+from shardembed.export.inference.scoring import ScoringRequest, evaluate_files
 from tests.support.jobs import create_job
 from tests.support.nights import (
     CITY_TABLE,

@@ -8,8 +8,8 @@ import pytest
 import torch
 
 import shardembed
-from shardembed.export.requests import RequestDecoder
-from shardembed.models.runner import DenseRunner
+from shardembed.export.inference.requests import RequestDecoder
+from shardembed.models.execution.runner import DenseRunner
 from shardembed.reference.trainer import run_reference
 from tests.support.stateful_models import create_model_job
 

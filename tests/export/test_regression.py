@@ -10,8 +10,8 @@ import shardembed
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
 from shardembed.errors import InvalidJobError
-from shardembed.models.description import describe_model
-from shardembed.models.runner import DenseRunner
+from shardembed.models.execution.runner import DenseRunner
+from shardembed.models.preflight.description import describe_model
 from shardembed.reference.preflight import run_checks
 from shardembed.reference.trainer import run_reference
 from tests.support.exports import run_command, write_sharded_export

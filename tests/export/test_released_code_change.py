@@ -3,10 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from shardembed.export.index import encode_index
-from shardembed.export.migration import migrate_ancestors
-from shardembed.export.provenance import Ancestor, Provenance
-from shardembed.export.rollback import restore_previous_export
+from shardembed.compatibility.migration import migrate_ancestors
+from shardembed.export.publishing.rollback import restore_previous_export
+from shardembed.export_format.index import encode_index
+from shardembed.export_format.provenance import Ancestor, Provenance
 from tests.export.test_run_keys import FACTORY, check_refused, create_nights
 from tests.support.candidates import offer_result, read_index, train_unpublished
 from tests.support.jobs import allow_repeats

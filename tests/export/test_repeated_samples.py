@@ -8,12 +8,12 @@ import pytest
 
 import shardembed
 from shardembed.config.loader import load_job
-from shardembed.data.invalid_rows import SkippedRows
 from shardembed.data.listing import list_dataset
+from shardembed.data.reading.invalid_rows import SkippedRows
 from shardembed.data.statistics.sample_sketches import compress_sample_sketch
 from shardembed.errors import QualityGateError
 from shardembed.export.lineage.repeated_samples import find_repeated_samples
-from shardembed.export.provenance import TrainedFiles
+from shardembed.export_format.provenance import TrainedFiles
 from shardembed.reference.input_validation import decode_all_rows
 from shardembed.reference.preflight import run_checks
 from tests.support.jobs import create_job

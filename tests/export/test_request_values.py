@@ -17,8 +17,8 @@ from shardembed.config.job import Job
 from shardembed.config.loader import build_job
 from shardembed.config.stored_job import migrate_job
 from shardembed.errors import InvalidInputError, InvalidJobError
-from shardembed.export.requests import RequestDecoder
-from shardembed.export.row_ids import decode_row_ids
+from shardembed.export.inference.requests import RequestDecoder
+from shardembed.export.inference.row_ids import decode_row_ids
 from tests.support.samples import list_bags, read_split
 
 ROW_COUNT = 1_000_003

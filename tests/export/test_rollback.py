@@ -4,11 +4,11 @@ import random
 
 import pytest
 
-from shardembed.export.directory import ExportDirectory
-from shardembed.export.file_names import get_export_id
-from shardembed.export.index import ExportError, InvalidExportError, replace_publication
-from shardembed.export.inspection import verify_export
-from shardembed.export.rollback import describe_history, restore_previous_export
+from shardembed.export.publishing.rollback import describe_history, restore_previous_export
+from shardembed.export_format.directory import ExportDirectory
+from shardembed.export_format.file_names import get_export_id
+from shardembed.export_format.index import ExportError, InvalidExportError, replace_publication
+from shardembed.export_format.inspection import verify_export
 from tests.support.exports import run_command, write_sharded_export
 from tests.support.jobs import create_job
 

@@ -5,14 +5,14 @@ import pyarrow.parquet as pq
 import pytest
 
 from shardembed.config.job import WarmStartConfig
-from shardembed.data.s3 import upload as s3_upload
 from shardembed.errors import InvalidJobError, ShardembedError
-from shardembed.export.atomic_output import open_atomic_output
-from shardembed.export.directory import ExportDirectory
-from shardembed.export.index import InvalidExportError
-from shardembed.export.inspection import is_export, verify_export
-from shardembed.export.model import load_model
-from shardembed.export.writer import check_output
+from shardembed.export.inference.atomic_output import open_atomic_output
+from shardembed.export.inference.model import load_model
+from shardembed.export.publishing.writer import check_output
+from shardembed.export_format.directory import ExportDirectory
+from shardembed.export_format.index import InvalidExportError
+from shardembed.export_format.inspection import is_export, verify_export
+from shardembed.filesystems.s3 import upload as s3_upload
 from shardembed.reference.trainer import ReferenceTrainer
 from tests.support.exports import run_command, write_sharded_export
 from tests.support.jobs import create_job

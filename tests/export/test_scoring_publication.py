@@ -3,9 +3,9 @@
 import pyarrow.parquet as pq
 import pytest
 
-from shardembed.export import scoring
-from shardembed.export.model import load_model
-from shardembed.export.predictions import write_predictions
+from shardembed.export.inference import scoring
+from shardembed.export.inference.model import load_model
+from shardembed.export.inference.predictions import write_predictions
 from tests.support.nights import JobSequence
 
 

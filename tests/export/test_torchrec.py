@@ -14,12 +14,12 @@ from msgspec.structs import replace
 from shardembed.config.job import WarmStartConfig
 from shardembed.config.loader import load_job
 from shardembed.errors import InvalidInputError, InvalidJobError
-from shardembed.export.inspection import verify_export
-from shardembed.export.model import load_model
+from shardembed.export.inference.model import load_model
+from shardembed.export.initialization.torchrec import flatten_tensors, import_checkpoint
 from shardembed.export.serving.serving_model import ServingModel
 from shardembed.export.serving.writer import write_serving_export
-from shardembed.export.torchrec import flatten_tensors, import_checkpoint
-from shardembed.models.runner import DenseRunner
+from shardembed.export_format.inspection import verify_export
+from shardembed.models.execution.runner import DenseRunner
 from shardembed.reference.trainer import ReferenceTrainer, run_reference
 from tests.support.etcd import reserve_addresses
 from tests.support.exports import run_command

@@ -11,8 +11,8 @@ import shardembed
 from shardembed.cli.console import RedactingConsole, output_console, print_json
 from shardembed.config.error_redaction import redact_exceptions
 from shardembed.errors import ShardembedError
-from shardembed.export.directory import ExportDirectory
 from shardembed.export.serving.writer import write_serving_export
+from shardembed.export_format.directory import ExportDirectory
 from tests.support.exports import run_command, write_sharded_export
 from tests.support.jobs import create_job
 

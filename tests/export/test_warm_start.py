@@ -7,12 +7,12 @@ from shardembed.config.tables import build_table_layouts
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
 from shardembed.errors import InvalidJobError
-from shardembed.export.directory import ExportDirectory
-from shardembed.export.index import InvalidExportError
-from shardembed.export.model import load_model
-from shardembed.export.rows import TableRegion, get_table_region
-from shardembed.export.warm_start import WarmStart
-from shardembed.models.runner import DenseRunner
+from shardembed.export.inference.model import load_model
+from shardembed.export.initialization.warm_start import WarmStart
+from shardembed.export_format.directory import ExportDirectory
+from shardembed.export_format.index import InvalidExportError
+from shardembed.export_format.rows import TableRegion, get_table_region
+from shardembed.models.execution.runner import DenseRunner
 from shardembed.numerics.rows import choose_row_multiplier
 from shardembed.reference.trainer import ReferenceTrainer, run_reference
 from shardembed.telemetry.summary import Summary

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from shardembed.errors import InvalidJobError
-from shardembed.export.model import load_model
+from shardembed.export.inference.model import load_model
 from shardembed.reference.trainer import run_reference
 from tests.support.exports import write_sharded_export
 from tests.support.jobs import create_job

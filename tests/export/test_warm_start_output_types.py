@@ -3,7 +3,7 @@
 import pytest
 
 from shardembed.errors import InvalidJobError
-from shardembed.export.model import load_model
+from shardembed.export.inference.model import load_model
 from tests.export.test_gate_comparability import check_published
 from tests.support.nights import AUC_GATE, JobSequence, declare_metrics
 

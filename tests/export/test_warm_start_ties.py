@@ -6,10 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from shardembed.errors import InvalidJobError
-from shardembed.export.directory import ExportDirectory
-from shardembed.export.model import load_model
-from shardembed.export.model_identity import hash_definition
-from shardembed.models import description
+from shardembed.export.inference.model import load_model
+from shardembed.export_format.directory import ExportDirectory
+from shardembed.export_format.model_identity import hash_definition
+from shardembed.models.preflight import description
 from shardembed.reference.trainer import run_reference
 from tests.support.stateful_models import create_model_job
 

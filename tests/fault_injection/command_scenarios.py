@@ -4,7 +4,7 @@ import signal
 import sys
 import time
 
-from shardembed.export.inspection import describe_export, verify_export
+from shardembed.export_format.inspection import describe_export, verify_export
 from tests.fault_injection.client import run_client_command
 from tests.fault_injection.disks import run_command
 from tests.fault_injection.record import Violation

@@ -127,7 +127,7 @@ def await_restarts(point, **context):
 def request_commits_before_joins(point, **context):
     """These tables are so small that a join would never request a commit."""
     if point == "cluster.control_loop":
-        from shardembed.cluster.coordinator import preloading
+        from shardembed.cluster.coordinator.generation import preloading
 
         preloading.MAX_UNCOMMITTED_SECONDS = 0
 

@@ -44,7 +44,7 @@ def double_gradient():
 
 def resume_from_prefetch_position():
     """After a recovery, read on from the step that had been prefetched at the commit."""
-    from shardembed.data.sample_loader import SampleLoader
+    from shardembed.data.loading.sample_loader import SampleLoader
 
     initialize = SampleLoader.__init__
 

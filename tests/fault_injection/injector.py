@@ -5,7 +5,7 @@ import signal
 import time
 
 from shardembed.errors import ShardembedError
-from shardembed.export.inspection import describe_export, verify_export
+from shardembed.export_format.inspection import describe_export, verify_export
 from tests.fault_injection.record import Violation
 from tests.fault_injection.testbed import ViolationError, send_signal
 

@@ -7,10 +7,10 @@ import pytest
 import torch
 
 from shardembed.errors import InvalidJobError
-from shardembed.models import runner as runner_module
-from shardembed.models.description import describe_model
+from shardembed.models.execution import runner as runner_module
 from shardembed.models.kernels.pairwise_sum import sum_pairwise
 from shardembed.models.loss import compute_default_loss
+from shardembed.models.preflight.description import describe_model
 from tests.support.models import compute_gradients, create_runner, draw_micro_batch
 
 
@@ -83,8 +83,8 @@ def test_kernels_give_the_same_bits_without_vector_instructions(tmp_path):
     runner = create_runner(tmp_path, model={"name": "deepfm", "hidden_sizes": [70, 20]})
     script = (
         "import sys; from shardembed.config.loader import load_job;"
-        "from shardembed.models.description import describe_model;"
-        "from shardembed.models.runner import DenseRunner;"
+        "from shardembed.models.preflight.description import describe_model;"
+        "from shardembed.models.execution.runner import DenseRunner;"
         "print(describe_model(DenseRunner(load_job(sys.argv[1]))).fingerprint)"
     )
     variables = {"NUMBA_CPU_NAME": "generic", "NUMBA_CPU_FEATURES": ""}

@@ -4,8 +4,8 @@ import sys
 import pytest
 
 from shardembed.errors import InvalidJobError
-from shardembed.models.description import describe_model
-from shardembed.models.runner import DenseRunner
+from shardembed.models.execution.runner import DenseRunner
+from shardembed.models.preflight.description import describe_model
 from tests.support.jobs import create_job
 from tests.support.models import create_runner
 
@@ -92,8 +92,8 @@ def test_fingerprint_covers_imported_code_but_not_comments_or_paths(tmp_path):
 def test_agent_side_modules_do_not_import_torch():
     modules = [
         "models.layout",
-        "models.environment",
-        "models.metrics",
+        "models.user_modules.environment",
+        "models.evaluation.metrics",
         "numerics.progress",
     ]
     imports = "; ".join(f"import shardembed.{name}" for name in modules)

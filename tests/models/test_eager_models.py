@@ -10,7 +10,7 @@ import pytest
 import shardembed
 from shardembed.cluster.common.identity import check_same_identity
 from shardembed.errors import InvalidJobError
-from shardembed.models import user_code
+from shardembed.models.user_modules import user_code
 from shardembed.reference.trainer import run_reference
 from tests.support.model_changes import (
     EAGER,

@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 import torch
 
-from shardembed.models import fast_products
-from shardembed.models.fast_products import (
+from shardembed.models.products import fast_products
+from shardembed.models.products.fast_products import (
     FastProducts,
     ProductLayout,
     draw_operands,

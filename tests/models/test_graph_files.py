@@ -5,7 +5,7 @@ import pytest
 
 import shardembed
 from shardembed.errors import InvalidJobError
-from shardembed.export.index import InvalidExportError
+from shardembed.export_format.index import InvalidExportError
 from shardembed.models.graphs.execution import GraphModule
 from shardembed.models.graphs.records import Graph, Node, ScoringGraphs, encode_graph_file
 from shardembed.reference.trainer import run_reference

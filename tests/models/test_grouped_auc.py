@@ -6,7 +6,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from shardembed import load_job, load_model
-from shardembed.models.grouped_auc import compute_group_aucs
+from shardembed.models.evaluation.grouped_auc import compute_group_aucs
 from shardembed.reference.trainer import run_reference
 from tests.support.exports import run_command
 from tests.support.jobs import write_job

@@ -4,8 +4,8 @@ import pytest
 
 from shardembed.errors import NumericError
 from shardembed.models.evaluation import label_accumulator
-from shardembed.models.evaluation_result import LabelMetrics
-from shardembed.models.metrics import MetricAccumulator
+from shardembed.models.evaluation.evaluation_result import LabelMetrics
+from shardembed.models.evaluation.metrics import MetricAccumulator
 
 LABELS = ["click", "purchase"]
 

@@ -6,7 +6,7 @@ import pytest
 
 import shardembed
 from shardembed.config.loader import load_job
-from shardembed.models.description import describe_model
+from shardembed.models.preflight.description import describe_model
 from shardembed.reference.trainer import run_reference
 from tests.support.clusters import JobHarness
 from tests.support.jobs import write_job

@@ -12,9 +12,9 @@ import shardembed
 from shardembed.config.job import Job
 from shardembed.config.loader import load_job
 from shardembed.errors import InvalidJobError
-from shardembed.models.description import describe_model
-from shardembed.models.inspection import MAX_REVISITED_ELEMENT_COUNT, iterate_leaves
-from shardembed.models.runner import DenseRunner
+from shardembed.models.execution.runner import DenseRunner
+from shardembed.models.preflight.description import describe_model
+from shardembed.models.user_modules.inspection import MAX_REVISITED_ELEMENT_COUNT, iterate_leaves
 from shardembed.reference.trainer import run_reference
 from tests.support.hosts import ThreadCluster, build_plan, train_reference
 from tests.support.model_changes import EAGER, describe_host
@@ -173,7 +173,7 @@ def test_cache_that_the_train_method_clears_follows_the_weights(tmp_path):
 
 
 def test_earlier_export_with_a_cache_scores_with_its_trained_weights(tmp_path, monkeypatch):
-    monkeypatch.setattr("shardembed.models.determinism.check_other_history", lambda *_: None)
+    monkeypatch.setattr("shardembed.models.checks.determinism.check_other_history", lambda *_: None)
     scores = []
     for name, forward in (
         ("cached", WEIGHT_CACHE),

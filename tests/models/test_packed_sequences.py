@@ -6,7 +6,7 @@ from torch import nn
 from torch.nn.utils.rnn import pack_padded_sequence, pad_packed_sequence
 from torch.utils._pytree import tree_leaves
 
-from shardembed.models.packed_sequences import PaddedRecurrenceMode
+from shardembed.models.execution.packed_sequences import PaddedRecurrenceMode
 
 
 @pytest.mark.parametrize("total_length", [None, 6, 9])

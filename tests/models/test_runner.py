@@ -5,8 +5,8 @@ import pytest
 import torch
 
 from shardembed.errors import InvalidJobError
-from shardembed.models.description import describe_model
-from shardembed.models.module_state import allocate_dense_values
+from shardembed.models.execution.module_state import allocate_dense_values
+from shardembed.models.preflight.description import describe_model
 from shardembed.numerics.dense_sums import DenseSums, round_dense_sums
 from tests.support.models import compute_gradients, create_runner, draw_micro_batch, get_tensor
 

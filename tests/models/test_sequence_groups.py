@@ -14,7 +14,7 @@ from torch.nn import functional
 
 import shardembed
 from shardembed.errors import InvalidInputError, InvalidJobError
-from shardembed.export.input_order import check_input_order
+from shardembed.export.initialization.input_order import check_input_order
 from shardembed.export.serving.serving_model import ServingModel
 from shardembed.export.serving.writer import write_serving_export
 from shardembed.models.specification import ModelSpec

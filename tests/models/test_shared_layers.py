@@ -14,9 +14,9 @@ from msgspec.structs import replace
 import shardembed
 from shardembed.config.job import WarmStartConfig
 from shardembed.errors import InvalidJobError
-from shardembed.models.description import describe_model_before_fork
-from shardembed.models.evaluation_mode import select_serving_runner
-from shardembed.models.runner import DenseRunner
+from shardembed.models.evaluation.evaluation_mode import select_serving_runner
+from shardembed.models.execution.runner import DenseRunner
+from shardembed.models.preflight.description import describe_model_before_fork
 from shardembed.reference.trainer import run_reference
 from tests.support.models import draw_micro_batch
 from tests.support.stateful_models import create_model_job

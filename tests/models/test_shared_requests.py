@@ -16,7 +16,7 @@ from shardembed.data.reader import iterate_batches
 from shardembed.errors import InvalidInputError
 from shardembed.export.serving.serving_model import ServingModel
 from shardembed.export.serving.writer import write_serving_export
-from shardembed.models.determinism import create_synthetic_input
+from shardembed.models.checks.determinism import create_synthetic_input
 from shardembed.models.graphs.tracing import create_arguments
 from shardembed.models.specification import ModelSpec
 from shardembed.reference.trainer import run_reference

@@ -22,12 +22,14 @@ def test_oversized_builtin_model_is_refused(tmp_path, model, message):
 
 
 def test_factory_beyond_the_memory_is_refused(tmp_path, monkeypatch):
-    monkeypatch.setattr("shardembed.models.size_limit.MIN_BYTES_PER_PARAMETER", 2**30)
+    monkeypatch.setattr("shardembed.models.construction.size_limit.MIN_BYTES_PER_PARAMETER", 2**30)
     with pytest.raises(InvalidJobError, match=r"Linear\.weight .* this machine's memory"):
         create_runner(tmp_path, "LinearModel", {"kwargs": {"width": 10000}})
 
 
 def test_model_beyond_the_cgroup_limit_is_refused(tmp_path, monkeypatch):
-    monkeypatch.setattr("shardembed.models.size_limit.read_memory_limit", lambda: 2**30)
+    monkeypatch.setattr(
+        "shardembed.models.construction.size_limit.read_memory_limit", lambda: 2**30
+    )
     with pytest.raises(InvalidJobError, match=r"\[10000, 10000\].* cgroups"):
         create_runner(tmp_path, model={"hidden_sizes": [10000, 10000]})

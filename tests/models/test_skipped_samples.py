@@ -9,11 +9,11 @@ from msgspec.structs import replace
 import shardembed
 from shardembed.config.job import ExportConfig, GateMetric
 from shardembed.data.batch import concatenate_batches
-from shardembed.data.invalid_rows import create_placeholder
+from shardembed.data.reading.invalid_rows import create_placeholder
 from shardembed.models.compiled import compute_gradient_values
-from shardembed.models.description import describe_model
 from shardembed.models.evaluation.metric_functions import predict_with_metrics
-from shardembed.models.runner import DenseRunner
+from shardembed.models.execution.runner import DenseRunner
+from shardembed.models.preflight.description import describe_model
 from shardembed.reference.trainer import run_reference
 from tests.support.hosts import ThreadCluster, build_plan
 from tests.support.models import draw_micro_batch

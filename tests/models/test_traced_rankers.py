@@ -7,11 +7,11 @@ import torch
 
 import shardembed
 from shardembed.errors import InvalidJobError
-from shardembed.export.requests import RequestDecoder
+from shardembed.export.inference.requests import RequestDecoder
 from shardembed.export.serving.serving_model import ServingModel
 from shardembed.export.serving.writer import write_serving_export
-from shardembed.models.attention import disable_attention_fast_path
-from shardembed.models.thread_limit import limit_thread_count
+from shardembed.models.execution.attention import disable_attention_fast_path
+from shardembed.models.user_modules.thread_limit import limit_thread_count
 from shardembed.reference.trainer import run_reference
 from tests.support import rankers
 from tests.support.jobs import create_job

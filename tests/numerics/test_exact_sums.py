@@ -22,7 +22,7 @@ from shardembed.numerics.dense_sums import DenseSums, add_dense_values, round_de
 from shardembed.numerics.expansions import compute_max_term_count
 from shardembed.numerics.gradients import FeatureArrays, round_vector_gradients
 from shardembed.system.arena import Scope
-from shardembed.training.dense_sums import create_shared_sums
+from shardembed.training.dense.dense_sums import create_shared_sums
 from tests.support.checkpoints import get_shared_arena
 
 CASE_COUNT = 1000

@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from benchmarks.throughput.dynamic_workload import write_dynamic_workload
 from shardembed.config.job import PlanConfig, WarmStartConfig
 from shardembed.config.loader import load_job
+from shardembed.data.generator.synthetic import generate_workload
 from shardembed.data.listing import list_dataset
-from shardembed.data.synthetic import generate_workload
 from shardembed.planner.cost.keys import MAX_KEY_IMBALANCE
 from shardembed.planner.search import create_plan
 from shardembed.planner.statistics import collect_statistics

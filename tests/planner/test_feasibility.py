@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from shardembed.config.job import CommitConfig, WarmStartConfig
 from shardembed.config.tables import build_table_layouts
-from shardembed.data.workloads import SyntheticTable
+from shardembed.data.generator.workloads import SyntheticTable
 from shardembed.errors import InvalidJobError
 from shardembed.planner import search
 from shardembed.planner.search import InfeasiblePlanError

@@ -1,6 +1,6 @@
 import tracemalloc
 
-from shardembed.data.workloads import SyntheticTable
+from shardembed.data.generator.workloads import SyntheticTable
 from tests.support.planning import (
     build_cluster,
     build_job,

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from shardembed.data.workloads import SyntheticTable
+from shardembed.data.generator.workloads import SyntheticTable
 from shardembed.planner import search
 from shardembed.planner.correction import Conditions, Correction
 from shardembed.planner.cost.estimate import COUNTER_NAMES

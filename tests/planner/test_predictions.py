@@ -6,8 +6,8 @@ from msgspec.structs import replace
 
 from shardembed.config.job import PlanConfig
 from shardembed.config.loader import load_job
+from shardembed.data.generator.synthetic import generate_workload
 from shardembed.data.listing import list_dataset
-from shardembed.data.synthetic import generate_workload
 from shardembed.planner.cost.estimate import COUNTER_NAMES
 from shardembed.planner.search import create_plan
 from shardembed.planner.statistics import collect_statistics

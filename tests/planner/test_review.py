@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from shardembed.data.workloads import SyntheticTable
+from shardembed.data.generator.workloads import SyntheticTable
 from shardembed.planner.correction import Conditions, Correction, correct_cluster
 from shardembed.planner.review import ChangeHistory, PlanReview, Window, predict_step_seconds
 from shardembed.planner.search import search_best_plan

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from shardembed.calibration.links import limit_message_seconds
 from shardembed.config.job import CommitConfig, FeatureConfig, OptimizerConfig, OptimizersConfig
-from shardembed.data.workloads import SyntheticTable
+from shardembed.data.generator.workloads import SyntheticTable
 from shardembed.planner.cluster import ClusterDescription, HostDescription, LinkDescription
 from shardembed.planner.options import get_sharding
 from shardembed.planner.statistics import compute_statistics

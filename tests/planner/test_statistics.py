@@ -2,8 +2,8 @@ import msgspec
 import numpy as np
 import pytest
 
+from shardembed.data.generator.workloads import SyntheticTable
 from shardembed.data.listing import list_dataset
-from shardembed.data.workloads import SyntheticTable
 from shardembed.planner.statistics import Statistics, collect_statistics, compute_statistics
 from tests.support.jobs import create_job
 from tests.support.planning import (

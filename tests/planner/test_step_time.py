@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from shardembed.config.job import ModelConfig
 from shardembed.config.tables import build_table_layouts
-from shardembed.data.workloads import SyntheticTable
+from shardembed.data.generator.workloads import SyntheticTable
 from shardembed.planner.cluster import HostDescription, KernelTimes, RowTimes
 from shardembed.planner.cost.access_profile import AccessProfile
 from shardembed.planner.exchange_settings import build_dense_table, estimate_plan

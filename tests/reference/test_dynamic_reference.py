@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from shardembed.config.loader import load_job
-from shardembed.data.decode import decode_table
+from shardembed.data.decoding.decode import decode_table
 from shardembed.reference.preflight import run_checks
 from shardembed.reference.trainer import ReferenceTrainer, run_reference
 from tests.support.dynamic_tables import (

@@ -10,9 +10,9 @@ import torch
 
 from shardembed.config.loader import load_job
 from shardembed.config.progress import TrainingProgress
-from shardembed.data.decode import decode_table
+from shardembed.data.decoding.decode import decode_table
 from shardembed.errors import InvalidJobError, NumericError
-from shardembed.export.model import load_model
+from shardembed.export.inference.model import load_model
 from shardembed.reference.trainer import ReferenceTrainer, run_reference
 from tests.support.jobs import allow_repeats, create_job, draw_samples, write_job
 from tests.support.models import get_tensor

@@ -25,7 +25,7 @@ from shardembed.storage.row_keys import build_row_keys
 from shardembed.system.arena import Arena
 from shardembed.system.prefaulted_block import PrefaultedBlock
 from shardembed.training.hooks import CommitFlags, StepReport
-from shardembed.training.host_trainer import Activity
+from shardembed.training.host.host_trainer import Activity
 from tests.simulation.network import allocate_shared
 from tests.support.checkpoints import DENSE_LAYOUT
 

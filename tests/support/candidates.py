@@ -3,9 +3,9 @@
 from msgspec.structs import replace
 
 from shardembed.config.loader import load_job
-from shardembed.export.directory import ExportDirectory
 from shardembed.export.lineage.publication_decision import Candidate, decide_publication
 from shardembed.export.lineage.run import read_published_index, record_output
+from shardembed.export_format.directory import ExportDirectory
 from shardembed.reference.trainer import ReferenceTrainer, run_reference
 from shardembed.telemetry.summary import Summary
 

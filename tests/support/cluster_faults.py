@@ -148,7 +148,8 @@ def run_action(action, released_path, context):
     elif action == "reply_503":
         raise OSError(errno.EIO, "AWS Error: status 503 of the HeadObject operation")
     elif action == "use_large_cluster_paths":
-        from shardembed.cluster.coordinator import plan_search, responses
+        from shardembed.cluster.coordinator.hosts import responses
+        from shardembed.cluster.coordinator.plans import plan_search
 
         plan_search.MIN_PROCESS_HOST_COUNT = responses.MIN_TREE_AGENT_COUNT = 1
     elif action in ("try_grid_route", "prefer_relocation"):
@@ -156,7 +157,7 @@ def run_action(action, released_path, context):
 
         getattr(plan_reviews, action)()
     elif action == "predict_slow_transfers":
-        from shardembed.cluster.coordinator import generation_state
+        from shardembed.cluster.coordinator.generation import generation_state
 
         generation_state.MAX_TRANSFER_BYTES_PER_SECOND = 1
     elif action.startswith("limit_heap_"):
@@ -172,11 +173,11 @@ def run_action(action, released_path, context):
 
         returning.RESTART_WAIT_FRACTION = 1e6
     elif action == "reach_deadline":
-        from shardembed.cluster.coordinator import generation_monitor
+        from shardembed.cluster.coordinator.generation import generation_monitor
 
         generation_monitor.get_stop_time = lambda *arguments: get_stop_time(*arguments) - 1e6
     elif action == "pass_deadline":
-        from shardembed.cluster.coordinator import model_publisher
+        from shardembed.cluster.coordinator.generation import model_publisher
 
         clock = {**vars(time), "time": lambda: time.time() + 86_400}
         model_publisher.time = types.SimpleNamespace(**clock)

@@ -10,10 +10,10 @@ import numpy as np
 from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import COLUMN_BLOCK_WIDTH, build_table_layouts
-from shardembed.export.rows import TableRegion, build_array_source
-from shardembed.export.writer import create_attempt_id, publish_export, write_part
+from shardembed.export.publishing.writer import create_attempt_id, publish_export, write_part
+from shardembed.export_format.rows import TableRegion, build_array_source
+from shardembed.models.execution.runner import DenseRunner
 from shardembed.models.layout import DenseLayout
-from shardembed.models.runner import DenseRunner
 from shardembed.numerics.digest import format_digest, hash_rows
 from shardembed.numerics.rows import choose_row_multiplier
 from shardembed.telemetry.summary import Summary

@@ -2,7 +2,7 @@
 
 import random
 
-from shardembed.training import load_control
+from shardembed.training.balancing import load_control
 from tests.support import task_delays
 
 HANDLER_REFERENCE = f"{__name__}:delay_task_and_host"

@@ -19,7 +19,7 @@ from shardembed.config.tables import (
 )
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
-from shardembed.data.schedule import StepSchedule
+from shardembed.data.reading.schedule import StepSchedule
 from shardembed.exchange.routing import list_routes
 from shardembed.numerics.digest import format_digest, hash_rows
 from shardembed.numerics.rows import choose_row_multiplier
@@ -29,7 +29,7 @@ from shardembed.storage.plan import Plan, TablePlan
 from shardembed.storage.shards import LocalShard, ShardStore
 from shardembed.system.arena import Arena
 from shardembed.training.hooks import CommitFlags
-from shardembed.training.host_trainer import HostTrainer
+from shardembed.training.host.host_trainer import HostTrainer
 from shardembed.workers.pool import WorkerPool
 from tests.support.mesh import connect_meshes
 

@@ -11,8 +11,8 @@ from shardembed.cluster.common.identity import build_identity, check_same_identi
 from shardembed.cluster.common.resume import check_same_constants
 from shardembed.data.listing import list_dataset
 from shardembed.errors import InvalidJobError
-from shardembed.models.description import describe_model
-from shardembed.models.runner import DenseRunner
+from shardembed.models.execution.runner import DenseRunner
+from shardembed.models.preflight.description import describe_model
 from shardembed.reference.trainer import run_reference
 from tests.support.stateful_models import write_setting
 

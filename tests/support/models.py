@@ -8,7 +8,7 @@ from torch import nn
 
 from shardembed.data.batch import SampleBatch
 from shardembed.models.compiled import compute_gradient_values
-from shardembed.models.runner import DenseRunner
+from shardembed.models.execution.runner import DenseRunner
 from shardembed.models.vectors import index_engine_vectors
 from tests.support.jobs import create_job
 

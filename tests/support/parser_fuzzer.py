@@ -16,8 +16,8 @@ from msgspec.structs import replace
 from shardembed.config.tables import ROW_KEY_BITS, ROW_MASK, build_table_layouts
 from shardembed.data.batch import allocate_array
 from shardembed.data.listing import list_dataset
+from shardembed.data.loading.sample_messages import SampleCodec
 from shardembed.data.reader import iterate_batches
-from shardembed.data.sample_messages import SampleCodec
 from shardembed.engine.task import Ranges
 from shardembed.errors import PeerError
 from shardembed.exchange.block_sums import BlockSumLayout
@@ -42,7 +42,7 @@ from shardembed.exchange.requester import NO_QUERIES, RequestBuilder
 from shardembed.exchange.routing import Routing
 from shardembed.exchange.sums.lists import HEADER_BITS, HEADER_MASK
 from shardembed.exchange.sums.messages import locate_vectors
-from shardembed.models.metrics import MetricAccumulator
+from shardembed.models.evaluation.metrics import MetricAccumulator
 from shardembed.storage.shards import ShardStore
 from shardembed.system.arena import Arena, GrowingBuffer, Scope
 from tests.support.hosts import build_plan, relocate_table

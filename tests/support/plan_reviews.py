@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from shardembed.cluster.coordinator import plan_reviewer
+from shardembed.cluster.coordinator.plans import plan_reviewer
 from shardembed.planner import relocated_plan, relocation, review
 
 

@@ -16,9 +16,9 @@ from shardembed.config.job import (
     TrainingConfig,
 )
 from shardembed.config.tables import COLUMN_BLOCK_WIDTH, build_table_layouts
-from shardembed.data.decode import decode_table
-from shardembed.data.synthetic import draw_samples
-from shardembed.data.workloads import WORKLOADS, SyntheticTable, solve_skew_exponent
+from shardembed.data.decoding.decode import decode_table
+from shardembed.data.generator.synthetic import draw_samples
+from shardembed.data.generator.workloads import WORKLOADS, SyntheticTable, solve_skew_exponent
 from shardembed.numerics.rows import choose_row_multiplier
 from shardembed.planner.cluster import ClusterDescription, HostDescription, LinkDescription
 from shardembed.planner.cost.access_profile import AccessProfile

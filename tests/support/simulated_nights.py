@@ -4,7 +4,7 @@ import types
 
 import numpy as np
 
-from shardembed.models.metrics import MetricAccumulator
+from shardembed.models.evaluation.metrics import MetricAccumulator
 
 MODEL_ERROR = 0.4
 

@@ -5,8 +5,8 @@ import gc
 import numpy as np
 import pytest
 
-from shardembed.models.runner import DenseRunner
-from shardembed.training.deferred_products import select_deferred_tensors
+from shardembed.models.execution.runner import DenseRunner
+from shardembed.training.dense.deferred_products import select_deferred_tensors
 from tests.support.hosts import ThreadCluster, draw_plan, train_reference
 from tests.support.jobs import create_job
 

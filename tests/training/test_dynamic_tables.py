@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from shardembed.exchange.keys import manager
 from shardembed.numerics.key_directory.buckets import TableUsage
-from shardembed.training import split_rows
 from shardembed.training.hooks import CommitFlags
+from shardembed.training.optimizer import split_rows
 from tests.support import hosts
 from tests.support.dynamic_tables import create_keyed_job, draw_keyed_samples, list_tables
 from tests.support.jobs import create_job

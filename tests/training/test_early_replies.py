@@ -3,7 +3,7 @@ import gc
 import pytest
 
 from shardembed.config.tables import build_table_layouts
-from shardembed.training.early_replies import has_early_replies
+from shardembed.training.passes.early_replies import has_early_replies
 from tests.support.hosts import ThreadCluster, build_plan, train_reference
 from tests.support.jobs import create_job
 

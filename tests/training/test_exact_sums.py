@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from shardembed.training import split_rows
+from shardembed.training.optimizer import split_rows
 from tests.support.hosts import ThreadCluster, build_plan, draw_plan, train_reference
 from tests.support.inexact_sums import draw_cancelling_samples, draw_spread_weights
 from tests.support.jobs import create_job, draw_samples

@@ -16,7 +16,7 @@ import pytest
 from shardembed.engine.kernels.state import INSTANCE, SLOT_COUNT, SOCKET_CALL
 from shardembed.errors import WorkerError
 from shardembed.exchange.routing import list_routes
-from shardembed.training import split_rows
+from shardembed.training.optimizer import split_rows
 from tests.support import hosts
 from tests.support.inexact_sums import draw_spread_weights
 from tests.support.jobs import create_job, draw_samples

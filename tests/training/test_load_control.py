@@ -5,8 +5,8 @@ import collections
 import numpy as np
 import pytest
 
-from shardembed.training import load_control
-from shardembed.training.load_control import adjust_shares, get_tolerated_delay
+from shardembed.training.balancing import load_control
+from shardembed.training.balancing.load_control import adjust_shares, get_tolerated_delay
 
 # From a decision to the report of its effect.
 LOOP_STEP_COUNT = 7

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from shardembed.training import split_rows
+from shardembed.training.optimizer import split_rows
 from tests.support import hosts
 from tests.support.jobs import create_job
 from tests.support.optimizers import build_grouped_optimizer, list_mixed_tables

@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from shardembed.data.decode import decode_table
+from shardembed.data.decoding.decode import decode_table
+from shardembed.data.generator.workloads import SyntheticTable
 from shardembed.data.kernels.repeated_bags import mark_repeated_bags
-from shardembed.data.workloads import SyntheticTable
 from tests.support.hosts import ThreadCluster, build_plan, train_reference
 from tests.support.inexact_sums import draw_spread_weights
 from tests.support.jobs import create_job, draw_samples

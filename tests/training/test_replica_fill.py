@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from shardembed.training import replicas
+from shardembed.training.host import replicas
 from tests.support.hosts import ThreadCluster, build_plan, draw_plan, train_reference
 from tests.support.jobs import create_job
 

@@ -11,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from shardembed import faults
-from shardembed.training.loop import TrainingLoop
+from shardembed.training.host.loop import TrainingLoop
 from tests.support import host_delays
 from tests.support.hosts import ThreadCluster, draw_plan, train_reference
 from tests.support.jobs import create_job

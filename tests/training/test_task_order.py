@@ -18,9 +18,9 @@ from shardembed.exchange import relay_parts
 from shardembed.exchange.dense import routing as dense_routing
 from shardembed.planner.options import divide_range
 from shardembed.reference.trainer import ReferenceTrainer
-from shardembed.training import split_rows
 from shardembed.training.hooks import CommitFlags
-from shardembed.training.host_trainer import HostTrainer
+from shardembed.training.host.host_trainer import HostTrainer
+from shardembed.training.optimizer import split_rows
 from shardembed.transport.tuning import MeshTuning
 from tests.support import host_delays, hosts, task_delays
 from tests.support.jobs import create_job, draw_samples

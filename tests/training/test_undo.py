@@ -19,9 +19,9 @@ from shardembed.errors import WorkerError
 from shardembed.exchange.dense import routing as dense_routing
 from shardembed.exchange.routing import list_routes
 from shardembed.numerics.digest import format_digest
-from shardembed.training import split_rows
 from shardembed.training.hooks import CommitFlags
-from shardembed.training.host_trainer import HostTrainer
+from shardembed.training.host.host_trainer import HostTrainer
+from shardembed.training.optimizer import split_rows
 from tests.fault_injection import handler
 from tests.support import hosts
 from tests.support.mesh import connect_meshes

@@ -11,7 +11,7 @@ from shardembed.errors import WorkerError
 from shardembed.exchange.relocation import location_table
 from shardembed.storage.slots import SLOT_REUSE_STEP_COUNT
 from shardembed.training.hooks import CommitFlags
-from shardembed.training.loop import TrainingLoop
+from shardembed.training.host.loop import TrainingLoop
 from tests.support import hosts
 from tests.support.clusters import wait_until
 from tests.training.test_task_order import compute_reference, create_job_with_inexact_additions

@@ -32,7 +32,7 @@ from shardembed.storage.pre_image_kernels import PRE_IMAGE_LOG
 from shardembed.system.addresses import ArenaOffset
 from shardembed.system.arena import Arena, Scope
 from shardembed.system.locks import initialize_locks
-from shardembed.training.micro_batches import GradientSums, WorkerContext, compute_gradients
+from shardembed.training.dense.micro_batches import GradientSums, WorkerContext, compute_gradients
 from shardembed.workers.pool import WorkerPool
 
 # Each exceeds a processor's cache. As in a step, most rows and buffers then come from main memory.
@@ -132,7 +132,7 @@ def build_model_benchmark(context: WorkerContext, vector_rates: Sequence[float])
     The time is NaN if the model refuses it. The planner then uses its estimate.
     """
     # The agent imports this module, but not torch.
-    from shardembed.models.determinism import SYNTHETIC_VECTOR_SCALE, create_synthetic_input
+    from shardembed.models.checks.determinism import SYNTHETIC_VECTOR_SCALE, create_synthetic_input
     from shardembed.models.vectors import index_engine_vectors
 
     runner, rng = context.runner, np.random.default_rng(0)

@@ -5,8 +5,8 @@ from msgspec import UNSET, Struct
 
 from shardembed.checkpoint.format.records import CommitHead, Manifest
 from shardembed.config.redaction import redact_text
-from shardembed.data.invalid_rows import SkippedRows
-from shardembed.export.provenance import Provenance
+from shardembed.data.reading.invalid_rows import SkippedRows
+from shardembed.export_format.provenance import Provenance
 from shardembed.telemetry.dynamic_tables import DynamicTables
 from shardembed.telemetry.summary import Summary
 

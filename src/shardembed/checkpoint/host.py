@@ -88,7 +88,7 @@ from shardembed.config.progress import TrainingProgress
 from shardembed.config.run_record import RunRecord
 from shardembed.config.tables import DENSE_TABLE_NAME
 from shardembed.errors import AbortedError, PeerError
-from shardembed.export.rows import RowChunk
+from shardembed.export_format.rows import RowChunk
 from shardembed.redundancy.groups import RedundancyGroup
 from shardembed.storage.commit_sizes import (
     MIN_SNAPSHOT_BYTES,

@@ -42,16 +42,16 @@ from shardembed.checkpoint.redundancy.tolerance import (
 from shardembed.checkpoint.restore import RowLoader, read_index
 from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.errors import RecoverableError, ShardembedError
-from shardembed.export.provenance import decode_provenance
-from shardembed.export.rows import RowSource
-from shardembed.export.trained_files import load_inherited_files
-from shardembed.export.writer import (
+from shardembed.export.publishing.trained_files import load_inherited_files
+from shardembed.export.publishing.writer import (
     check_output,
     create_attempt_id,
     publish_export,
     register_attempt,
     write_part,
 )
+from shardembed.export_format.provenance import decode_provenance
+from shardembed.export_format.rows import RowSource
 from shardembed.models.layout import DenseLayout
 from shardembed.numerics.digest import format_digest
 from shardembed.outages import is_outage

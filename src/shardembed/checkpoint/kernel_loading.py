@@ -16,8 +16,8 @@ from shardembed.checkpoint.snapshot.slot_contents import freeze_slots
 from shardembed.checkpoint.snapshot.tracker import RowTracker, hash_local_rows
 from shardembed.config.job import DataConfig, Job, TableConfig
 from shardembed.config.tables import build_table_layouts
-from shardembed.export.rounding import round_chunk
-from shardembed.export.rows import RowChunk
+from shardembed.export.initialization.rounding import round_chunk
+from shardembed.export_format.rows import RowChunk
 from shardembed.jit.compilation import load_kernel
 from shardembed.jit.simd import LANE_COUNT
 from shardembed.numerics.row_format import decode_block16_rows, store_block16_rows

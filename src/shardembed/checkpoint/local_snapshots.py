@@ -34,7 +34,7 @@ from shardembed.checkpoint.redundancy.blocks import BlockStream
 from shardembed.checkpoint.redundancy.retention import select_job_files
 from shardembed.checkpoint.redundancy.writer import PieceSender, get_block_bytes
 from shardembed.config.progress import TrainingProgress
-from shardembed.data.invalid_rows import SkippedSample
+from shardembed.data.reading.invalid_rows import SkippedSample
 from shardembed.data.statistics.counts import EncodedCounts
 from shardembed.faults import reach_fault_point
 from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME, SNAPSHOT_DIRECTORY_NAME

@@ -9,15 +9,15 @@ import pyarrow.fs
 from shardembed.checkpoint.directory import CommitDirectory
 from shardembed.checkpoint.errors import CorruptFileError
 from shardembed.checkpoint.files import Bytes, ManagedFileStore
-from shardembed.data.file_operations import (
+from shardembed.errors import InvalidJobError
+from shardembed.faults import reach_fault_point
+from shardembed.filesystems.file_operations import (
     delete_if_exists,
     list_file_sizes,
     read_file_range,
     write_with_backpressure,
 )
-from shardembed.data.filesystem import resolve_filesystem
-from shardembed.errors import InvalidJobError
-from shardembed.faults import reach_fault_point
+from shardembed.filesystems.filesystem import resolve_filesystem
 
 
 class ObjectWriter:

@@ -37,7 +37,7 @@ from shardembed.checkpoint.redundancy.retention import (
 from shardembed.checkpoint.redundancy.tolerance import describe_missing_pieces, is_readable
 from shardembed.config.tables import TableLayout, build_table_layouts
 from shardembed.errors import InvalidInputError
-from shardembed.export.provenance import decode_provenance
+from shardembed.export_format.provenance import decode_provenance
 from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME, IDENTITY_FILE_NAME
 from shardembed.system.compression import decompress_bytes
 

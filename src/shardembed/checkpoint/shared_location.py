@@ -17,7 +17,7 @@ from shardembed.checkpoint.format.records import SHARED_ADDRESS, CommitHead, Sto
 from shardembed.checkpoint.redundancy.retention import select_job_files
 from shardembed.checkpoint.redundancy.stripes import get_piece_size
 from shardembed.errors import InvalidJobError
-from shardembed.export.location import (
+from shardembed.export_format.location import (
     LOCATION_FILE_BYTES,
     LOCATION_FILE_NAME,
     decode_location_id,

@@ -28,7 +28,7 @@ def examine_model(
 ) -> dict[str, Any]:
     """Apply the function that matches the contents of `locations`."""
     from shardembed.checkpoint.inspection import open_stored_commit
-    from shardembed.export.inspection import is_export
+    from shardembed.export_format.inspection import is_export
 
     if len(locations) == 1 and is_export(locations[0]):
         return examine_export(locations[0])

@@ -34,7 +34,7 @@ def run_demo(
     """
     from shardembed.cli.rendering import ProgressDisplay
     from shardembed.config.loader import load_job
-    from shardembed.data.synthetic import generate_workload
+    from shardembed.data.generator.synthetic import generate_workload
     from shardembed.launcher.local_cluster import LocalCluster, run_local_cluster
 
     with contextlib.ExitStack() as stack:

@@ -44,7 +44,7 @@ def run_evaluate(
     Example: shardembed evaluate model 'holdout/*.parquet' --json
     """
     from shardembed.cli.rendering import render_metrics
-    from shardembed.export.scoring import ScoringRequest, evaluate_files
+    from shardembed.export.inference.scoring import ScoringRequest, evaluate_files
 
     result = evaluate_files(
         ScoringRequest(

@@ -38,7 +38,7 @@ def run_generate(
 
     Example: shardembed generate marketplace clicks --rows 1000000 --files 4
     """
-    from shardembed.data.synthetic import generate_workload
+    from shardembed.data.generator.synthetic import generate_workload
 
     job_path = generate_workload(
         workload,

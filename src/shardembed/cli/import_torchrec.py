@@ -32,8 +32,8 @@ def run_import_torchrec(
     Example: shardembed import-torchrec job.toml checkpoint --dense-prefix dense --output model
     """
     from shardembed.data.dense_vectors import load_expanded_job
-    from shardembed.export.torchrec import import_checkpoint
-    from shardembed.export.warm_start import format_entries
+    from shardembed.export.initialization.torchrec import import_checkpoint
+    from shardembed.export.initialization.warm_start import format_entries
 
     job = load_expanded_job(job_path, overrides or ())
     entries = import_checkpoint(job, checkpoint, output, dense_prefix)

@@ -43,7 +43,7 @@ def run_inspect(
     Example: shardembed inspect state --json
     """
     from shardembed.checkpoint.inspection import describe_commit
-    from shardembed.export.inspection import describe_export
+    from shardembed.export_format.inspection import describe_export
 
     description = examine_model(locations, job_id, describe_export, describe_commit)
     if as_json:

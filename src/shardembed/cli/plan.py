@@ -57,8 +57,8 @@ def run_plan(
     from shardembed.data.dense_vectors import load_expanded_job
     from shardembed.data.listing import list_dataset
     from shardembed.errors import InvalidJobError
+    from shardembed.export.initialization.warm_start import read_warm_start_index
     from shardembed.export.keys.transfer import compute_rebuild_bytes
-    from shardembed.export.warm_start import read_warm_start_index
     from shardembed.planner import cluster as descriptions
     from shardembed.planner.cost.access_profile import AccessProfile
     from shardembed.planner.explanation import explain_tables, list_alternatives
@@ -77,7 +77,7 @@ def run_plan(
     job = load_expanded_job(job_path, overrides or ())
     statistics = collect_statistics(job, list_dataset(job, "train"))
 
-    from shardembed.models.runner import DenseRunner
+    from shardembed.models.execution.runner import DenseRunner
 
     with contextlib.redirect_stdout(sys.stderr):  # The model may print.
         layouts = build_table_layouts(job, DenseRunner(job).layout.row_count)

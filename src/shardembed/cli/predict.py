@@ -49,8 +49,8 @@ def run_predict(
 
     Example: shardembed predict model 'requests/*.parquet' --keep request_id --output scores.parquet
     """
-    from shardembed.export.predictions import write_predictions
-    from shardembed.export.scoring import ScoringRequest
+    from shardembed.export.inference.predictions import write_predictions
+    from shardembed.export.inference.scoring import ScoringRequest
 
     request = ScoringRequest(
         export_url,

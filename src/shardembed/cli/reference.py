@@ -15,7 +15,7 @@ def run_reference(
     import os
 
     from shardembed.data.dense_vectors import load_expanded_job
-    from shardembed.models.environment import get_worker_environment
+    from shardembed.models.user_modules.environment import get_worker_environment
 
     job = load_expanded_job(job_path, overrides or ())
     os.environ.update(get_worker_environment(job))  # PyTorch reads these variables on import.

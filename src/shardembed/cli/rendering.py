@@ -13,7 +13,7 @@ from rich.table import Column, Table
 from rich.text import Text
 
 from shardembed.cli.console import error_console
-from shardembed.models.evaluation_result import METRIC_TITLES, LabelMetrics
+from shardembed.models.evaluation.evaluation_result import METRIC_TITLES, LabelMetrics
 from shardembed.telemetry.dynamic_tables import (
     DynamicTables,
     describe_small_tables,

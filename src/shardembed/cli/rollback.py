@@ -25,7 +25,7 @@ def run_rollback(
 
     Example: shardembed rollback model
     """
-    from shardembed.export.rollback import describe_history, restore_previous_export
+    from shardembed.export.publishing.rollback import describe_history, restore_previous_export
 
     if lists_exports and target is not None:
         raise InvalidJobError("--list and --to exclude each other.")

@@ -21,7 +21,7 @@ def run_verify(
     Example: shardembed verify state
     """
     from shardembed.checkpoint.inspection import verify_commit
-    from shardembed.export.inspection import verify_export
+    from shardembed.export_format.inspection import verify_export
     from shardembed.launcher.state_verification import check_database_head
 
     def verify_locations(commit: "StoredCommit") -> dict[str, Any]:

@@ -11,10 +11,19 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 
 from shardembed.errors import InvalidJobError
-from shardembed.models.array_summaries import describe_array
-from shardembed.models.determinism import create_synthetic_input, hash_array
-from shardembed.models.external_inputs import remove_ignored_names
-from shardembed.models.inspection import (
+from shardembed.models.checks.array_summaries import describe_array
+from shardembed.models.checks.determinism import create_synthetic_input, hash_array
+from shardembed.models.checks.probes import CONSTANT_REMEDY
+from shardembed.models.checks.synthetic_lengths import call_with_accepted_lengths
+from shardembed.models.execution.runner import DenseRunner
+from shardembed.models.layout import (
+    LEGACY_PROBE_COUNT,
+    PROBE_KEY,
+    ModelConstants,
+    describe_constant,
+)
+from shardembed.models.user_modules.external_inputs import remove_ignored_names
+from shardembed.models.user_modules.inspection import (
     Number,
     format_key,
     is_setting,
@@ -25,15 +34,6 @@ from shardembed.models.inspection import (
     list_fields,
     list_items,
 )
-from shardembed.models.layout import (
-    LEGACY_PROBE_COUNT,
-    PROBE_KEY,
-    ModelConstants,
-    describe_constant,
-)
-from shardembed.models.probes import CONSTANT_REMEDY
-from shardembed.models.runner import DenseRunner
-from shardembed.models.synthetic_lengths import call_with_accepted_lengths
 
 # Before the path of a value that the code does not read, or of which it reads only the length.
 UNREAD_PREFIX, LENGTH_PREFIX = "unread ", "length "

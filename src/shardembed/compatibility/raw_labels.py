@@ -7,8 +7,8 @@ from torch import Tensor
 from torch.autograd.graph import Node
 
 from shardembed.errors import InvalidJobError
-from shardembed.models.determinism import create_synthetic_input
-from shardembed.models.runner import DenseRunner
+from shardembed.models.checks.determinism import create_synthetic_input
+from shardembed.models.execution.runner import DenseRunner
 
 # The names of autograd nodes.
 SIGMOID_PATTERN = re.compile(r"Sigmoid|BinaryCrossEntropyWithLogits|SoftMarginLoss")

@@ -10,10 +10,14 @@ from msgspec.structs import replace
 from shardembed.config.job import DataConfig, Job
 from shardembed.config.loader import MAX_EXPANDED_NAME_COUNT, load_job
 from shardembed.config.table_source import list_sources
-from shardembed.data import columns
-from shardembed.data.files import translate_read_errors
-from shardembed.data.input_storage import create_handle
-from shardembed.data.nested import append_struct_fields, create_empty_record_batch, select_leaves
+from shardembed.data.decoding import columns
+from shardembed.data.decoding.nested import (
+    append_struct_fields,
+    create_empty_record_batch,
+    select_leaves,
+)
+from shardembed.data.input_files.files import translate_read_errors
+from shardembed.data.input_files.input_storage import create_handle
 from shardembed.data.sources import FileLocation, find_source_files, locate_file
 from shardembed.data.warehouse.tables import pin_snapshots
 from shardembed.errors import InvalidInputError

@@ -12,19 +12,19 @@ from msgspec.structs import replace
 
 from shardembed.config.job import Job
 from shardembed.config.table_source import InputSource, TableSource
-from shardembed.data.columnar import ColumnarSource, LeafSelector
-from shardembed.data.decode import check_schema
-from shardembed.data.files import (
+from shardembed.data.decoding.decode import check_schema
+from shardembed.data.decoding.partitions import format_constants, parse_hive_partitions
+from shardembed.data.formats.columnar import ColumnarSource, LeafSelector
+from shardembed.data.formats.text import TextSource
+from shardembed.data.input_files.files import (
     SIGNATURE_BYTES,
     InputFile,
     check_signature,
     translate_read_errors,
 )
-from shardembed.data.handles import InputHandle
-from shardembed.data.input_storage import create_handle
-from shardembed.data.partitions import format_constants, parse_hive_partitions
+from shardembed.data.input_files.handles import InputHandle
+from shardembed.data.input_files.input_storage import create_handle
 from shardembed.data.sources import locate_file
-from shardembed.data.text import TextSource
 from shardembed.errors import InvalidInputError
 
 LISTING_THREAD_COUNT = 8

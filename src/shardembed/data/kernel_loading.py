@@ -3,11 +3,11 @@
 import numpy as np
 
 from shardembed.data.batch import allocate_bags
+from shardembed.data.formats.page_decoder import MIN_ROW_COUNT
 from shardembed.data.kernels import arrow_bags, parquet_pages, transforms
 from shardembed.data.kernels.bags import gather_bags, slice_bags
 from shardembed.data.kernels.keys import hash_bags
 from shardembed.data.listing import Listing
-from shardembed.data.page_decoder import MIN_ROW_COUNT
 from shardembed.data.statistics.kernels import count_bags, sketch_bags, sum_labels
 from shardembed.data.statistics.sample_sketches import (
     ColumnSalts,

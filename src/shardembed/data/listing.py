@@ -13,8 +13,8 @@ from shardembed.config.job import Job
 from shardembed.config.progress import FileOrder
 from shardembed.config.table_source import InputSource, TableSource, list_sources
 from shardembed.data.description import FileDescriber, FileEntry, get_file_version
-from shardembed.data.files import InputFile
-from shardembed.data.patterns import (
+from shardembed.data.input_files.files import InputFile
+from shardembed.data.input_files.patterns import (
     WILDCARD_PATTERN,
     get_sort_key,
     split_pattern,

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from shardembed.config.job import Job
 from shardembed.data.description import FileDescriber, FileEntry
-from shardembed.data.files import InputFile
+from shardembed.data.input_files.files import InputFile
 from shardembed.data.listing import Listing, get_content_key, get_patterns
 from shardembed.data.sources import locate_file
 from shardembed.data.table_overlap import find_common_file, list_selections

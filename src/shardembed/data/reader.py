@@ -4,9 +4,9 @@ from collections.abc import Iterator
 
 from shardembed.config.job import Job
 from shardembed.data.batch import SampleBatch
-from shardembed.data.invalid_rows import SkippedSampleQueue
 from shardembed.data.listing import Listing, Split
-from shardembed.data.sample_loader import SampleLoader
+from shardembed.data.loading.sample_loader import SampleLoader
+from shardembed.data.reading.invalid_rows import SkippedSampleQueue
 from shardembed.data.statistics.collector import CountCollector
 
 

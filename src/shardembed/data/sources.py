@@ -5,12 +5,12 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from shardembed.config.job import Job
 from shardembed.config.table_source import InputSource, TableSource
-from shardembed.data.columnar import ColumnarSource
-from shardembed.data.files import COLUMNAR_FORMATS, FileFormat, get_file_format
-from shardembed.data.handles import InputHandle
-from shardembed.data.orc import OrcSource
-from shardembed.data.parquet import ParquetSource
-from shardembed.data.patterns import FoundFile, find_files, join_url, split_pattern
+from shardembed.data.formats.columnar import ColumnarSource
+from shardembed.data.formats.orc import OrcSource
+from shardembed.data.formats.parquet import ParquetSource
+from shardembed.data.input_files.files import COLUMNAR_FORMATS, FileFormat, get_file_format
+from shardembed.data.input_files.handles import InputHandle
+from shardembed.data.input_files.patterns import FoundFile, find_files, join_url, split_pattern
 from shardembed.data.warehouse.tables import find_table_files, get_table_files
 
 if TYPE_CHECKING:  # It needs one of the extras.

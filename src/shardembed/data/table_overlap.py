@@ -11,8 +11,8 @@ from msgspec.structs import replace
 
 from shardembed.config.job import Job
 from shardembed.config.table_source import InputSource, TableSelection, TableSource
-from shardembed.data.files import translate_read_errors
-from shardembed.data.input_storage import create_handle
+from shardembed.data.input_files.files import translate_read_errors
+from shardembed.data.input_files.input_storage import create_handle
 from shardembed.data.listing import Listing, get_patterns
 from shardembed.data.sources import FileLocation
 from shardembed.data.warehouse.tables import get_table_files

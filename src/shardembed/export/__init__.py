@@ -1,1 +1,1 @@
-"""The model directory: write, load and predict."""
+"""The uses of an export: publication, the quality gate, warm starts, inference and serving."""

@@ -27,11 +27,15 @@ from numpy.typing import NDArray
 
 from shardembed.config.job import FORMAT_KEYS, DataConfig, Job
 from shardembed.data.batch import SampleBatch, concatenate_batches, permute_batch, slice_batch
-from shardembed.data.files import InputUnavailableError
-from shardembed.data.groups import GroupReader
-from shardembed.data.invalid_rows import SkippedSampleQueue, create_limit_error, create_placeholder
+from shardembed.data.input_files.files import InputUnavailableError
 from shardembed.data.listing import Listing
 from shardembed.data.reader import iterate_batches
+from shardembed.data.reading.groups import GroupReader
+from shardembed.data.reading.invalid_rows import (
+    SkippedSampleQueue,
+    create_limit_error,
+    create_placeholder,
+)
 from shardembed.errors import (
     InvalidInputError,
     InvalidJobError,
@@ -39,17 +43,17 @@ from shardembed.errors import (
     ShardembedError,
     WorkerError,
 )
-from shardembed.export.baseline import has_grouped_metric, list_input_formats
-from shardembed.export.directory import ExportDirectory
-from shardembed.export.index import ExportIndex, InvalidExportError
-from shardembed.export.loss_statistics import MeanLoss, get_metric_loss, sum_label_losses
-from shardembed.export.model import ExportedModel, download_weights
+from shardembed.export.gate.baseline import has_grouped_metric, list_input_formats
+from shardembed.export.gate.loss_statistics import MeanLoss, get_metric_loss, sum_label_losses
+from shardembed.export.inference.model import ExportedModel, download_weights
+from shardembed.export_format.directory import ExportDirectory
+from shardembed.export_format.index import ExportIndex, InvalidExportError
 from shardembed.faults import reach_fault_point
-from shardembed.models.environment import get_worker_environment
-from shardembed.models.grouped_auc import GroupedScores
-from shardembed.models.metrics import EvaluationResult, MetricAccumulator
-from shardembed.models.skipped_samples import find_placeholders
-from shardembed.models.sources import verify_sources
+from shardembed.models.evaluation.grouped_auc import GroupedScores
+from shardembed.models.evaluation.metrics import EvaluationResult, MetricAccumulator
+from shardembed.models.execution.skipped_samples import find_placeholders
+from shardembed.models.user_modules.environment import get_worker_environment
+from shardembed.models.user_modules.sources import verify_sources
 from shardembed.outages import RESOURCE_ERROR_NUMBERS, is_outage, iterate_causes
 from shardembed.system.linux import create_memfd, exit_with_parent
 from shardembed.system.temporary_directories import create_locked_directory

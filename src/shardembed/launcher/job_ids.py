@@ -48,14 +48,14 @@ from shardembed.data.listing import (
     list_dataset,
     sort_listing,
 )
-from shardembed.data.schedule import StepSchedule
+from shardembed.data.reading.schedule import StepSchedule
 from shardembed.data.warehouse.tables import pin_snapshots
 from shardembed.errors import InvalidInputError, InvalidJobError
-from shardembed.export.directory import ExportDirectory
-from shardembed.export.history import list_unreplaced_ids
-from shardembed.export.index import InvalidExportError
+from shardembed.export.gate.quality_gate import describe_inactive_gate
 from shardembed.export.lineage.run import read_published_index
-from shardembed.export.quality_gate import describe_inactive_gate
+from shardembed.export.publishing.history import list_unreplaced_ids
+from shardembed.export_format.directory import ExportDirectory
+from shardembed.export_format.index import InvalidExportError
 from shardembed.outages import is_outage
 from shardembed.system.arena import Arena
 from shardembed.workers.pool import WorkerPool

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from shardembed.data.batch import NO_KEY, get_request_keys
-from shardembed.data.sequence_groups import split_sequence_values
+from shardembed.data.decoding.sequence_groups import split_sequence_values
 from shardembed.errors import InvalidJobError
 from shardembed.models.kernels.interaction import copy_slices
 from shardembed.models.vectors import PooledVectors

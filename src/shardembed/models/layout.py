@@ -216,7 +216,7 @@ class ModelDescription(Struct, frozen=True):
     layout: DenseLayout
     # Hosts with different fingerprints would compute different gradients.
     fingerprint: str
-    # Whether training forms micro-batches in the order of `data.interleaving`.
+    # Whether training forms micro-batches in the order of `data.loading.interleaving`.
     is_interleaved: bool
     # The same for evaluation and prediction.
     interleaves_predictions: bool

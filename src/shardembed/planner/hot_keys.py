@@ -14,10 +14,10 @@ from shardembed.config.tables import build_table_layouts, list_bucket_ranges
 from shardembed.data.listing import Listing
 from shardembed.data.reader import iterate_batches
 from shardembed.errors import ShardembedError
-from shardembed.export.directory import ExportDirectory
+from shardembed.export.initialization.warm_start import read_warm_start_index
 from shardembed.export.keys.transfer import KeyTransfer
-from shardembed.export.reader import create_table_readers
-from shardembed.export.warm_start import read_warm_start_index
+from shardembed.export_format.directory import ExportDirectory
+from shardembed.export_format.reader import create_table_readers
 from shardembed.numerics.key_directory.buckets import (
     NO_ROW,
     Buckets,

@@ -16,7 +16,7 @@ from shardembed.data.batch import SampleBatch, concatenate_batches
 from shardembed.data.kernels.repeated_bags import mark_repeated_bags
 from shardembed.data.listing import Listing
 from shardembed.data.reader import iterate_batches
-from shardembed.data.sampling import read_sample_batches
+from shardembed.data.reading.sampling import read_sample_batches
 from shardembed.numerics.key_directory.buckets import NO_ROW
 from shardembed.planner.hot_keys import ArraysByTable, predict_rows
 

@@ -5,9 +5,9 @@ import threading
 import numpy as np
 
 from shardembed.config.job import Job
-from shardembed.data.extents import InputReader, build_extents
-from shardembed.data.invalid_rows import SkippedRows, SkippedSample, read_valid_batches
 from shardembed.data.listing import Listing
+from shardembed.data.reading.extents import InputReader, build_extents
+from shardembed.data.reading.invalid_rows import SkippedRows, SkippedSample, read_valid_batches
 from shardembed.data.statistics.counter import SampleCounter
 from shardembed.data.statistics.counts import (
     CountLayout,

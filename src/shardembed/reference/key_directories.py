@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from shardembed.config.job import Job
 from shardembed.config.tables import TableLayout, list_bucket_ranges
 from shardembed.data.batch import SampleBatch, copy_bags, remove_missing_rows
-from shardembed.export.rows import RowChunk
+from shardembed.export_format.rows import RowChunk
 from shardembed.numerics.key_directory.buckets import (
     TableUsage,
     create_buckets,

@@ -12,24 +12,24 @@ from shardembed.config.deadline import check_deadline, parse_deadline
 from shardembed.config.job import Job
 from shardembed.config.tables import TableLayout
 from shardembed.data.batch import SampleBatch, slice_batch
-from shardembed.data.groups import check_group_column
-from shardembed.data.invalid_rows import SkippedRows
 from shardembed.data.listing import Listing, list_dataset, list_empty_files
 from shardembed.data.overlap import check_held_out
-from shardembed.data.sampling import read_sample_batches
-from shardembed.data.schedule import StepSchedule
+from shardembed.data.reading.groups import check_group_column
+from shardembed.data.reading.invalid_rows import SkippedRows
+from shardembed.data.reading.sampling import read_sample_batches
+from shardembed.data.reading.schedule import StepSchedule
 from shardembed.data.statistics.records import InputStatistics
 from shardembed.data.statistics.sketches import EMPTY_REGISTER, MAX_REGISTER_COUNT, Sketch
 from shardembed.data.statistics.summary import describe_feature, summarize_input
-from shardembed.export.input_baselines import add_export_baselines
-from shardembed.export.input_checks import find_input_change
+from shardembed.export.gate.input_baselines import add_export_baselines
+from shardembed.export.gate.input_checks import find_input_change
+from shardembed.export.gate.quality_gate import describe_inactive_gate
+from shardembed.export.initialization.warm_start import WarmStart, read_warm_start_index
 from shardembed.export.lineage.repeated_samples import find_repeated_samples
-from shardembed.export.quality_gate import describe_inactive_gate
-from shardembed.export.rows import get_table_region
-from shardembed.export.trained_files import read_trained_files
-from shardembed.export.warm_start import WarmStart, read_warm_start_index
-from shardembed.export.writer import check_output, check_writable
-from shardembed.models.environment import get_worker_environment
+from shardembed.export.publishing.trained_files import read_trained_files
+from shardembed.export.publishing.writer import check_output, check_writable
+from shardembed.export_format.rows import get_table_region
+from shardembed.models.user_modules.environment import get_worker_environment
 from shardembed.reference.input_validation import decode_all_rows, format_statistics
 from shardembed.reference.table_loads import list_table_loads
 from shardembed.reference.trainer import ReferenceTrainer

@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.tables import TableLayout
-from shardembed.export.rows import RowChunk
+from shardembed.export_format.rows import RowChunk
 from shardembed.numerics.rows import initialize_rows
 from shardembed.reference.kernels import EMPTY, assign_slots
 

@@ -27,20 +27,21 @@ from shardembed.config.optimizers import list_schedules
 from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import build_table_layouts
 from shardembed.data.batch import SampleBatch, permute_batch, slice_batch
-from shardembed.data.groups import GroupReader, check_group_column
-from shardembed.data.interleaving import compute_interleaved_order, predict_interleaved
-from shardembed.data.invalid_rows import SkippedRows, SkippedSampleQueue
+from shardembed.data.decoding.row_limits import limit_row_counts
 from shardembed.data.listing import list_dataset, list_empty_files
+from shardembed.data.loading.interleaving import compute_interleaved_order, predict_interleaved
+from shardembed.data.loading.sample_loader import SampleLoader
 from shardembed.data.overlap import check_held_out
 from shardembed.data.reader import iterate_batches, iterate_loader
-from shardembed.data.row_limits import limit_row_counts
-from shardembed.data.sample_loader import SampleLoader
-from shardembed.data.schedule import StepSchedule
+from shardembed.data.reading.groups import GroupReader, check_group_column
+from shardembed.data.reading.invalid_rows import SkippedRows, SkippedSampleQueue
+from shardembed.data.reading.schedule import StepSchedule
 from shardembed.data.statistics.collector import CountCollector
 from shardembed.errors import QualityGateError
-from shardembed.export.baseline import build_baseline, get_row_counts
 from shardembed.export.baseline_scoring import ScoringShare, merge_shares, run_share
-from shardembed.export.index import ExportIndex, InvalidExportError
+from shardembed.export.gate.baseline import build_baseline, get_row_counts
+from shardembed.export.inference.model import isolate_torch_state
+from shardembed.export.initialization.warm_start import WarmStart, read_warm_start_index
 from shardembed.export.lineage.publication_decision import Candidate, publish_candidate
 from shardembed.export.lineage.run import (
     EarlierResult,
@@ -50,17 +51,16 @@ from shardembed.export.lineage.run import (
     start_run,
 )
 from shardembed.export.lineage.run_key import RunInputs
-from shardembed.export.model import isolate_torch_state
-from shardembed.export.provenance import Provenance
-from shardembed.export.publication import Precondition
-from shardembed.export.rows import RowChunk, build_sparse_source, get_table_region
-from shardembed.export.warm_start import WarmStart, read_warm_start_index
-from shardembed.export.writer import check_output, write_export
-from shardembed.models.environment import apply_arithmetic_environment
-from shardembed.models.grouped_auc import GroupedScores
-from shardembed.models.metrics import EvaluationResult, MetricAccumulator
+from shardembed.export.publishing.publication import Precondition
+from shardembed.export.publishing.writer import check_output, write_export
+from shardembed.export_format.index import ExportIndex, InvalidExportError
+from shardembed.export_format.provenance import Provenance
+from shardembed.export_format.rows import RowChunk, build_sparse_source, get_table_region
+from shardembed.models.evaluation.grouped_auc import GroupedScores
+from shardembed.models.evaluation.metrics import EvaluationResult, MetricAccumulator
+from shardembed.models.execution.skipped_samples import count_empty_micro_batches
 from shardembed.models.parameter_groups import assign_row_groups, list_group_layouts
-from shardembed.models.skipped_samples import count_empty_micro_batches
+from shardembed.models.user_modules.environment import apply_arithmetic_environment
 from shardembed.models.vectors import ReusableBuffer, index_engine_vectors
 from shardembed.numerics.clipping import compute_clipped_divisor, sum_dense_squares
 from shardembed.numerics.dense_sums import DenseSums, round_dense_sums
@@ -113,8 +113,11 @@ class ReferenceTrainer:
         apply_arithmetic_environment(job)
         # These import torch, which reads the above.
         from shardembed.models.compilation.selection import may_select_program, select_execution
-        from shardembed.models.description import describe_model, describe_model_before_fork
-        from shardembed.models.runner import DenseRunner
+        from shardembed.models.execution.runner import DenseRunner
+        from shardembed.models.preflight.description import (
+            describe_model,
+            describe_model_before_fork,
+        )
 
         self.job, self._step_count = job, step_count
         self.runner = DenseRunner(job)

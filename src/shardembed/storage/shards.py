@@ -64,7 +64,7 @@ class LocalShard:
         store_block16_rows(values, self.weights, rows, self.weight_header, step)
 
     def read_range(self, start: int, stop: int) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
-        """See `export.rows.RowSource`."""
+        """See `export_format.rows.RowSource`."""
         return self.read_weights(slice(start, stop)), self.state[start:stop]
 
     def get_row_ids(self, local_rows: NDArray[np.int64]) -> NDArray[np.int64]:

@@ -15,7 +15,7 @@ from msgspec import Struct
 
 from shardembed.config.redaction import encode_redacted_json
 from shardembed.data.statistics.summary import InputSummary
-from shardembed.models.evaluation_result import LabelMetrics
+from shardembed.models.evaluation.evaluation_result import LabelMetrics
 from shardembed.telemetry.dynamic_tables import DynamicTables
 
 WRITE_TIMEOUT_SECONDS = 1.0

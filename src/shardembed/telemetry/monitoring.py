@@ -13,7 +13,7 @@ from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
 from shardembed.errors import InvalidJobError
-from shardembed.models.evaluation_result import METRIC_TITLES
+from shardembed.models.evaluation.evaluation_result import METRIC_TITLES
 from shardembed.telemetry.status import JobStatus, Phase
 
 REQUEST_TIMEOUT_SECONDS = 10

@@ -9,11 +9,11 @@ from msgspec.structs import replace
 
 from shardembed.data.statistics.records import InputStatistics
 from shardembed.data.statistics.summary import InputSummary, summarize_input
-from shardembed.models.evaluation_result import EvaluationResult, LabelMetrics
+from shardembed.models.evaluation.evaluation_result import EvaluationResult, LabelMetrics
 from shardembed.telemetry.dynamic_tables import DynamicTables
 
 if TYPE_CHECKING:
-    from shardembed.data.invalid_rows import SkippedRows
+    from shardembed.data.reading.invalid_rows import SkippedRows
 
 StopReason = Literal[
     "completed", "max_steps", "deadline", "stopped", "signal", "exported_commit", "imported"

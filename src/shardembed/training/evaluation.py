@@ -13,8 +13,8 @@ from shardembed.exchange.graph import Dependencies, ExchangeGraph
 from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.requester import RequestBuilder
 from shardembed.system.arena import GrowingBuffer
-from shardembed.training.forward import ModelNodes, add_replies
-from shardembed.training.indexing import IndexNodes
+from shardembed.training.lookahead.indexing import IndexNodes
+from shardembed.training.passes.forward import ModelNodes, add_replies
 
 SAMPLE_QUEUE = "evaluation samples"
 LOGIT_QUEUE = "evaluation logits"

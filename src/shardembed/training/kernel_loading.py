@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from shardembed.config.job import Job
 from shardembed.config.tables import build_table_layouts
 from shardembed.data.batch import create_empty_batch, slice_batch
-from shardembed.data.sample_loader import HostShare
-from shardembed.data.sample_messages import SampleCodec
+from shardembed.data.loading.sample_loader import HostShare
+from shardembed.data.loading.sample_messages import SampleCodec
 from shardembed.engine.worker import load_engine_kernels
 from shardembed.exchange import replica_tasks, row_tasks, run_sums, vector_tasks
 from shardembed.exchange.dense import frames

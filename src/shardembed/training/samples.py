@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.optimizers import list_schedules
-from shardembed.data.sample_loader import HostShare, SampleLoader
+from shardembed.data.loading.sample_loader import HostShare, SampleLoader
 from shardembed.engine.engine import Engine, Request
 from shardembed.engine.kernels.messages import NO_MESSAGE
 from shardembed.engine.task import Ranges

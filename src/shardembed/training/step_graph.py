@@ -14,17 +14,17 @@ from shardembed.models.layout import DenseLayout
 from shardembed.models.network import has_compiled_tasks, has_factored_gradients
 from shardembed.system.arena import GrowingBuffer
 from shardembed.system.locks import initialize_locks
-from shardembed.training.backward import GradientNodes, GradientState
-from shardembed.training.compiled_nodes import CompiledModelNodes
-from shardembed.training.deferred_products import DeferredProducts, select_deferred_tensors
-from shardembed.training.dense_sums import LOCK_COUNT, create_shared_sums
-from shardembed.training.early_replies import EarlyReplyNodes, has_early_replies
-from shardembed.training.forward import add_replies
+from shardembed.training.balancing.load_balancing import MIN_HOST_COUNT, LoadBalancer
+from shardembed.training.dense.compiled_nodes import CompiledModelNodes
+from shardembed.training.dense.deferred_products import DeferredProducts, select_deferred_tensors
+from shardembed.training.dense.dense_sums import LOCK_COUNT, create_shared_sums
+from shardembed.training.dense.micro_batches import GradientSums
 from shardembed.training.hooks import CommitFlags
-from shardembed.training.indexing import IndexNodes, count_assembly_steps
-from shardembed.training.load_balancing import MIN_HOST_COUNT, LoadBalancer
-from shardembed.training.micro_batches import GradientSums
-from shardembed.training.updates import UpdateNodes
+from shardembed.training.lookahead.indexing import IndexNodes, count_assembly_steps
+from shardembed.training.optimizer.updates import UpdateNodes
+from shardembed.training.passes.backward import GradientNodes, GradientState
+from shardembed.training.passes.early_replies import EarlyReplyNodes, has_early_replies
+from shardembed.training.passes.forward import add_replies
 
 SAMPLE_QUEUE = "training samples"
 STEP_QUEUE = "training steps"

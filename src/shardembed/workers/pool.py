@@ -23,8 +23,8 @@ from numpy.typing import NDArray
 
 from shardembed.config.job import Job
 from shardembed.errors import WorkerError
-from shardembed.models.environment import get_worker_environment
 from shardembed.models.layout import ModelConstants, ModelDescription
+from shardembed.models.user_modules.environment import get_worker_environment
 from shardembed.system.addresses import Address
 from shardembed.system.arena import Arena, Scope
 from shardembed.system.linux import open_pidfd, send_pidfd_signal

@@ -5,10 +5,10 @@ import pytest
 
 from shardembed.config.loader import load_job
 from shardembed.data.batch import concatenate_batches
-from shardembed.data.invalid_rows import create_placeholder
+from shardembed.data.reading.invalid_rows import create_placeholder
 from shardembed.errors import InvalidJobError, NumericError
+from shardembed.models.checks.determinism import create_synthetic_input
 from shardembed.models.compilation import selection
-from shardembed.models.determinism import create_synthetic_input
 from shardembed.reference.trainer import ReferenceTrainer
 from tests.support.compiled_jobs import MICRO_BATCH_SIZE, create_ranker_job
 from tests.support.jobs import write_job

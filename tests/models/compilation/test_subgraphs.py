@@ -11,8 +11,8 @@ import pytest
 from shardembed.config.loader import load_job
 from shardembed.models.compilation import code_generation
 from shardembed.models.compilation.selection import create_example
+from shardembed.models.execution.runner import DenseRunner
 from shardembed.models.programs.subgraphs import SubgraphRun
-from shardembed.models.runner import DenseRunner
 from shardembed.system.forks import call_in_fork
 from tests.models.compilation.test_updates import (
     check_float64_updates,

@@ -24,7 +24,7 @@ from shardembed.checkpoint.redundancy.locations import Locations
 from shardembed.checkpoint.redundancy.remote import WRITE_TIMEOUT_SECONDS
 from shardembed.checkpoint.redundancy.retention import get_proven_sequence
 from shardembed.checkpoint.redundancy.stripes import get_piece_size
-from shardembed.cluster.coordinator.run_selection import select_run
+from shardembed.cluster.coordinator.generation.run_selection import select_run
 from shardembed.errors import InvalidJobError, PeerError, RecoverableError
 from shardembed.redundancy.groups import assign_groups
 from shardembed.redundancy.regrouping import update_groups

@@ -6,7 +6,7 @@ import jinja2
 
 from shardembed.cli.html_report import charts
 from shardembed.cli.rendering import TABLE_TITLES, format_duration, format_timestamp
-from shardembed.models.evaluation_result import METRIC_TITLES
+from shardembed.models.evaluation.evaluation_result import METRIC_TITLES
 from shardembed.telemetry.dynamic_tables import describe_small_tables
 from shardembed.telemetry.history import STEP_PARTS, JobHistory
 

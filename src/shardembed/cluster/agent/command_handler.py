@@ -49,17 +49,17 @@ from shardembed.cluster.common.messages import (
 from shardembed.config.id_rules import adopt_unrecorded_settings
 from shardembed.config.job import Route
 from shardembed.config.progress import TrainingProgress
-from shardembed.data.invalid_rows import SkippedSampleQueue
+from shardembed.data.reading.invalid_rows import SkippedSampleQueue
 from shardembed.data.statistics.collector import CountCollector
 from shardembed.errors import InvalidJobError, WorkerError
 from shardembed.exchange.routing import list_routes
 from shardembed.export.baseline_scoring import ScoringShare, ShareResult, run_share
-from shardembed.export.location import check_output_location, raise_unavailable
-from shardembed.export.rows import RowSource
-from shardembed.export.warm_start import WarmStart, read_warm_start_index
-from shardembed.export.writer import translate_write_errors, write_part
+from shardembed.export.initialization.warm_start import WarmStart, read_warm_start_index
+from shardembed.export.publishing.writer import translate_write_errors, write_part
+from shardembed.export_format.location import check_output_location, raise_unavailable
+from shardembed.export_format.rows import RowSource
 from shardembed.faults import reach_fault_point
-from shardembed.models.evaluation_result import EvaluationResult
+from shardembed.models.evaluation.evaluation_result import EvaluationResult
 from shardembed.planner.cluster import LinkDescription
 from shardembed.planner.cost.memory import compute_max_heap_bytes
 from shardembed.storage.plan import Plan
@@ -72,7 +72,7 @@ from shardembed.telemetry.events import (
     TrainingStartedEvent,
 )
 from shardembed.telemetry.resource_usage import ResourceUsage
-from shardembed.training.host_trainer import HostTrainer
+from shardembed.training.host.host_trainer import HostTrainer
 from shardembed.transport.event_loop import shorten_switch_interval
 from shardembed.transport.mesh import Mesh
 

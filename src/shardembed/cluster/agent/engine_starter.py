@@ -8,7 +8,7 @@ from shardembed.config.progress import TrainingProgress
 from shardembed.faults import reach_fault_point
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
-from shardembed.training.host_trainer import HostTrainer
+from shardembed.training.host.host_trainer import HostTrainer
 
 
 class EngineStarter:

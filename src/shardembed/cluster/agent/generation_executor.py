@@ -28,7 +28,7 @@ from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import (
     TrainingPausedEvent,
 )
-from shardembed.training.host_trainer import HostTrainer
+from shardembed.training.host.host_trainer import HostTrainer
 
 
 class GenerationExecutor:

@@ -25,15 +25,15 @@ from shardembed.cluster.common.messages import (
 )
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_text
-from shardembed.data.extents import InputReader
-from shardembed.data.file_operations import read_file_range
-from shardembed.data.filesystem import resolve_filesystem
-from shardembed.data.input_storage import create_handle
+from shardembed.data.input_files.input_storage import create_handle
+from shardembed.data.input_files.read_errors import FileKey
 from shardembed.data.listing import Listing, locate_listed_file
-from shardembed.data.read_errors import FileKey
-from shardembed.data.verification import check_version
-from shardembed.export.directory import ExportDirectory
-from shardembed.export.index import INDEX_FILE_NAME
+from shardembed.data.reading.extents import InputReader
+from shardembed.data.reading.verification import check_version
+from shardembed.export_format.directory import ExportDirectory
+from shardembed.export_format.index import INDEX_FILE_NAME
+from shardembed.filesystems.file_operations import read_file_range
+from shardembed.filesystems.filesystem import resolve_filesystem
 from shardembed.planner.cluster import HostDescription
 from shardembed.system.threads import start_thread
 

@@ -3,10 +3,10 @@
 from dataclasses import dataclass
 
 from shardembed.cluster.common.live_state import LiveStateOffer
-from shardembed.data.invalid_rows import SkippedSampleQueue
+from shardembed.data.reading.invalid_rows import SkippedSampleQueue
 from shardembed.data.statistics.collector import CountCollector
 from shardembed.storage.plan import Plan
-from shardembed.training.step_history import StepHistory
+from shardembed.training.host.step_history import StepHistory
 
 
 @dataclass

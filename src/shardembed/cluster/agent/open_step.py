@@ -8,7 +8,7 @@ from collections.abc import Sequence
 
 from shardembed.cluster.common.host import Host
 from shardembed.faults import reach_fault_point
-from shardembed.training.host_trainer import HostTrainer
+from shardembed.training.host.host_trainer import HostTrainer
 
 STEP_COUNT_METHOD = "finished_step_count"
 POLL_SECONDS = 0.02

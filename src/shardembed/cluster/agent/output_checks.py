@@ -4,12 +4,12 @@ import contextlib
 import os
 from collections.abc import Iterator
 
-from shardembed.export.attempts import has_attempt
-from shardembed.export.directory import ExportDirectory
-from shardembed.export.file_names import get_file_name
-from shardembed.export.index import ExportError, OutputFullError
-from shardembed.export.location import check_output_location
-from shardembed.export.writer import create_attempt_id, translate_write_errors
+from shardembed.export.publishing.attempts import has_attempt
+from shardembed.export.publishing.writer import create_attempt_id, translate_write_errors
+from shardembed.export_format.directory import ExportDirectory
+from shardembed.export_format.file_names import get_file_name
+from shardembed.export_format.index import ExportError, OutputFullError
+from shardembed.export_format.location import check_output_location
 
 OTHER_DIRECTORY_MESSAGE = "it is another directory than on the coordinator, as without its mount"
 

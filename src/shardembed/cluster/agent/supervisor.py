@@ -51,7 +51,7 @@ from shardembed.cluster.common.summary import (
     get_reported_commit,
 )
 from shardembed.cluster.coordinator.control_loop import Coordinator
-from shardembed.cluster.coordinator.planning import Planning
+from shardembed.cluster.coordinator.plans.planning import Planning
 from shardembed.errors import RESUMABLE_EXIT_STATUS, InvalidJobError, PeerError
 from shardembed.faults import reach_fault_point
 from shardembed.metadata.store import MetadataUnavailableError

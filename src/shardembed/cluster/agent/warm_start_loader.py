@@ -7,8 +7,12 @@ from collections.abc import Callable, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.export.rounding import find_changed_rows, round_chunk, store_rounded_rows
-from shardembed.export.warm_start import WarmStart
+from shardembed.export.initialization.rounding import (
+    find_changed_rows,
+    round_chunk,
+    store_rounded_rows,
+)
+from shardembed.export.initialization.warm_start import WarmStart
 from shardembed.faults import reach_fault_point
 from shardembed.storage.shards import LocalShard
 from shardembed.system.threads import map_lazily

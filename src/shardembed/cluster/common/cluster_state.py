@@ -8,10 +8,10 @@ from shardembed.cluster.common.identity import JobIdentity
 from shardembed.config.deadline import Deadline
 from shardembed.config.identity import describe_arithmetic
 from shardembed.config.redaction import redact_text
-from shardembed.data.files import InputFile
-from shardembed.data.invalid_rows import SkippedRows
-from shardembed.export.baseline import Baseline
-from shardembed.export.provenance import Provenance
+from shardembed.data.input_files.files import InputFile
+from shardembed.data.reading.invalid_rows import SkippedRows
+from shardembed.export.gate.baseline import Baseline
+from shardembed.export_format.provenance import Provenance
 from shardembed.planner.cluster import KernelTimes, LinkDescription
 from shardembed.planner.correction import Correction
 from shardembed.planner.statistics import Statistics

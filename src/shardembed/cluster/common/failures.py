@@ -9,8 +9,8 @@ from shardembed.checkpoint.errors import (
     DigestMismatchError,
 )
 from shardembed.cluster.common.messages import Failure, FailureKind
-from shardembed.data.files import InputUnavailableError
-from shardembed.data.read_errors import FileReadError, InvalidFileError
+from shardembed.data.input_files.files import InputUnavailableError
+from shardembed.data.input_files.read_errors import FileReadError, InvalidFileError
 from shardembed.errors import (
     InvalidMessageError,
     ModelAllocationError,
@@ -20,7 +20,7 @@ from shardembed.errors import (
     ShardembedError,
     WorkerError,
 )
-from shardembed.export.index import ExportError, OutputFullError
+from shardembed.export_format.index import ExportError, OutputFullError
 from shardembed.outages import is_outage
 from shardembed.telemetry.outcome import build_error_outcome, describe_error
 

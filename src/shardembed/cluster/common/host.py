@@ -37,11 +37,11 @@ from shardembed.config.deadline import parse_deadline
 from shardembed.config.job import Job
 from shardembed.config.progress import FileOrder
 from shardembed.config.tables import TableLayout, build_table_layouts
-from shardembed.data.groups import check_group_column
 from shardembed.data.kernel_loading import load_input_kernels
 from shardembed.data.listing import Listing, sort_listing
-from shardembed.data.schedule import StepSchedule
-from shardembed.export.writer import check_output
+from shardembed.data.reading.groups import check_group_column
+from shardembed.data.reading.schedule import StepSchedule
+from shardembed.export.publishing.writer import check_output
 from shardembed.faults import reach_fault_point
 from shardembed.jit.cache_locks import is_compiling
 from shardembed.models.layout import DenseLayout

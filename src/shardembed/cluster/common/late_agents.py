@@ -13,8 +13,8 @@ from shardembed.config.identity import describe_arithmetic
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_text
 from shardembed.errors import RESUMABLE_EXIT_STATUS
-from shardembed.export.inspection import has_model
 from shardembed.export.lineage.publication_decision import describe_replacement
+from shardembed.export_format.inspection import has_model
 from shardembed.telemetry.outcome import Outcome
 
 RETRY_NOTE = "\nThat is how the previous run ended. No new one has trained: "

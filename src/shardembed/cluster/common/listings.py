@@ -29,7 +29,7 @@ from shardembed.cluster.common.settings import Timeouts
 from shardembed.config.identity import describe_arithmetic
 from shardembed.config.job import Job
 from shardembed.data.description import FileDescriber, FileEntry, get_entry_key, group_entries
-from shardembed.data.files import InputFile
+from shardembed.data.input_files.files import InputFile
 from shardembed.data.listing import (
     Listing,
     Split,

@@ -8,12 +8,12 @@ from msgspec import Struct
 from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.checkpoint.shared_location import create_store_id, has_head
 from shardembed.config.job import Job
-from shardembed.export.directory import ExportDirectory
-from shardembed.export.history import read_output_state
-from shardembed.export.index import INDEX_FILE_NAME
 from shardembed.export.lineage.publication_decision import check_warm_start_location
-from shardembed.export.location import check_output_location, create_location_id
-from shardembed.export.provenance import Provenance
+from shardembed.export.publishing.history import read_output_state
+from shardembed.export_format.directory import ExportDirectory
+from shardembed.export_format.index import INDEX_FILE_NAME
+from shardembed.export_format.location import check_output_location, create_location_id
+from shardembed.export_format.provenance import Provenance
 
 LocationSetting = Literal["--output", "commit.url", "warm_start.path"]
 

@@ -13,10 +13,10 @@ from shardembed.cluster.common.location_checks import RunLocations
 from shardembed.cluster.common.summary import ReportedCommit
 from shardembed.config.id_rules import UnrecordedSettings
 from shardembed.config.progress import TrainingProgress
-from shardembed.data.invalid_rows import SkippedSample
-from shardembed.data.read_errors import FileKey
+from shardembed.data.input_files.read_errors import FileKey
+from shardembed.data.reading.invalid_rows import SkippedSample
 from shardembed.data.statistics.counts import EncodedCounts
-from shardembed.models.metrics import EvaluationResult
+from shardembed.models.evaluation.metrics import EvaluationResult
 from shardembed.numerics.key_directory.buckets import TableUsage
 from shardembed.planner.cluster import HostDescription
 from shardembed.planner.drift import TrafficCounters

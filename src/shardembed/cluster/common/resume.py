@@ -15,15 +15,15 @@ from shardembed.config.identity import get_warm_start_paths
 from shardembed.config.job import Job
 from shardembed.data.listing import Listing, has_fingerprint, restore_names
 from shardembed.errors import InvalidJobError
-from shardembed.export.baseline import Baseline
-from shardembed.export.directory import ExportDirectory
-from shardembed.export.index import InvalidExportError
-from shardembed.models.external_inputs import (
+from shardembed.export.gate.baseline import Baseline
+from shardembed.export_format.directory import ExportDirectory
+from shardembed.export_format.index import InvalidExportError
+from shardembed.models.layout import GRAPH_KEY, DenseLayout
+from shardembed.models.user_modules.external_inputs import (
     describe_inputs,
     find_changed_inputs,
     format_ignore_remedy,
 )
-from shardembed.models.layout import GRAPH_KEY, DenseLayout
 from shardembed.workers.pool import WorkerPool
 
 

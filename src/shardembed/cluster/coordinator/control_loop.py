@@ -32,12 +32,27 @@ from shardembed.cluster.common.messages import (
 )
 from shardembed.cluster.common.summary import apply_latest_commit, build_summary
 from shardembed.cluster.coordinator import decisions
-from shardembed.cluster.coordinator.adopting_driver import AdoptingDriver
-from shardembed.cluster.coordinator.agent_registry import AgentRegistry
-from shardembed.cluster.coordinator.capacity import UndersizedHostsError
-from shardembed.cluster.coordinator.exclusions import delay_suspect_joins
-from shardembed.cluster.coordinator.generation_driver import GenerationDriver, GenerationRequest
-from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor, is_recovery
+from shardembed.cluster.coordinator.generation.adopting_driver import AdoptingDriver
+from shardembed.cluster.coordinator.generation.generation_driver import (
+    GenerationDriver,
+    GenerationRequest,
+)
+from shardembed.cluster.coordinator.generation.generation_monitor import (
+    GenerationMonitor,
+    is_recovery,
+)
+from shardembed.cluster.coordinator.generation.preloading import preload_before_restart
+from shardembed.cluster.coordinator.generation.straggler_monitor import StragglerMonitor
+from shardembed.cluster.coordinator.hosts.agent_registry import AgentRegistry
+from shardembed.cluster.coordinator.hosts.exclusions import delay_suspect_joins
+from shardembed.cluster.coordinator.hosts.probes import probe_agents
+from shardembed.cluster.coordinator.hosts.responses import (
+    ResponseTable,
+    assign_relays,
+    select_spare_addresses,
+)
+from shardembed.cluster.coordinator.hosts.silent_agents import SilentAgentTracker
+from shardembed.cluster.coordinator.hosts.stop_confirmation import StopConfirmation
 from shardembed.cluster.coordinator.job_status import build_job_status, shorten_status
 from shardembed.cluster.coordinator.observation import (
     AgentView,
@@ -48,16 +63,10 @@ from shardembed.cluster.coordinator.observation import (
     select_connected,
     select_ready,
 )
-from shardembed.cluster.coordinator.planning import Planning
+from shardembed.cluster.coordinator.plans.capacity import UndersizedHostsError
+from shardembed.cluster.coordinator.plans.planning import Planning
 from shardembed.cluster.coordinator.port_probes import PortProbes
-from shardembed.cluster.coordinator.preloading import preload_before_restart
-from shardembed.cluster.coordinator.probes import probe_agents
 from shardembed.cluster.coordinator.replicator import Replicator
-from shardembed.cluster.coordinator.responses import (
-    ResponseTable,
-    assign_relays,
-    select_spare_addresses,
-)
 from shardembed.cluster.coordinator.rules.action import decide_action
 from shardembed.cluster.coordinator.rules.adoption import Adoption
 from shardembed.cluster.coordinator.rules.copies import add_replication_state, build_cluster_event
@@ -72,7 +81,6 @@ from shardembed.cluster.coordinator.rules.returning import (
     select_silent_members,
 )
 from shardembed.cluster.coordinator.rules.stragglers import select_spares
-from shardembed.cluster.coordinator.silent_agents import SilentAgentTracker
 from shardembed.cluster.coordinator.state import (
     ControlEvent,
     CoordinatorState,
@@ -83,10 +91,8 @@ from shardembed.cluster.coordinator.state import (
     ProbeFinished,
     ResultReceived,
 )
-from shardembed.cluster.coordinator.stop_confirmation import StopConfirmation
 from shardembed.cluster.coordinator.store_watcher import StoreWatcher
-from shardembed.cluster.coordinator.straggler_monitor import StragglerMonitor
-from shardembed.cluster.coordinator.straggler_tracker import StragglerTracker
+from shardembed.cluster.coordinator.stragglers.straggler_tracker import StragglerTracker
 from shardembed.config.run_record import RunRecord
 from shardembed.errors import RecoverableError
 from shardembed.faults import reach_fault_point

@@ -9,8 +9,8 @@ import msgspec
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.messages import Heartbeat
-from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor
-from shardembed.cluster.coordinator.generation_state import GenerationState
+from shardembed.cluster.coordinator.generation.generation_monitor import GenerationMonitor
+from shardembed.cluster.coordinator.generation.generation_state import GenerationState
 from shardembed.telemetry.dynamic_tables import select_fullest_tables
 from shardembed.telemetry.resource_usage import Straggler
 from shardembed.telemetry.status import HostStatus, JobStatus, StepTimes

@@ -10,13 +10,13 @@ from msgspec.structs import replace
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.cluster.common.location_checks import RunLocations
 from shardembed.cluster.common.messages import AgedHeartbeat, ResultHeader
-from shardembed.cluster.coordinator.agent_registry import AgentRegistry
-from shardembed.cluster.coordinator.exclusions import Exclusions, exclude_other_locations
-from shardembed.cluster.coordinator.failure_history import FailureHistory
-from shardembed.cluster.coordinator.generation_driver import GenerationDriver
-from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor
-from shardembed.cluster.coordinator.generation_state import GenerationState
-from shardembed.cluster.coordinator.input_errors import InputErrors
+from shardembed.cluster.coordinator.generation.failure_history import FailureHistory
+from shardembed.cluster.coordinator.generation.generation_driver import GenerationDriver
+from shardembed.cluster.coordinator.generation.generation_monitor import GenerationMonitor
+from shardembed.cluster.coordinator.generation.generation_state import GenerationState
+from shardembed.cluster.coordinator.hosts.agent_registry import AgentRegistry
+from shardembed.cluster.coordinator.hosts.exclusions import Exclusions, exclude_other_locations
+from shardembed.cluster.coordinator.hosts.input_errors import InputErrors
 from shardembed.cluster.coordinator.observation import (
     AgentView,
     Observation,

@@ -111,7 +111,7 @@ def count_elements(batch: int, features: NDArray, sample_count: int) -> int:
 
 @inline_kernel
 def read_string_keys(array: int, feature: np.record, start: int, keys: NDArray[np.int64]) -> bool:
-    """Write the key of each string. Return False if one needs `data.ids.convert_ids` instead."""
+    """Write the key of each string. Return False if one needs `ids.convert_ids` instead."""
     bounds = np.empty(len(keys) + 1, np.int64)
     read_integers(array, feature.value_format, start, bounds)
     characters, validity = get_buffer(array, 2), get_validity(array)

@@ -5,10 +5,10 @@ from numpy.typing import NDArray
 
 from shardembed.config.job import Job
 from shardembed.data.batch import SampleBatch, find_placeholders, permute_batch, slice_batch
-from shardembed.data.extents import Extents
+from shardembed.data.decoding.sequence_groups import count_non_null_lists
 from shardembed.data.listing import Listing
-from shardembed.data.schedule import draw_permutation
-from shardembed.data.sequence_groups import count_non_null_lists
+from shardembed.data.reading.extents import Extents
+from shardembed.data.reading.schedule import draw_permutation
 from shardembed.data.statistics.counts import CountLayout, SampleCounts, Sketches
 from shardembed.data.statistics.kernels import count_bags, sketch_bags, sum_labels
 from shardembed.data.statistics.sample_sketches import build_column_salts, sketch_samples

@@ -15,13 +15,13 @@ from numpy.typing import NDArray
 from sqlglot import exp
 
 from shardembed.config.table_source import TableSource
-from shardembed.data.files import translate_read_errors
-from shardembed.data.filesystem import resolve_filesystem
-from shardembed.data.input_storage import create_directory_reader
-from shardembed.data.patterns import join_url
+from shardembed.data.input_files.files import translate_read_errors
+from shardembed.data.input_files.input_storage import create_directory_reader
+from shardembed.data.input_files.patterns import join_url
 from shardembed.data.warehouse.filters import compile_filter, convert_for_pruning
 from shardembed.data.warehouse.snapshot import TableColumn, TableFile, TableSchema, TableSnapshot
 from shardembed.errors import InvalidInputError
+from shardembed.filesystems.filesystem import resolve_filesystem
 
 # The other features of the protocol change how rows must be read.
 SUPPORTED_READER_FEATURES = {
@@ -40,7 +40,7 @@ def get_storage_options(url: str) -> dict[str, str] | None:
     """deltalake has its own S3 client, which gets the settings that boto3 has resolved."""
     if not url.startswith("s3://"):
         return None
-    from shardembed.data.s3.client import describe_connection
+    from shardembed.filesystems.s3.client import describe_connection
 
     connection = describe_connection(url.split("/")[2])
     options = {

@@ -13,8 +13,8 @@ import sqlglot
 from sqlglot import exp
 
 from shardembed.config.suggestions import suggest_name
-from shardembed.data.columns import is_any_string
-from shardembed.data.nested import append_struct_fields, create_empty_record_batch
+from shardembed.data.decoding.columns import is_any_string
+from shardembed.data.decoding.nested import append_struct_fields, create_empty_record_batch
 from shardembed.errors import InvalidJobError
 
 OPERATORS: dict[type, str] = {

@@ -30,7 +30,7 @@ from pyiceberg.transforms import IdentityTransform
 from pyiceberg.types import ListType, NestedField, StructType
 
 from shardembed.config.table_source import TableSource
-from shardembed.data.files import InputUnavailableError
+from shardembed.data.input_files.files import InputUnavailableError
 from shardembed.data.warehouse.filters import RowFilter, compile_filter, convert_for_pruning
 from shardembed.data.warehouse.iceberg_storage import StorageFileIO, convert_location
 from shardembed.data.warehouse.snapshot import TableColumn, TableFile, TableSchema, TableSnapshot

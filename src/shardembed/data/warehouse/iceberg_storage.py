@@ -6,8 +6,8 @@ from typing import NoReturn
 
 from pyiceberg.io import FileIO, InputFile, InputStream
 
-from shardembed.data.files import translate_read_errors
-from shardembed.data.input_storage import create_handle
+from shardembed.data.input_files.files import translate_read_errors
+from shardembed.data.input_files.input_storage import create_handle
 
 
 def convert_location(location: str) -> str:

@@ -10,10 +10,10 @@ import pyarrow as pa
 import xxhash
 from numpy.typing import NDArray
 
-from shardembed.data import nested
-from shardembed.data.decode import RawRows
-from shardembed.data.handles import InputHandle
-from shardembed.data.parquet import ParquetLayout, ParquetSource
+from shardembed.data.decoding import nested
+from shardembed.data.decoding.decode import RawRows
+from shardembed.data.formats.parquet import ParquetLayout, ParquetSource
+from shardembed.data.input_files.handles import InputHandle
 from shardembed.data.warehouse.filters import RowFilter
 from shardembed.data.warehouse.snapshot import TableColumn, TableFile, TableSchema
 from shardembed.errors import InvalidInputError

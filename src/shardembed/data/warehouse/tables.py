@@ -13,12 +13,12 @@ from msgspec.structs import replace
 from shardembed.config.job import Job
 from shardembed.config.snapshot_pins import SnapshotPins, get_pin_key, map_table_sources
 from shardembed.config.table_source import TableSource
-from shardembed.data.directories import DirectoryEntry
-from shardembed.data.files import translate_read_errors
-from shardembed.data.filesystem import resolve_filesystem
-from shardembed.data.input_storage import create_directory_reader
-from shardembed.data.patterns import FoundFile, get_sort_key
+from shardembed.data.input_files.directories import DirectoryEntry
+from shardembed.data.input_files.files import translate_read_errors
+from shardembed.data.input_files.input_storage import create_directory_reader
+from shardembed.data.input_files.patterns import FoundFile, get_sort_key
 from shardembed.errors import InvalidInputError, InvalidJobError
+from shardembed.filesystems.filesystem import resolve_filesystem
 
 if TYPE_CHECKING:  # It needs one of the extras.
     from shardembed.data.warehouse.snapshot import TableFile

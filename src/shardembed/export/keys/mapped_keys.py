@@ -6,7 +6,7 @@ from numpy.typing import NDArray
 from shardembed.config.job import Job
 from shardembed.config.tables import list_bucket_ranges
 from shardembed.data.batch import SampleBatch, copy_bags, remove_missing_rows
-from shardembed.export.mapped_tables import MappedTables, TableAddresses, get_row_address
+from shardembed.export_format.mapped_tables import MappedTables, TableAddresses, get_row_address
 from shardembed.jit import simd
 from shardembed.jit.compilation import kernel
 from shardembed.numerics.key_directory.buckets import (

@@ -16,9 +16,9 @@ from shardembed.config.tables import (
     build_table_layouts,
     list_bucket_ranges,
 )
-from shardembed.export.index import ExportIndex
-from shardembed.export.reader import TableReader
-from shardembed.export.rows import (
+from shardembed.export_format.index import ExportIndex
+from shardembed.export_format.reader import TableReader
+from shardembed.export_format.rows import (
     Region,
     RowChunk,
     get_table_region,

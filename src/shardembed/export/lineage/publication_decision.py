@@ -6,33 +6,37 @@ from typing import NamedTuple
 
 from shardembed.config.job import Job
 from shardembed.errors import QualityGateError
-from shardembed.export.ancestry import get_result_key, get_result_marker_name, list_lineage
-from shardembed.export.baseline import Baseline, read_recorded_evaluation, starts_as_export
-from shardembed.export.directory import ExportDirectory
-from shardembed.export.history import OutputState, read_output_state
-from shardembed.export.index import ExportIndex, InvalidExportError
-from shardembed.export.input_checks import find_input_change
-from shardembed.export.lineage.repeated_samples import find_repeated_samples
-from shardembed.export.lineage.run import read_optional
-from shardembed.export.lineage.start_decision import NAME_REMEDY, is_run_withdrawn
-from shardembed.export.location import check_output_location, raise_unavailable
-from shardembed.export.model_identity import (
-    ModelIdentity,
-    get_marker_name,
-    identify_model,
-    is_same_model,
-)
-from shardembed.export.provenance import Ancestor, Provenance
-from shardembed.export.publication import Precondition
-from shardembed.export.quality_gate import (
+from shardembed.export.gate.baseline import Baseline, read_recorded_evaluation, starts_as_export
+from shardembed.export.gate.input_checks import find_input_change
+from shardembed.export.gate.quality_gate import (
     describe_inactive_gate,
     describe_unscored_export,
     find_gate_failure,
     find_shortfall,
 )
-from shardembed.export.trained_files import load_inherited_files
-from shardembed.export.writer import translate_write_errors
-from shardembed.models.evaluation_result import EvaluationResult
+from shardembed.export.lineage.repeated_samples import find_repeated_samples
+from shardembed.export.lineage.run import read_optional
+from shardembed.export.lineage.start_decision import NAME_REMEDY, is_run_withdrawn
+from shardembed.export.publishing.ancestry import (
+    get_result_key,
+    get_result_marker_name,
+    list_lineage,
+)
+from shardembed.export.publishing.history import OutputState, read_output_state
+from shardembed.export.publishing.publication import Precondition
+from shardembed.export.publishing.trained_files import load_inherited_files
+from shardembed.export.publishing.writer import translate_write_errors
+from shardembed.export_format.directory import ExportDirectory
+from shardembed.export_format.index import ExportIndex, InvalidExportError
+from shardembed.export_format.location import check_output_location, raise_unavailable
+from shardembed.export_format.model_identity import (
+    ModelIdentity,
+    get_marker_name,
+    identify_model,
+    is_same_model,
+)
+from shardembed.export_format.provenance import Ancestor, Provenance
+from shardembed.models.evaluation.evaluation_result import EvaluationResult
 from shardembed.models.layout import DenseLayout
 from shardembed.outages import is_outage
 from shardembed.telemetry.summary import Summary

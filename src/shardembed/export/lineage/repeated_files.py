@@ -8,14 +8,14 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shardembed.config.job import Job
-from shardembed.data.columnar import LeafSelector
-from shardembed.data.files import InputFile, translate_read_errors
-from shardembed.data.input_storage import create_handle
+from shardembed.data.decoding.partitions import format_constants
+from shardembed.data.formats.columnar import LeafSelector
+from shardembed.data.input_files.files import InputFile, translate_read_errors
+from shardembed.data.input_files.input_storage import create_handle
 from shardembed.data.listing import Listing, get_content_key, get_patterns, locate_listed_file
-from shardembed.data.partitions import format_constants
 from shardembed.data.sources import FileLocation
 from shardembed.data.table_overlap import find_common_file, list_selections
-from shardembed.export.provenance import TrainedFiles, hash_document
+from shardembed.export_format.provenance import TrainedFiles, hash_document
 
 FILE_HASH_BYTES = 8
 # One host reads files whose footer alone is known. Beyond this, such a file counts as repeated.

@@ -7,7 +7,7 @@ from shardembed.config.job import Job
 from shardembed.data.statistics.records import InputStatistics, Proportion
 from shardembed.data.statistics.sample_sketches import compress_sample_sketch, estimate_repetition
 from shardembed.export.lineage.start_decision import REPEAT_REMEDY
-from shardembed.export.provenance import TrainedFiles
+from shardembed.export_format.provenance import TrainedFiles
 
 # Whatever its frequency, a sample occurs equally often in an independent input with at most this
 # probability: the maximum of a Poisson distribution at any positive count.

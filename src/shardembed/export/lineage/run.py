@@ -10,16 +10,12 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from shardembed.compatibility.migration import is_later_export, migrate_provenance
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_text
 from shardembed.data.statistics.counts import EncodedCounts, add_host_counts, create_statistics
 from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
-from shardembed.export.ancestry import get_result_key, list_lineage
-from shardembed.export.directory import ExportDirectory
-from shardembed.export.history import OutputState, read_output_state
-from shardembed.export.index import INDEX_FILE_NAME, ExportIndex, InvalidExportError
-from shardembed.export.input_baselines import add_export_baselines
-from shardembed.export.inspection import has_model
+from shardembed.export.gate.input_baselines import add_export_baselines
 from shardembed.export.lineage.repeated_files import find_repeated_file, identify_files
 from shardembed.export.lineage.run_key import RunInputs, build_provenance, hash_initial_values
 from shardembed.export.lineage.start_decision import (
@@ -28,16 +24,20 @@ from shardembed.export.lineage.start_decision import (
     decide_start,
     describe_refusal,
 )
-from shardembed.export.location import check_output_location, create_location_id
-from shardembed.export.migration import is_later_export, migrate_provenance
-from shardembed.export.provenance import EndReason, OutputRecord, Provenance, hash_document
-from shardembed.export.trained_files import (
+from shardembed.export.publishing.ancestry import get_result_key, list_lineage
+from shardembed.export.publishing.history import OutputState, read_output_state
+from shardembed.export.publishing.trained_files import (
     inherit_files,
     list_stored_indexes,
     load_inherited_files,
     read_trained_files,
 )
-from shardembed.export.writer import translate_write_errors
+from shardembed.export.publishing.writer import translate_write_errors
+from shardembed.export_format.directory import ExportDirectory
+from shardembed.export_format.index import INDEX_FILE_NAME, ExportIndex, InvalidExportError
+from shardembed.export_format.inspection import has_model
+from shardembed.export_format.location import check_output_location, create_location_id
+from shardembed.export_format.provenance import EndReason, OutputRecord, Provenance, hash_document
 from shardembed.system.threads import start_thread
 from shardembed.telemetry.summary import Summary
 

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from shardembed.config.job import Job
 from shardembed.data.listing import Listing, get_content_key
-from shardembed.export.provenance import Provenance, hash_document
+from shardembed.export_format.provenance import Provenance, hash_document
 from shardembed.models.layout import DenseLayout
 
 

@@ -2,9 +2,9 @@
 
 from typing import Literal, NamedTuple
 
-from shardembed.export.ancestry import get_result_marker_name, get_work_marker_name
-from shardembed.export.index import Publication
-from shardembed.export.provenance import Ancestor, Provenance
+from shardembed.export.publishing.ancestry import get_result_marker_name, get_work_marker_name
+from shardembed.export_format.index import Publication
+from shardembed.export_format.provenance import Ancestor, Provenance
 
 StartDecision = Literal[
     "train",

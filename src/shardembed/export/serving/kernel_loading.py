@@ -8,7 +8,7 @@ import pyarrow as pa
 from shardembed.config.job import DataConfig, Job, TableConfig
 from shardembed.config.transforms import Transform
 from shardembed.data.batch import remove_missing_rows, slice_batch
-from shardembed.export.requests import RequestDecoder
+from shardembed.export.inference.requests import RequestDecoder
 from shardembed.export.serving.loaded_keys import find_loaded_rows
 from shardembed.export.serving.loaded_tables import FLOAT16_VALUES, locate_rows
 from shardembed.export.serving.program_inputs import NO_GRADIENTS

@@ -11,13 +11,13 @@ from torch import Tensor, nn
 from shardembed.errors import InvalidJobError, ModelAllocationError
 from shardembed.export.serving.program_check import ProgramChecker
 from shardembed.export.serving.program_inputs import count_program_arguments
-from shardembed.models.attention import disable_attention_fast_path
+from shardembed.models.execution.attention import disable_attention_fast_path
+from shardembed.models.execution.packed_sequences import PaddedRecurrenceMode
+from shardembed.models.execution.runner import DenseRunner
+from shardembed.models.execution.tensor_embeddings import TensorEmbeddingBatch, create_full_groups
 from shardembed.models.loss import extract_logits
-from shardembed.models.packed_sequences import PaddedRecurrenceMode
-from shardembed.models.runner import DenseRunner
 from shardembed.models.specification import ModelSpec
-from shardembed.models.tensor_embeddings import TensorEmbeddingBatch, create_full_groups
-from shardembed.models.user_code import report_model_errors
+from shardembed.models.user_modules.user_code import report_model_errors
 
 EXAMPLE_SEQUENCE_LENGTH = 3
 # Each call of the program has a fixed cost. See journal/serving-export.md.

@@ -13,8 +13,8 @@ import torch
 from shardembed.data.batch import SampleBatch, slice_batch
 from shardembed.errors import InvalidJobError
 from shardembed.export.serving.program_inputs import run_program
-from shardembed.models.determinism import draw_synthetic_input, draw_values
-from shardembed.models.runner import DenseRunner
+from shardembed.models.checks.determinism import draw_synthetic_input, draw_values
+from shardembed.models.execution.runner import DenseRunner
 from shardembed.models.vectors import ReusableBuffer, index_engine_vectors
 
 SAMPLE_COUNTS = (1, 2, 3, 4)

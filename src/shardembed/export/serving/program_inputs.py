@@ -7,8 +7,8 @@ from torch import nn
 
 from shardembed.data.batch import SampleBatch
 from shardembed.models.embedding_batch import EmbeddingBatch
+from shardembed.models.execution.tensor_embeddings import collect_inputs
 from shardembed.models.specification import ModelSpec
-from shardembed.models.tensor_embeddings import collect_inputs
 from shardembed.models.vectors import PooledVectors, ReusableBuffer
 
 NO_GRADIENTS = np.empty(0, np.float32)

@@ -18,7 +18,7 @@ from torch import Tensor
 
 from shardembed.data.batch import SampleBatch, slice_batch
 from shardembed.errors import InvalidInputError
-from shardembed.export.requests import RequestDecoder, compute_predictions
+from shardembed.export.inference.requests import RequestDecoder, compute_predictions
 from shardembed.export.serving.index import (
     INDEX_FILE_NAME,
     PROGRAM_FILE_NAME,

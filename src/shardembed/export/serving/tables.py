@@ -8,10 +8,10 @@ import safetensors.numpy
 from numpy.typing import NDArray
 
 from shardembed.errors import InvalidInputError
-from shardembed.export.directory import ExportDirectory
-from shardembed.export.index import InvalidExportError
-from shardembed.export.model import ExportedModel
+from shardembed.export.inference.model import ExportedModel
 from shardembed.export.serving.index import INDEX_FILE_NAME, TableType, decode_index
+from shardembed.export_format.directory import ExportDirectory
+from shardembed.export_format.index import InvalidExportError
 from shardembed.numerics.key_directory.buckets import WAY_COUNT, compute_tags, list_keys
 
 INT8_LIMIT = 127

@@ -7,10 +7,10 @@ import zlib
 import safetensors.numpy
 
 from shardembed.config.job import DataConfig, Job, TableConfig
-from shardembed.data.ids import compute_padding_key, has_current_notations
+from shardembed.data.decoding.ids import compute_padding_key, has_current_notations
 from shardembed.errors import InvalidJobError
-from shardembed.export.directory import ExportDirectory
-from shardembed.export.model import load_model
+from shardembed.export.inference.model import load_model
+from shardembed.export.publishing.writer import translate_write_errors
 from shardembed.export.serving.index import (
     DYNAMIC_FORMAT,
     FORMAT,
@@ -28,7 +28,7 @@ from shardembed.export.serving.index import (
 from shardembed.export.serving.program import export_program
 from shardembed.export.serving.runtime import LOADER_FILE_NAME, build_runtime_files
 from shardembed.export.serving.tables import ServedTables, TrainedTables, select_changed_rows
-from shardembed.export.writer import translate_write_errors
+from shardembed.export_format.directory import ExportDirectory
 from shardembed.system.threads import map_lazily
 
 # Bounds the memory of each thread. It is part of the format: a base has the same ranges of rows.

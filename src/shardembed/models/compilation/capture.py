@@ -15,20 +15,20 @@ from torch.nn.attention import SDPBackend, sdpa_kernel
 from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_leaves, tree_map_only
 
+from shardembed.models.checks.determinism import SyntheticInput
 from shardembed.models.compilation.subgraphs.selection import SequenceInput
-from shardembed.models.determinism import SyntheticInput
 from shardembed.models.embedding_batch import EmbeddingBatch
+from shardembed.models.execution.packed_sequences import PaddedRecurrenceMode
+from shardembed.models.execution.runner import DenseRunner
 from shardembed.models.graphs.recorder import get_storage_key, list_tensors
 from shardembed.models.graphs.records import SELECTING_METHODS
 from shardembed.models.loss import check_shape, extract_logits
-from shardembed.models.packed_sequences import PaddedRecurrenceMode
 from shardembed.models.programs.inputs import ProgramInputs
 from shardembed.models.programs.records import (
     NO_GRADIENT_METHODS,
     InputCall,
     UncompilableModelError,
 )
-from shardembed.models.runner import DenseRunner
 from shardembed.models.specification import ModelSpec
 from shardembed.models.vectors import PooledVectors, ReusableBuffer
 

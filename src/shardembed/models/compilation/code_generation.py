@@ -27,6 +27,7 @@ from torch._subclasses import FakeTensorMode
 from torch.fx.experimental.proxy_tensor import make_fx
 from torch.fx.experimental.symbolic_shapes import SYMPY_INTERP
 
+from shardembed.models.checks.determinism import SyntheticInput
 from shardembed.models.compilation.capture import Capture, capture_training, create_symbolic_sizes
 from shardembed.models.compilation.elementwise_rewriting import (
     rewrite_dropout,
@@ -41,7 +42,7 @@ from shardembed.models.compilation.native_build import (
 )
 from shardembed.models.compilation.product_rewriting import PRODUCT_DECOMPOSITIONS, ProductRewriter
 from shardembed.models.compilation.subgraphs.selection import Extraction, extract_subgraphs
-from shardembed.models.determinism import SyntheticInput
+from shardembed.models.execution.runner import DenseRunner
 from shardembed.models.layout import DenseLayout
 from shardembed.models.programs.recording import Recorder
 from shardembed.models.programs.records import (
@@ -53,7 +54,6 @@ from shardembed.models.programs.records import (
     UncompilableModelError,
 )
 from shardembed.models.programs.subgraphs import compile_function
-from shardembed.models.runner import DenseRunner
 from shardembed.system.forks import call_in_fork
 
 # Up to the first length, attention as two products is faster than PyTorch's fused operator. Up to

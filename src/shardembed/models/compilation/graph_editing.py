@@ -6,7 +6,7 @@ import torch
 from torch import Tensor, fx
 from torch._guards import detect_fake_mode
 
-from shardembed.models.random_draws import is_random_call
+from shardembed.models.execution.random_draws import is_random_call
 
 library = torch.library.Library("shardembed", "DEF")
 

@@ -13,7 +13,7 @@ import torch
 from shardembed.errors import InvalidJobError, ShardembedError
 from shardembed.models.compilation.vector_functions import FUNCTION_SOURCE, substitute_functions
 from shardembed.models.programs.records import TRACED_REMEDY, UncompilableModelError
-from shardembed.models.user_code import ALLOCATION_ERROR_TEXTS
+from shardembed.models.user_modules.user_code import ALLOCATION_ERROR_TEXTS
 
 # No flag lets the compiler change a rounding, so its version does not affect the results.
 FLAGS = """

@@ -18,6 +18,14 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from shardembed.config.job import ModelConfig
 from shardembed.errors import InvalidJobError, ModelAllocationError
 from shardembed.jit.compilation import hash_inlined_sources
+from shardembed.models.checks.determinism import (
+    SyntheticInput,
+    create_synthetic_input,
+    draw_synthetic_input,
+    draw_values,
+    hash_array,
+)
+from shardembed.models.checks.synthetic_lengths import apply_length_pattern
 from shardembed.models.compilation.cache import load_entry
 from shardembed.models.compilation.native_build import (
     check_host,
@@ -25,13 +33,7 @@ from shardembed.models.compilation.native_build import (
     raise_host_failure,
 )
 from shardembed.models.compiled import compute_gradient_values
-from shardembed.models.determinism import (
-    SyntheticInput,
-    create_synthetic_input,
-    draw_synthetic_input,
-    draw_values,
-    hash_array,
-)
+from shardembed.models.execution.runner import DenseRunner
 from shardembed.models.graphs.recorder import list_tensors
 from shardembed.models.graphs.scoring_paths import VECTOR_SCALE, bind_perturbed_values
 from shardembed.models.graphs.tracing import UntraceableModelError, trace_training
@@ -44,9 +46,7 @@ from shardembed.models.programs.records import (
     CacheEntry,
     UncompilableModelError,
 )
-from shardembed.models.runner import DenseRunner
-from shardembed.models.synthetic_lengths import apply_length_pattern
-from shardembed.models.thread_limit import limit_thread_count
+from shardembed.models.user_modules.thread_limit import limit_thread_count
 from shardembed.models.vectors import PooledVectors, ReusableBuffer
 from shardembed.system.forks import call_in_fork
 

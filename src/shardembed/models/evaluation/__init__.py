@@ -1,1 +1,1 @@
-"""The parts of an evaluation: histograms, partitioned sums and metric functions."""
+"""The evaluation of a model: its mode, its metrics and their exact sums."""

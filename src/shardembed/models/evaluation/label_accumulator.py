@@ -8,10 +8,10 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from shardembed.models.evaluation.evaluation_result import LabelMetrics, PartitionSums
+from shardembed.models.evaluation.exact_sums import ExactSums
 from shardembed.models.evaluation.partitions import PartitionedAuc, PartitionedMean
 from shardembed.models.evaluation.score_histogram import ScoreHistogram
-from shardembed.models.evaluation_result import LabelMetrics, PartitionSums
-from shardembed.models.exact_sums import ExactSums
 
 MAX_BIN_COUNT = 2**18
 MIN_REPORTED_AUC_ERROR = 1e-4

@@ -10,13 +10,13 @@ from torch import Tensor
 
 from shardembed.config.job import Job
 from shardembed.data.batch import SampleBatch
-from shardembed.models.determinism import create_synthetic_input
-from shardembed.models.evaluation_mode import select_serving_runner
+from shardembed.models.checks.determinism import create_synthetic_input
+from shardembed.models.checks.synthetic_lengths import call_with_accepted_inputs
+from shardembed.models.evaluation.evaluation_mode import select_serving_runner
+from shardembed.models.execution.runner import DenseRunner
+from shardembed.models.execution.skipped_samples import predict_without_placeholders
 from shardembed.models.loss import LossFunction, build_loss_arguments, check_shape
-from shardembed.models.runner import DenseRunner
-from shardembed.models.skipped_samples import predict_without_placeholders
-from shardembed.models.synthetic_lengths import call_with_accepted_inputs
-from shardembed.models.user_code import import_function, report_model_errors
+from shardembed.models.user_modules.user_code import import_function, report_model_errors
 
 
 def import_metric_functions(job: Job) -> list[LossFunction]:

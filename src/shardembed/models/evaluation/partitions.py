@@ -3,9 +3,13 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from shardembed.models.evaluation.evaluation_result import (
+    PARTITION_COUNT,
+    RUN_LENGTHS,
+    PartitionSums,
+)
+from shardembed.models.evaluation.exact_sums import ExactSums
 from shardembed.models.evaluation.score_histogram import ScoreHistogram
-from shardembed.models.evaluation_result import PARTITION_COUNT, RUN_LENGTHS, PartitionSums
-from shardembed.models.exact_sums import ExactSums
 
 TOTAL_PARTITION_COUNT = len(RUN_LENGTHS) * PARTITION_COUNT
 # A standard error needs less precision than the AUC itself.

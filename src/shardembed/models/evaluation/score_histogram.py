@@ -5,7 +5,12 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.models.exact_sums import LIMB_BITS, LIMB_COUNT, MIN_EXPONENT, split_into_limbs
+from shardembed.models.evaluation.exact_sums import (
+    LIMB_BITS,
+    LIMB_COUNT,
+    MIN_EXPONENT,
+    split_into_limbs,
+)
 
 # An entry's key has, from its high bits: the score in ascending order, the column, and the limb.
 COLUMN_SHIFT = LIMB_COUNT.bit_length()

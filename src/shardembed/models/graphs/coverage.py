@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from shardembed.config.job import MAX_BAG_LENGTH
+from shardembed.models.execution.tensor_embeddings import TensorEmbeddingBatch, create_full_groups
 from shardembed.models.graphs.execution import GraphInputs
 from shardembed.models.graphs.functions import NUMBER_FUNCTIONS
 from shardembed.models.graphs.records import (
@@ -29,7 +30,6 @@ from shardembed.models.graphs.records import (
 from shardembed.models.graphs.size_replay import SHAPE_FUNCTIONS, SizeReplay, create_placeholder
 from shardembed.models.graphs.tracing import Trace
 from shardembed.models.specification import ModelSpec
-from shardembed.models.tensor_embeddings import TensorEmbeddingBatch, create_full_groups
 
 SIZE_FUNCTIONS = SHAPE_FUNCTIONS | {"Tensor.stride", "Tensor.is_contiguous"}
 # PyTorch's recurrent layers read the sample count from the values of its result.

@@ -10,6 +10,7 @@ from torch.utils._pytree import tree_map_only
 
 from shardembed.errors import InvalidJobError
 from shardembed.models.embedding_batch import EmbeddingBatch
+from shardembed.models.execution.tensor_embeddings import TensorEmbeddingBatch, collect_inputs
 from shardembed.models.graphs.functions import list_functions
 from shardembed.models.graphs.records import (
     ARRAY,
@@ -29,7 +30,6 @@ from shardembed.models.graphs.records import (
     iterate_references,
 )
 from shardembed.models.loss import extract_logits
-from shardembed.models.tensor_embeddings import TensorEmbeddingBatch, collect_inputs
 
 
 class GuardError(InvalidJobError):

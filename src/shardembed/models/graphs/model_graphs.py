@@ -7,8 +7,10 @@ from typing import NamedTuple
 from torch import Tensor
 
 from shardembed.errors import InvalidJobError, ModelAllocationError
-from shardembed.models.array_summaries import describe_array
-from shardembed.models.determinism import create_synthetic_input
+from shardembed.models.checks.array_summaries import describe_array
+from shardembed.models.checks.determinism import create_synthetic_input
+from shardembed.models.checks.synthetic_lengths import call_with_accepted_inputs, is_model_exception
+from shardembed.models.execution.runner import DenseRunner
 from shardembed.models.graphs.functions import list_function_names
 from shardembed.models.graphs.records import encode_graph_file
 from shardembed.models.graphs.scoring_paths import ScoringTracer
@@ -19,12 +21,10 @@ from shardembed.models.graphs.tracing import (
     hash_nodes,
     trace_training,
 )
-from shardembed.models.inspection import read_tensor
 from shardembed.models.layout import TracedGraphs
-from shardembed.models.runner import DenseRunner
-from shardembed.models.sources import is_local_module
-from shardembed.models.synthetic_lengths import call_with_accepted_inputs, is_model_exception
-from shardembed.models.user_code import imported_sources
+from shardembed.models.user_modules.inspection import read_tensor
+from shardembed.models.user_modules.sources import is_local_module
+from shardembed.models.user_modules.user_code import imported_sources
 from shardembed.system.forks import call_in_fork
 
 

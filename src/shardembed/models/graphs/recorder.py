@@ -21,6 +21,7 @@ from torch.overrides import TorchFunctionMode
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
+from shardembed.models.execution.random_draws import bind_arguments, is_random_call
 from shardembed.models.graphs.functions import (
     AUTOGRAD_NAMES,
     NUMBER_FUNCTIONS,
@@ -39,8 +40,7 @@ from shardembed.models.graphs.records import (
     iterate_references,
 )
 from shardembed.models.graphs.traced_numbers import TracedFloat, TracedInteger, TracedNumber
-from shardembed.models.random_draws import bind_arguments, is_random_call
-from shardembed.models.user_code import LIBRARY_DIRECTORIES
+from shardembed.models.user_modules.user_code import LIBRARY_DIRECTORIES
 
 UNKNOWN_LOCATION = "outside the model's own code"
 PACKAGE_DIRECTORY = f"{Path(__file__).parent}/"

@@ -13,7 +13,8 @@ from numpy.typing import NDArray
 from torch import nn
 
 from shardembed.errors import InvalidJobError, ModelAllocationError
-from shardembed.models.determinism import SyntheticInput, draw_synthetic_input, draw_values
+from shardembed.models.checks.determinism import SyntheticInput, draw_synthetic_input, draw_values
+from shardembed.models.execution.runner import DenseRunner
 from shardembed.models.graphs.coverage import Gap, GuardCoverage, InputShape
 from shardembed.models.graphs.execution import (
     GraphFunction,
@@ -32,9 +33,8 @@ from shardembed.models.graphs.tracing import (
 )
 from shardembed.models.layout import has_same_logits
 from shardembed.models.loss import extract_logits
-from shardembed.models.runner import DenseRunner
 from shardembed.models.specification import ModelSpec
-from shardembed.models.user_code import report_model_errors
+from shardembed.models.user_modules.user_code import report_model_errors
 from shardembed.system.forks import call_in_fork
 
 MAX_GRAPH_COUNT = 16

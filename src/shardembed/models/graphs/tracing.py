@@ -13,9 +13,11 @@ from torch import Tensor, nn
 from torch.utils._pytree import tree_map_only
 
 from shardembed.errors import InvalidJobError
-from shardembed.models.attention import disable_attention_fast_path
-from shardembed.models.determinism import SyntheticInput
+from shardembed.models.checks.determinism import SyntheticInput
 from shardembed.models.embedding_batch import EmbeddingBatch
+from shardembed.models.execution.attention import disable_attention_fast_path
+from shardembed.models.execution.module_state import build_parameter_write_error
+from shardembed.models.execution.runner import DenseRunner
 from shardembed.models.graphs.recorder import UNKNOWN_LOCATION, GraphRecorder, list_tensors
 from shardembed.models.graphs.records import (
     DENSE,
@@ -30,10 +32,12 @@ from shardembed.models.graphs.records import (
 )
 from shardembed.models.graphs.traced_numbers import TRACED_BUILTINS
 from shardembed.models.loss import check_shape, extract_logits
-from shardembed.models.module_state import build_parameter_write_error
-from shardembed.models.runner import DenseRunner
 from shardembed.models.specification import ModelSpec
-from shardembed.models.user_code import LIBRARY_DIRECTORIES, imported_sources, report_model_errors
+from shardembed.models.user_modules.user_code import (
+    LIBRARY_DIRECTORIES,
+    imported_sources,
+    report_model_errors,
+)
 from shardembed.models.vectors import PooledVectors, ReusableBuffer
 
 EAGER_REMEDY = (

@@ -22,7 +22,7 @@ from shardembed.models.programs.inputs import ProgramInputs
 from shardembed.models.programs.kernel_library import check_status, get_addresses, load_kernels
 from shardembed.models.programs.records import NO_GRADIENT_METHODS, Program
 from shardembed.models.programs.subgraphs import SubgraphRun, SubgraphRunner
-from shardembed.models.user_code import ALLOCATION_ERROR_TEXTS
+from shardembed.models.user_modules.user_code import ALLOCATION_ERROR_TEXTS
 from shardembed.models.vectors import ALIGNMENT_BYTES, PooledVectors
 
 NO_VALUES = np.empty(0, np.float32)

@@ -7,7 +7,7 @@ import numpy as np
 
 from shardembed.config.job import Job
 from shardembed.config.tables import KEY_TABLE_NAME, TableLayout, get_relocation_class
-from shardembed.data.sample_loader import count_decoding_threads
+from shardembed.data.loading.sample_loader import count_decoding_threads
 from shardembed.numerics.expansions import compute_max_term_count
 from shardembed.planner.cluster import HOST_BYTES, WORKER_BYTES, HostDescription
 from shardembed.planner.cost.access_profile import LOOKUPS, AccessProfile, FloatArray

@@ -23,7 +23,7 @@ PHASE_GROUPS = {
     "parameters": FINAL,
     "block_sums": BLOCK_SUMS,
 }
-# As in `training.merged_groups`.
+# As in `training.dense.merged_groups`.
 MAX_MERGED_COUNT = 4
 # The weight gradients are one of the three products of a layer.
 DEFERRED_MODEL_SHARE = 1 / 3

@@ -34,8 +34,8 @@ LINK_OVERHEAD_FACTOR = 1.005
 MESSAGE_HEADER_BYTES = 200
 # A frame header. On the grid, forwarded frames share their message.
 FRAME_HEADER_BYTES = 40
-# Managers give shared rows to users that are not late (training/load_control.py). That changes the
-# bytes which a host serves for them by up to this fraction.
+# Managers give shared rows to users that are not late (training/balancing/load_control.py).
+# That changes the bytes which a host serves for them by up to this fraction.
 HELD_BYTES_RANGE = 0.75
 LEVELING_STEP_COUNT = 20
 # Links are measured on at most 64 hosts. A small message cost 0.33 ms there, and 0.9 ms on 255.

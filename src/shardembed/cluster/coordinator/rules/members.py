@@ -19,7 +19,7 @@ from shardembed.cluster.coordinator.observation import (
     select_connected,
     select_ready,
 )
-from shardembed.cluster.coordinator.straggler_policy import count_useful_hosts
+from shardembed.cluster.coordinator.stragglers.straggler_policy import count_useful_hosts
 
 # One more than this many per host costs less than a standby saves. See journal/stragglers.md.
 MAX_EVEN_MICRO_BATCH_COUNT = 8

@@ -19,7 +19,7 @@ from shardembed.cluster.coordinator.observation import (
 from shardembed.cluster.coordinator.rules.members import (
     select_members,
 )
-from shardembed.cluster.coordinator.straggler_policy import is_commit_overdue
+from shardembed.cluster.coordinator.stragglers.straggler_policy import is_commit_overdue
 
 
 def select_spares(observation: Observation, policy: Policy) -> list[AgentView]:

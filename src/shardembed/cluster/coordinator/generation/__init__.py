@@ -1,0 +1,1 @@
+"""Driving and monitoring one generation, from its preload to its export."""

@@ -1,0 +1,1 @@
+"""The coordinator's view of the hosts: heartbeats, connectivity and exclusions."""

@@ -1,0 +1,1 @@
+"""The selection and the review of each generation's plan."""

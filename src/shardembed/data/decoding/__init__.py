@@ -1,0 +1,1 @@
+"""Conversion of Arrow columns to sample batches."""

@@ -1,0 +1,176 @@
+"""Computes the columns of `[[data.transforms]]`, in training, evaluation and serving alike."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from shardembed.config.job import MAX_BAG_LENGTH, Job, TableConfig
+from shardembed.config.transform_uses import CROSS_TABLE, find_transform_uses, has_id_input
+from shardembed.config.transforms import Transform, resolve_transforms
+from shardembed.data.decoding import columns
+from shardembed.data.decoding.columns import InvalidValueError
+from shardembed.data.decoding.ids import convert_ids, has_current_notations
+from shardembed.data.decoding.list_text import split_text
+from shardembed.data.kernels.keys import apply_signed_log1p
+from shardembed.data.kernels.transforms import combine_keys, find_buckets
+from shardembed.errors import InvalidJobError
+
+
+class TransformError(Exception):
+    def __init__(self, column_name: str, error: InvalidValueError) -> None:
+        super().__init__(str(error))
+        self.column_name, self.index = column_name, error.index
+
+
+class Cells(NamedTuple):
+    """The values of a column, or the elements of its lists."""
+
+    values: NDArray
+    is_null: NDArray[np.bool_]
+    lengths: NDArray[np.int64] | None = None  # None for a column of scalars.
+
+    def get_lengths(self) -> NDArray[np.int64]:
+        return np.ones(len(self.values), np.int64) if self.lengths is None else self.lengths
+
+    def fill_nulls(self, default: np.generic, keeps_lengths: bool) -> "Cells":
+        """Without `keeps_lengths`, an empty list gets one element: in text it equals a null."""
+        values, lengths = np.where(self.is_null, default, self.values), self.lengths
+        if lengths is not None and not keeps_lengths:
+            values = np.insert(values, np.cumsum(lengths)[lengths == 0], default)
+            lengths = np.maximum(lengths, 1)
+        return Cells(values, np.zeros(len(values), bool), lengths)
+
+    def convert_to_arrow(self) -> pa.Array:
+        values = pa.array(self.values, mask=self.is_null if self.is_null.any() else None)
+        if self.lengths is None:
+            return values
+        return pa.LargeListArray.from_arrays(np.append(0, np.cumsum(self.lengths)), values)
+
+
+def split_lists(values: pa.Array) -> tuple[pa.Array, NDArray[np.int64] | None]:
+    if not columns.is_any_list(values.type):
+        return values, None
+    return values.flatten(), pc.list_value_length(values).fill_null(0).to_numpy().astype(np.int64)
+
+
+def read_numbers(values: pa.Array) -> Cells:
+    """Values are rounded to float32, so a Python float in a request equals a stored one."""
+    if not columns.is_native_number(columns.get_element_type(values.type)):
+        values = columns.convert_elements(values, columns.convert_numbers)
+    elements, lengths = split_lists(values)
+    with np.errstate(over="ignore"):
+        numbers = elements.to_numpy(zero_copy_only=False).astype(np.float32)
+    return Cells(numbers, np.isnan(numbers), lengths)
+
+
+def read_keys(values: pa.Array, convert: Callable[[pa.Array], pa.Array]) -> Cells:
+    elements, lengths = split_lists(columns.convert_elements(values, convert))
+    if not elements.null_count:
+        return Cells(elements.to_numpy().astype(np.int64), np.zeros(len(elements), bool), lengths)
+    is_null = elements.is_null().to_numpy(zero_copy_only=False)
+    return Cells(elements.fill_null(0).to_numpy().astype(np.int64), is_null, lengths)
+
+
+def cross_cells(left: Cells, right: Cells) -> Cells:
+    """Pair each element of `left` with each of `right`. A pair with a null is null."""
+    if left.lengths is None and right.lengths is None:
+        return Cells(combine_keys(left.values, right.values), left.is_null | right.is_null)
+    left_lengths, right_lengths = left.get_lengths(), right.get_lengths()
+    lengths = left_lengths * right_lengths
+    if len(too_long := np.flatnonzero(lengths > MAX_BAG_LENGTH)):
+        problem = f"the cross has {lengths[too_long[0]]} IDs, above the limit of {MAX_BAG_LENGTH}"
+        raise InvalidValueError(int(too_long[0]), problem)
+    rows = np.repeat(np.arange(len(lengths)), lengths)
+    pair_indices = np.arange(len(rows)) - (np.cumsum(lengths) - lengths)[rows]
+    left_indices, right_indices = np.divmod(pair_indices, right_lengths[rows])
+    left_indices += (np.cumsum(left_lengths) - left_lengths)[rows]
+    right_indices += (np.cumsum(right_lengths) - right_lengths)[rows]
+    keys = combine_keys(left.values[left_indices], right.values[right_indices])
+    return Cells(keys, left.is_null[left_indices] | right.is_null[right_indices], lengths)
+
+
+def transform_numbers(transform: Transform, cells: Cells, keeps_lengths: bool) -> Cells:
+    with np.errstate(over="ignore"):
+        if transform.default is not None:
+            cells = cells.fill_nulls(np.float32(transform.default), keeps_lengths)
+        values = cells.values
+        if transform.normalizer == "signed_log1p":
+            logarithms = np.where(is_finite := np.isfinite(values), values, np.float32(0))
+            apply_signed_log1p(logarithms)
+            values = np.where(is_finite, logarithms, values)
+        if (transform.mean, transform.std) != (0, 1):
+            values = (values - np.float32(transform.mean)) / np.float32(transform.std)
+    if transform.boundaries:
+        values = find_buckets(values, np.array(transform.boundaries, np.float32))
+    return cells._replace(values=values)
+
+
+class ColumnTransformer:
+    def __init__(self, job: Job, has_labels: bool) -> None:
+        self._data, names = job.data, job.get_model_column_names(has_labels)
+        self.transforms = resolve_transforms(job.data.transforms, names)[0]
+        result_names = [each.name for each in self.transforms]
+        self.source_names = resolve_transforms(self.transforms, result_names)[1]
+        self._uses = find_transform_uses(job) if self.transforms else {}
+        self._default_keys = {
+            each.name: self._convert_default(each, self._uses[each.name].tables[0])
+            for each in self.transforms
+            if each.default is not None and has_id_input(each, self._uses[each.name])
+        }
+
+    def transform_batch(self, batch: pa.RecordBatch) -> pa.RecordBatch:
+        """Return `batch` with the results, which replace the columns of the same name."""
+        results: dict[str, pa.Array] = {}
+        for transform in self.transforms:
+            cells = None
+            for name in transform.input_names:
+                try:
+                    values = results[name] if name in results else batch[name]
+                    next_cells = self._read_input(transform, values)
+                    cells = next_cells if cells is None else cross_cells(cells, next_cells)
+                except InvalidValueError as error:
+                    raise TransformError(name, error) from None
+            assert cells is not None
+            results[transform.name] = cells.convert_to_arrow()
+        kept = [index for index, name in enumerate(batch.schema.names) if name not in results]
+        batch = batch.select(kept) if len(kept) < batch.num_columns else batch
+        return pa.record_batch([*batch.columns, *results.values()], [*batch.schema.names, *results])
+
+    def _convert_ids(self, values: pa.Array, table: TableConfig) -> pa.Array:
+        data = self._data
+        return convert_ids(values, table, bool(data.na_is_null), has_current_notations(data))
+
+    def _convert_default(self, transform: Transform, table: TableConfig) -> np.int64:
+        try:
+            key = self._convert_ids(pa.array([str(transform.default)]), table)[0].as_py()
+        except InvalidValueError as error:
+            raise InvalidJobError(f"data.transforms.{transform.name}.default: {error}.") from None
+        if key is None:
+            raise InvalidJobError(
+                f"data.transforms.{transform.name}.default = {transform.default!r} means null."
+            )
+        return np.int64(key)
+
+    def _read_input(self, transform: Transform, values: pa.Array) -> Cells:
+        use, data = self._uses[transform.name], self._data
+        is_id = has_id_input(transform, use)
+        element_type = columns.get_element_type(values.type)
+        if not (columns.is_id_type(element_type) if is_id else columns.is_numeric(element_type)):
+            expected = "IDs" if is_id else "numbers"
+            raise InvalidValueError(-1, f"has type {values.type}, but must hold {expected}")
+        if not use.scalar_users:
+            values = split_text(values, data.list_separator, has_current_notations(data), True)
+        elif columns.is_any_list(values.type):
+            raise InvalidValueError(-1, f"has lists, but {use.scalar_users[0]} needs one number")
+        keeps_lengths = bool(use.sequence_groups)
+        if not is_id:
+            return transform_numbers(transform, read_numbers(values), keeps_lengths)
+        table = CROSS_TABLE if transform.cross else use.tables[0]
+        cells = read_keys(values, lambda elements: self._convert_ids(elements, table))
+        if transform.cross:
+            return cells
+        return cells.fill_nulls(self._default_keys[transform.name], keeps_lengths)

@@ -1,0 +1,1 @@
+"""The readers of Parquet, ORC, CSV and TSV files."""

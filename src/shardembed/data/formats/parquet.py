@@ -1,0 +1,189 @@
+"""Listing and reading Parquet files."""
+
+import collections
+import itertools
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import xxhash
+from numpy.typing import NDArray
+
+from shardembed.data.decoding.decode import RawRows
+from shardembed.data.decoding.nested import list_leaf_paths
+from shardembed.data.formats.columnar import MAX_BATCH_ROW_COUNT, ColumnarSource
+from shardembed.data.formats.parquet_schema import find_unsupported_column
+from shardembed.data.input_files.handles import ByteRange, InputHandle
+from shardembed.data.input_files.input_storage import create_handle
+from shardembed.errors import InvalidInputError
+from shardembed.outages import is_outage
+
+MAGIC = b"PAR1"
+TRAILER_BYTES = 8
+MAX_BATCH_BYTES = 64 << 20
+# Larger reads are streamed through one buffer per column, so that memory does not grow with them.
+MAX_PREBUFFERED_BYTES = 128 << 20
+MIN_STREAM_BUFFER_BYTES = 64 << 10
+# A loader cannot buffer several such extents, so Arrow decodes their columns in parallel instead.
+MIN_THREADED_ROW_COUNT = 65536
+# Reading a shorter gap between two column chunks is cheaper than another request. Gaps that are
+# read are hashed too, so this value is part of the content checksums in commits.
+MAX_HASHED_GAP_BYTES = 256 << 10
+
+
+class ParquetLayout(NamedTuple):
+    """All that a plan for reading the columns of a file depends on."""
+
+    # `ParquetSchema.equals` ignores the names above a leaf, and all lists call theirs "element".
+    column_paths: list[list[str]]
+    parquet_schema: pq.ParquetSchema
+    arrow_schema: pa.Schema
+
+
+class ParquetSource(ColumnarSource):
+    """The footer of a Parquet file. The file is open only during a read."""
+
+    def __init__(self, url: str, handle: InputHandle | None = None) -> None:
+        super().__init__(handle or create_handle(url))
+        with self.handle.open_file() as file:
+            self.size = file.size()
+            self.footer = footer = self.read_footer(file)
+        self.checksum = xxhash.xxh3_64_intdigest(footer)
+        self.metadata = parse_footer(url, footer)
+        # `metadata.schema` creates a reference cycle, which retains the footer until a full garbage
+        # collection.
+        self.parquet_schema = pq.ParquetSchema(self.metadata)
+        schema = self.parquet_schema.to_arrow_schema()
+        self.layout = ParquetLayout(list_leaf_paths(schema), self.parquet_schema, schema)
+        groups = [self.metadata.row_group(index) for index in range(self.metadata.num_row_groups)]
+        self.group_starts = list(
+            itertools.accumulate((group.num_rows for group in groups), initial=0)
+        )
+        self.group_byte_counts = [group.total_byte_size for group in groups]
+        # Filled by `page_decoder`, and shared by the copies of this object.
+        self.chunk_tables: list[NDArray | None] = []
+
+    def read_footer(self, file: pa.NativeFile) -> bytes:
+        trailer = file.read_at(TRAILER_BYTES, max(0, self.size - TRAILER_BYTES))
+        length = int.from_bytes(trailer[:4], "little") + TRAILER_BYTES
+        if trailer[4:] != MAGIC or length > self.size:
+            raise InvalidInputError(
+                f"{self.url} does not end with a Parquet footer. It is truncated or encrypted, or "
+                'has another format: set data.format to "csv" or "tsv" for text. If it is not '
+                'input, exclude it with a pattern such as "*.parquet".'
+            )
+        return file.read_at(length, self.size - length)
+
+    def get_column_paths(self) -> list[list[str]]:
+        return self.layout.column_paths
+
+    def get_schema(self) -> pa.Schema:
+        return self.layout.arrow_schema
+
+    def find_byte_ranges(self, leaves: list[int]) -> list[ByteRange]:
+        """Return ranges of the file that include all column chunks of `leaves`."""
+        if self.size <= MAX_HASHED_GAP_BYTES or len(leaves) == self.metadata.num_columns:
+            return [(0, self.size)]
+        return merge_ranges(
+            [(0, 0), *self.iterate_chunks(leaves, range(self.metadata.num_row_groups))]
+        )
+
+    def iterate_chunks(self, leaves: list[int], groups: Iterable[int]) -> Iterator[ByteRange]:
+        for group in map(self.metadata.row_group, groups):
+            for chunk in map(group.column, leaves):
+                offsets = (chunk.dictionary_page_offset or 0, chunk.data_page_offset)
+                start = min((offset for offset in offsets if offset > 0), default=0)
+                yield start, min(start + chunk.total_compressed_size, self.size)
+
+    def open_chunks(self, leaves: list[int], groups: Iterable[int]) -> pa.NativeFile:
+        """Open the file to read these column chunks completely."""
+        return self.handle.open_file(lambda: merge_ranges(self.iterate_chunks(leaves, groups)))
+
+    def rename_columns(self, batch: pa.RecordBatch) -> pa.RecordBatch:
+        """Give a batch that Arrow has read the names of `layout`."""
+        return batch
+
+    def read_rows(
+        self, leaves: list[int], start: int, stop: int, uses_threads: bool
+    ) -> Iterator[RawRows]:
+        """Yield rows `start` to `stop` of leaf columns, decoding only their row groups."""
+        try:
+            yield from self.iterate_batches(leaves, start, stop, uses_threads)
+        except (OSError, pa.ArrowException) as error:
+            if is_outage(error):
+                raise
+            self.check_columns(leaves, start, stop)
+            raise
+
+    def check_columns(self, leaves: list[int], start: int, stop: int) -> None:
+        """Read each column by itself, since Arrow's errors do not name one."""
+        for leaf in leaves:
+            try:
+                collections.deque(self.iterate_batches([leaf], start, stop, False), maxlen=0)
+            except (OSError, pa.ArrowException) as error:
+                if is_outage(error):
+                    raise
+                raise InvalidInputError(
+                    f"Cannot read {self.url}, column {self.parquet_schema.column(leaf).path!r}: "
+                    f"{str(error).rstrip('.')}. The file is corrupt, or Arrow does not support how "
+                    "this column was written: write it again with another encoding or library."
+                ) from None
+
+    def iterate_batches(
+        self, leaves: list[int], start: int, stop: int, uses_threads: bool
+    ) -> Iterator[RawRows]:
+        groups = self.find_groups(start, stop)
+        row = self.group_starts[groups.start]
+        row_count = self.group_starts[groups.stop] - row
+        byte_count = max(1, sum(self.group_byte_counts[groups.start : groups.stop]))
+        batch_size = min(MAX_BATCH_ROW_COUNT, stop - row, MAX_BATCH_BYTES * row_count // byte_count)
+        is_streamed = byte_count > MAX_PREBUFFERED_BYTES
+        buffer_bytes = max(MIN_STREAM_BUFFER_BYTES, MAX_BATCH_BYTES // 2 // max(1, len(leaves)))
+        with self.open_chunks(leaves, () if is_streamed else groups) as file:
+            reader = self.create_arrow_reader(file, buffer_bytes if is_streamed else 0)
+            uses_threads &= row_count >= MIN_THREADED_ROW_COUNT
+            for batch in reader.iter_batches(max(1, batch_size), groups, leaves, uses_threads):
+                self.handle.on_progress()
+                first_row, row = row, row + batch.num_rows
+                if row > start:
+                    if first_row < start or row > stop:
+                        batch = batch[max(0, start - first_row) : stop - first_row]
+                    yield RawRows(self.rename_columns(batch), self.url, max(first_row, start))
+                if row >= stop:
+                    return
+        raise pa.ArrowInvalid(f"the data ends at row {row}, before the end in the footer.")
+
+    def create_arrow_reader(self, file: pa.NativeFile, buffer_bytes: int = 0) -> pq.ParquetReader:
+        reader = pq.ParquetReader()
+        reader.open(
+            file,
+            metadata=self.metadata,
+            buffer_size=buffer_bytes,
+            pre_buffer=not buffer_bytes and self.filesystem.type_name not in ("local", "s3"),
+            page_checksum_verification=True,
+            arrow_extensions_enabled=True,  # Distinguishes UUIDs from other 16-byte values.
+        )
+        return reader
+
+
+def merge_ranges(ranges: Iterable[ByteRange]) -> list[ByteRange]:
+    merged: list[ByteRange] = []
+    for start, stop in ranges:
+        if merged and 0 <= start - merged[-1][1] <= MAX_HASHED_GAP_BYTES:
+            start = merged.pop()[0]
+        merged.append((start, stop))
+    return merged
+
+
+def parse_footer(url: str, footer: bytes) -> pq.FileMetaData:
+    try:
+        return pq.read_metadata(pa.BufferReader(footer))
+    except (OSError, pa.ArrowException) as error:
+        if (name := find_unsupported_column(footer)) is None:
+            raise
+        raise InvalidInputError(
+            f"Cannot read {url}, column {name!r}: {str(error).rstrip('.')}. Arrow needs the type "
+            "of every column, even of an unused one. Write the file without that column, or with "
+            "another library."
+        ) from None

@@ -1,0 +1,1 @@
+"""The generator of synthetic click logs and their job files."""

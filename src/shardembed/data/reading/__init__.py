@@ -1,0 +1,1 @@
+"""The order of a listing's rows, and verified reads of them."""

@@ -1,0 +1,1 @@
+"""The quality gate and the input checks before publication. See docs/evaluation.md."""

@@ -1,0 +1,1 @@
+"""Loading an export for lookups and predictions, and scoring files with it."""

@@ -1,0 +1,1 @@
+"""The files of an export: their schema, reading and writing. See docs/export-format.md."""

@@ -1,0 +1,1 @@
+"""Local and object storage, for the input, commits, exports and predictions."""

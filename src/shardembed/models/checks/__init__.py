@@ -1,0 +1,1 @@
+"""Checks of a model's results on synthetic micro-batches."""

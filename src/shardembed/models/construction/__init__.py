@@ -1,0 +1,1 @@
+"""Construction of the instances of a job's dense module."""

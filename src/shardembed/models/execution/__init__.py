@@ -1,0 +1,1 @@
+"""Running a PyTorch module on one micro-batch."""

@@ -1,0 +1,1 @@
+"""Runs all checks of a model before training, and builds its stored description."""

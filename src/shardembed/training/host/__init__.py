@@ -1,0 +1,1 @@
+"""The agent's part in training and evaluation: it drives the graphs of one host."""

@@ -1,0 +1,1 @@
+"""The nodes that index a step's samples and send its requests, before the step runs."""

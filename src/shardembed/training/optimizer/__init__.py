@@ -1,0 +1,1 @@
+"""The nodes that clip and apply a step's summed gradients, and publish the updated rows."""
