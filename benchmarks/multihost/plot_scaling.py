@@ -1,6 +1,7 @@
 """Draw the weak-scaling plot.
 
-Usage: python -m benchmarks.multihost.plot_scaling journal/scaling.csv journal/scaling.svg
+Usage:
+  python -m benchmarks.multihost.plot_scaling journal/design/scaling.csv journal/design/scaling.svg
 """
 
 import csv

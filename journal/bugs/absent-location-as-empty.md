@@ -121,7 +121,7 @@ complete export: model.json does not exist". The message names no host.
 ends before the hosts' checks of `warm_start.path` are compared.
 
 **Fix.** None was tried. A warm start that is missing on all hosts must still end the job with 2, so the
-coordinator must compare the hosts. Its comparison in `coordinator/input_errors.py` requires the `FileKey`
+coordinator must compare the hosts. Its comparison in `coordinator/hosts/input_errors.py` requires the `FileKey`
 of a listed input file. There was no time to extend and test it.
 
 **Test.** `test_host_without_the_warm_start_mount_does_not_end_the_job` in

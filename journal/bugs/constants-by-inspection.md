@@ -105,7 +105,7 @@ a `%`.
 
 **Cause.** The search for constants called `__getitem__` of any mapping, and `getattr` of any object.
 
-**Fix.** Only `models/inspection.py` looks inside the user's objects. It reads stored values through the
+**Fix.** Only `models/user_modules/inspection.py` looks inside the user's objects. It reads stored values through the
 built-in types, skips proxies, and bounds the paths through a graph of objects. Methods that no reachable code
 names are no longer searched for variables.
 

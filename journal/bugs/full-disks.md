@@ -88,7 +88,7 @@ space was measured only at the start of the agent.
 **Fix.** If the search before a join finds no plan, the smallest joining hosts are left out and named, and training
 never stops. If a generation finds none, as at a first start or after a loss, the driver repeats the search without
 the hosts below each of the three largest gaps in memory or disk size, with the spares in their place
-(`coordinator/capacity.py`). Hosts are left out only if that plan fits, so a job that is too large still gets its
+(`coordinator/plans/capacity.py`). Hosts are left out only if that plan fits, so a job that is too large still gets its
 own refusal. Too little memory is handled in the same way. An agent that is no member measures its disk again, and
 is tried again when it has 10% more, or after 5 minutes. If no host is at fault, standbys and then the dedicated
 coordinator get shards.

@@ -189,7 +189,7 @@ ready exited with 1, "The job finished", and `status` showed "finished" while th
 no agent was ready, even if the settings differed. No release had this.
 
 **Fix.** An outcome of other settings is replaced. With equal settings the input may still have changed, so
-the stop waits for the listing (`cluster/coordinator/stop_confirmation.py`): the job is then either stopped,
+the stop waits for the listing (`cluster/coordinator/hosts/stop_confirmation.py`): the job is then either stopped,
 or really finished.
 
 **Test.** `test_stop_of_a_starting_run_after_a_finished_one` and `test_outcome_of_other_settings_is_replaced`

@@ -106,11 +106,11 @@ four. The job ended with status 2 and ENOENT, and the error did not name the hos
 **Cause.** A missing file was invalid input, which was fatal before any storage check compared the hosts. So were
 denied access and a changed copy of a file.
 
-**Fix.** Any error in the read of a listed file carries that file's key (`data/read_errors.py`) and pauses the job.
+**Fix.** Any error in the read of a listed file carries that file's key (`data/input_files/read_errors.py`) and pauses the job.
 Every agent then checks that file: it reads its start, and compares it with the listing. The existing rule leaves out
 a host whose check fails while another's works. An error that is no outage, and that the checks do not attribute to
 its reporter, ends the job with status 2 at its third occurrence without a commit of a new step
-(`coordinator/input_errors.py`). An invalid row still ends it at once, and so does any input error of `train`.
+(`coordinator/hosts/input_errors.py`). An invalid row still ends it at once, and so does any input error of `train`.
 
 **Rejected.** Repeating the failed extent on every host each second: it can be gigabytes. It is
 [decoded once](#silently-corrupt-input-copy) if the file seems unchanged. A read error of the process that scores
@@ -173,7 +173,7 @@ agent that has resigned after a failed export announces no further one.
 
 **Fix.** After a storage failure or a stall, the coordinator asks all agents to check the input, `commit.url` and
 the output with one small read each (`agent/host_checks.py`). A host whose check has failed for two host timeouts,
-while that of another host has worked for as long, is left out and named (`coordinator/exclusions.py`). It keeps
+while that of another host has worked for as long, is left out and named (`coordinator/hosts/exclusions.py`). It keeps
 checking, and joins when its check works. A common outage excludes nobody.
 
 **Rejected.** Backing off the host that reported the failure. A generation ends at the first report, so in a common

@@ -180,7 +180,7 @@ empty page of a listing lost 15,000 of 25,000 samples.
 **Cause.** Arrow reports the requested length for a short body, and takes an empty reply for the last
 page.
 
-**Fix.** `data/s3_input.py` lists and reads input with boto3. A body must have the requested length and
+**Fix.** `data/input_files/s3_input.py` lists and reads input with boto3. A body must have the requested length and
 the first ETag, and a page must have `IsTruncated`. A truncated reply is requested again, and after
 three attempts it is an outage.
 

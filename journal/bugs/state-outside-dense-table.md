@@ -58,7 +58,7 @@ check.
 **Cause.** Evaluation called `train(False)`, and a load `eval()`.
 
 **Fix.** Such a model is evaluated on a second instance with a copy of the weights
-(`models/evaluation_mode.py`).
+(`models/evaluation/evaluation_mode.py`).
 
 **Test.** `test_correction_for_inference_applies_to_metrics_and_scores` in
 `tests/models/test_evaluation_mode.py`.

@@ -157,7 +157,7 @@ members trained past step 1263, and those steps were discarded when they reached
 **Cause.** The spare was elected, and stored the outcome without having heard from any member.
 
 **Fix.** A coordinator ends a stopped job only if a member of the latest generation is connected or leaving,
-or the port in the generation's record refuses connections (`cluster/coordinator/stop_confirmation.py`).
+or the port in the generation's record refuses connections (`cluster/coordinator/hosts/stop_confirmation.py`).
 While the port is open it waits, so members that return can commit their steps; `stop` exits with 1 at its
 timeout. If the machine does not answer for 30 s, the run ends without a summary and `stop` exits with 75.
 

@@ -144,7 +144,7 @@ tenth of a step.
 | Change | How it is undone | Where |
 |---|---|---|
 | An update | The update task first copies the row to a log in shared memory. A row that has just moved needs no copy | `storage/pre_images.py` |
-| A move | The vacated slot still has the row, because it is reused only three steps later | `training/step_history.py` |
+| A move | The vacated slot still has the row, because it is reused only three steps later | `training/host/step_history.py` |
 | Row locations | Each host sends the managers the contents of its slots | `exchange/relocation/location_table.py` |
 | Replicas | They are checked against their running checksum, and filled again | `exchange/replicas.py` |
 | An unconfirmed commit | Its rows are marked as changed again | `checkpoint/snapshot/tracker.py` |

@@ -131,7 +131,7 @@ With all 600 tables of `marketplace` dynamic and full, a served request of 500 r
 
 ### Key resolution
 
-resharding treat them like other rows. The owner of a bucket *manages* its keys. `training/key_resolution.py` has the nodes.
+resharding treat them like other rows. The owner of a bucket *manages* its keys. `training/lookahead/key_resolution.py` has the nodes.
 
 1. Up to 6 steps ahead, each host sends the managers the distinct keys of its samples.
 2. A manager resolves the steps in order, in a *live* copy of its buckets, and replies with one byte per key. All later nodes see row indices.

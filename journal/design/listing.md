@@ -103,7 +103,7 @@ the pattern points into a subdirectory of the table. Files that are named exactl
 Skipping every file that is not Parquet would drop truncated files and JSON samples. Skipping by name
 alone, the first version, would drop `clicks.md` or `part-0.ready`. A file is skipped if it has a known
 name, at most 1 MiB, and no Parquet signature. Small text samples under such a name were skipped too,
-until [the content decided](bug-marker-like-data-file-skipped.md).
+until [the content decided](../bugs/files-classified-by-name.md#marker-like-data-file-skipped).
 
 ## Details of the implementation in 0.5.0
 

@@ -40,7 +40,7 @@ The lease remains, so that a second run does not supersede a healthy one.
 
 - Fence files are empty and never deleted: one per run and one per generation.
 - NFS clients that cache directory listings can hide a new token for the duration of that cache.
-- Up to 0.4.0 agents were fenced only by etcd. They now [use this fence too](bug-two-etcd-clusters-share-commit-url.md).
+- Up to 0.4.0 agents were fenced only by etcd. They now [use this fence too](../bugs/merged-commit-chains.md#two-etcd-clusters-share-commit-url).
 
 ## Details of the implementation in 0.5.0
 

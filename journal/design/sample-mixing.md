@@ -44,7 +44,7 @@ Each cell is AUC of a model with BatchNorm, then recall@50 of a two-tower model 
 ## Detection
 
 Looking for BatchNorm layers misses losses and hand-written layers. Comparing one sample's output
-while the others change misses a running variance. `models/mixing.py` tests the property itself: two
+while the others change misses a running variance. `models/checks/mixing.py` tests the property itself: two
 micro-batches of different distributions swap halves, and the summed loss, gradients and buffer
 changes must agree to 1e-4. A running mean passes, rightly, and so does dropout, since samples keep
 their positions. Parameters that are all zero are replaced first, because a zero gate hides its

@@ -174,8 +174,8 @@ Work that the adjacent step does not wait for leaves the critical path:
 | Work | When it runs | Where |
 |---|---|---|
 | Moves of rows that step t does not use, or on 8 or more hosts without relocation, their replies | During step t, as *background frames*: a host has at most 4 MiB of them unacknowledged, until step t + 1 begins | `engine/kernels/send_queues.py` |
-| Other moves | Beside the replies. The row's other users read its old slot | `training/relocation.py` |
-| On 8 or more hosts, the block sums and updates of column-split rows that step t + 1 does not read | Beside the replies of step t + 1, striped over up to 8 paths. Step t finishes after them | `training/split_rows.py` |
+| Other moves | Beside the replies. The row's other users read its old slot | `training/lookahead/relocation.py` |
+| On 8 or more hosts, the block sums and updates of column-split rows that step t + 1 does not read | Beside the replies of step t + 1, striped over up to 8 paths. Step t finishes after them | `training/optimizer/split_rows.py` |
 
 Hosts also move work away from late hosts, in
-`training/load_balancing.py`.
+`training/balancing/load_balancing.py`.

@@ -1,4 +1,7 @@
-"""A successor of the coordinator continues the running generation. See journal/adoption.md."""
+"""A successor of the coordinator continues the running generation.
+
+See journal/design/adoption.md.
+"""
 
 import os
 import signal

@@ -1,7 +1,7 @@
 """Reads neighboring small chunks of a segment together.
 
 A segment has a chunk for each shard, and with relocation also for the shards of other hosts. A
-request for each would dominate a restore. See journal/fault-campaign.md.
+request for each would dominate a restore. See journal/design/fault-campaign.md.
 """
 
 import itertools

@@ -1,6 +1,6 @@
 """Finds the degraded files of a commit, and chooses between copies and a rewrite of their rows.
 
-See journal/piece-repair.md.
+See journal/design/piece-repair.md.
 """
 
 import functools

@@ -22,7 +22,7 @@ ALIGNMENT_BYTES = 4096
 
 
 def set_direct_io(descriptor: int, is_direct: bool) -> None:
-    """Bypass the page cache, which can halve the write rate. See journal/commit-files.md."""
+    """Bypass the page cache, which can halve the write rate. See journal/design/commit-files.md."""
     with contextlib.suppress(OSError):  # Some file systems have no direct I/O.
         fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT if is_direct else 0)
 

@@ -1,4 +1,7 @@
-"""Lets a joining host read a commit while its stripes are sent. See journal/planned-changes.md."""
+"""Lets a joining host read a commit while its stripes are sent.
+
+See journal/design/planned-changes.md.
+"""
 
 from msgspec import Struct
 

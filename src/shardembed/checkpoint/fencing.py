@@ -1,4 +1,4 @@
-"""Fences the earlier runs of a job at `commit.url`. See journal/run-fencing.md.
+"""Fences the earlier runs of a job at `commit.url`. See journal/design/run-fencing.md.
 
 A run publishes its token before it reads the head, and compares tokens after it has written a head.
 So either the successor restores that head, or its writer neither reports it nor deletes a file.

@@ -1,4 +1,4 @@
-"""The snapshots on a host's own disk. They are not commits. See journal/local-snapshots.md.
+"""The snapshots on a host's own disk. They are not commits. See journal/design/local-snapshots.md.
 
 A local snapshot is a record and a chain of segments with the rows that changed since a commit. Its
 files have no redundancy, and any of them may be deleted at any time: a restore verifies all of

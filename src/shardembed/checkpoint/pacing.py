@@ -1,6 +1,6 @@
 """Limits the rate of a background commit, so that no step takes much longer than the others.
 
-See journal/commit-pacing.md.
+See journal/design/commit-pacing.md.
 """
 
 import math

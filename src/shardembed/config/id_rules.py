@@ -1,7 +1,7 @@
 """The rules for decoding IDs that a commit was trained with, but that no job file could state.
 
 A stored job has the value "unrecorded" for a setting that its release lacked. A job that resumes it
-takes over that value, so that each ID keeps its row. See journal/id-decoding.md.
+takes over that value, so that each ID keeps its row. See journal/design/id-decoding.md.
 """
 
 from typing import Literal

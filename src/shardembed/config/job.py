@@ -22,7 +22,7 @@ Schedule = Literal["constant", "linear", "cosine"]
 SparseOptimizerName = Literal["sgd", "adagrad", "rowwise_adagrad", "adam", "ftrl"]
 SequenceNulls = Literal["keep", "drop", "unrecorded"]
 
-# A step's gradient quantization coarsens with its longest bag. See journal/long-bags.md.
+# A step's gradient quantization coarsens with its longest bag. See journal/design/long-bags.md.
 MAX_BAG_LENGTH = 2**20
 MAX_ROW_COUNT = 2**40
 MAX_EMBEDDING_DIM = 2**14
@@ -78,7 +78,7 @@ class DataConfig(Section, frozen=True, kw_only=True):
     label: str | tuple[str, ...] = "label"
     sample_weight: str | None = None
     # Lets a model compute user-side features once per request. It is unset because the model must
-    # call `get_requests`. See journal/compiled-execution.md.
+    # call `get_requests`. See journal/design/compiled-execution.md.
     request_column: Annotated[str, Meta(min_length=1)] | None = None
     # The share of the rows whose first label is 0 that `train` has kept, and that `eval` has.
     negative_sampling_rate: SamplingRate = 1.0
@@ -98,13 +98,13 @@ class DataConfig(Section, frozen=True, kw_only=True):
     header: bool | None = None
     quoting: bool = True
     # Reads the CSV of Spark and MySQL. Off because standard CSV keeps backslashes; the listing
-    # says when a file needs it. See journal/invalid-rows.md.
+    # says when a file needs it. See journal/design/invalid-rows.md.
     backslash_escapes: bool = False
     check_quotes: bool = True
     column_names: tuple[str, ...] = ()
     list_separator: str | None = None
     # Reads `NA` as null in hashed tables too. It is off because `NA` is a common ID, such as a
-    # country code. Turn it on for files that R has written. See journal/id-decoding.md.
+    # country code. Turn it on for files that R has written. See journal/design/id-decoding.md.
     # Jobs stored before 0.4.0 have "unrecorded", which decodes as true.
     na_is_null: bool | Literal["unrecorded"] = False
     # Not a key of the job file. Jobs stored before 0.4.1 have "unrecorded": they hash `-0.0`, and
@@ -112,13 +112,14 @@ class DataConfig(Section, frozen=True, kw_only=True):
     id_notations: Literal["0.4.1", "unrecorded"] = "0.4.1"
     # Whether an element without a lookup keeps its index in a sequence. None is "keep", but refuses
     # a list in which trailing `padding_idx` elements would displace IDs beyond `max_length`. Jobs
-    # stored before 0.5.0 have "unrecorded", which decodes as "drop". See journal/id-decoding.md.
+    # stored before 0.5.0 have "unrecorded", which decodes as "drop".
+    # See journal/design/id-decoding.md.
     sequence_nulls: SequenceNulls | None = None
     # Lets a job pass a few corrupt rows. 0 by default, because an invalid row usually means a wrong
-    # job file; raise it after reading the error. See journal/invalid-rows.md.
+    # job file; raise it after reading the error. See journal/design/invalid-rows.md.
     max_invalid_rows: NonNegativeInt = 0
     # Lets a warm start train on its ancestors' files. Off because a retry would then train on them
-    # twice. Turn it on for a window or a second stage. See journal/publication.md.
+    # twice. Turn it on for a window or a second stage. See journal/design/publication.md.
     allow_repeated_files: bool = False
 
     @property
@@ -150,7 +151,7 @@ class DataConfig(Section, frozen=True, kw_only=True):
 class TrainingConfig(Section, frozen=True, kw_only=True):
     batch_size: PositiveInt = 4096
     micro_batch_size: PositiveInt = 64
-    # "auto" interleaves only for a model that mixes samples. See journal/sample-mixing.md.
+    # "auto" interleaves only for a model that mixes samples. See journal/design/sample-mixing.md.
     micro_batch_order: Literal[Auto, "consecutive", "interleaved"] = "auto"
     epochs: PositiveInt = 1
     max_steps: NonNegativeInt | None = None
@@ -158,11 +159,11 @@ class TrainingConfig(Section, frozen=True, kw_only=True):
     lr_schedule: Schedule = "constant"
     max_gradient_norm: PositiveFloat | None = None
     # Gives PyTorch the same bits on all x86 CPUs. It is off because it slows PyTorch's matrix
-    # products; turn it on for hosts of different CPU types. See journal/arithmetic.md.
+    # products; turn it on for hosts of different CPU types. See journal/design/arithmetic.md.
     portable_arithmetic: bool = False
     # Rounds rows as read, pooled vectors and their gradients to this many bits per value. 16 sends
     # about 35% fewer bytes. It is unset because it changes the model's bits; set it when the link
-    # limits a job. See journal/exchange-bits.md.
+    # limits a job. See journal/design/exchange-bits.md.
     exchange_bits: Annotated[int, Meta(ge=4, le=23)] | None = None
     # Equal for all attempts of one run, such as a scheduler's logical date.
     run_name: Annotated[str, Meta(min_length=1, max_length=200)] | None = None
@@ -180,12 +181,14 @@ class ModelConfig(Section, frozen=True, kw_only=True):
     # The labels that are served without a sigmoid. It is required with `loss`.
     raw_outputs: tuple[str, ...] | None = None
     # "auto" traces the user's code. Set "eager" for code that branches on the values of tensors:
-    # each load then needs it. See journal/model-identity.md.
-    # "auto" also compiles the training passes of a large job. See journal/compiled-execution.md.
+    # each load then needs it. See journal/design/model-identity.md.
+    # "auto" also compiles the training passes of a large job.
+    # See journal/design/compiled-execution.md.
     execution: Literal["auto", "compiled", "traced", "eager"] = "auto"
     # "bfloat16" rounds the operands of training's matrix products, so a wide model's passes take
     # 60% of the time. It is off because it changes every gradient and needs AVX512-BF16. Turn it on
-    # if products dominate and an evaluation shows equal quality. See journal/pytorch-products.md.
+    # if products dominate and an evaluation shows equal quality.
+    # See journal/design/pytorch-products.md.
     precision: Literal["float32", "bfloat16"] = "float32"
     # What may differ in a model without a graph: `$VARIABLE`, a file, or a constant that a refusal
     # names. Each may be a glob pattern.
@@ -256,7 +259,8 @@ class OptimizerConfig(Section, frozen=True, kw_only=True):
     # None is the default of `torch.optim`: 0.01 for AdamW, otherwise 0.
     weight_decay: NonNegativeFloat | None = None
     # Damps the first updates of rare rows: 1e-6 gained 0.003 AUC on `demo`. It is 0, as in
-    # `torch.optim`, because the best value depends on the gradients. See journal/optimizers.md.
+    # `torch.optim`, because the best value depends on the gradients.
+    # See journal/design/optimizers.md.
     initial_accumulator_value: OptimizerTerm = 0.0
     l1: OptimizerTerm = 0.0
     l2: OptimizerTerm = 0.0
@@ -282,9 +286,10 @@ class CommitConfig(Section, frozen=True, kw_only=True):
     buffer_fraction: Annotated[float, Meta(ge=0, le=1)] = 0.25
     # Lets a recovery undo a step whose updates had begun. "auto" means true. False saves 1% on a
     # slow link and up to 8% on a fast one, but about half of all broken connections and stopped
-    # workers, and a few killed workers, then cost a rollback. See journal/killed-workers.md.
+    # workers, and a few killed workers, then cost a rollback. See journal/design/killed-workers.md.
     pre_images: Auto | bool = "auto"
-    # The interval of snapshots to the local disk, or 0 for none. See journal/local-snapshots.md.
+    # The interval of snapshots to the local disk, or 0 for none.
+    # See journal/design/local-snapshots.md.
     local_snapshot_seconds: Auto | NonNegativeFloat = "auto"
 
 
@@ -292,7 +297,7 @@ class PlanConfig(Section, frozen=True, kw_only=True):
     sharding: Literal[Auto, Sharding] = "auto"
     scheme: Literal[Auto, Scheme] = "auto"
     # "auto" never chooses "direct", whose deduplication per worker sends more bytes.
-    # Use it only as the baseline of a comparison. See journal/exchange-choices.md.
+    # Use it only as the baseline of a comparison. See journal/design/exchange-choices.md.
     route: Literal[Auto, Route] = "auto"
     hot_rows: Auto | NonNegativeInt = "auto"
     round_count: Auto | PositiveInt = "auto"
@@ -300,7 +305,7 @@ class PlanConfig(Section, frozen=True, kw_only=True):
     relocation: Auto | bool = "auto"
     # Sends rows that the previous step does not update during that step, for 2% more CPU time. It
     # gained 6% to 9% on 16 hosts without relocation and nothing with it, so "auto" is off with
-    # relocation and on few hosts. See journal/lookahead.md.
+    # relocation and on few hosts. See journal/design/lookahead.md.
     early_replies: Auto | bool = "auto"
 
 
@@ -315,7 +320,8 @@ class WarmStartConfig(Section, frozen=True, kw_only=True):
 
 class EvaluationConfig(Section, frozen=True, kw_only=True):
     # Shows quality during training, also in TensorBoard. It is off because training pauses for each
-    # evaluation. Set it for a long job with few evaluation samples. See journal/evaluation.md.
+    # evaluation. Set it for a long job with few evaluation samples.
+    # See journal/design/evaluation.md.
     interval_steps: PositiveInt | None = None
     group_column: Annotated[str, Meta(min_length=1)] | None = None
 
@@ -391,7 +397,8 @@ class TableConfig(Section, frozen=True, kw_only=True):
     max_length: BagLength | None = None
     hash: bool = False
     # Gives each ID a row of its own, and makes `num_embeddings` a capacity. Off because bounded
-    # integer IDs need no directory. Turn it on instead of `hash`. See journal/dynamic-tables.md.
+    # integer IDs need no directory. Turn it on instead of `hash`.
+    # See journal/design/dynamic-tables.md.
     dynamic: bool = False
     # The occurrences after which an ID gets a row. Raise it if IDs that occur once fill the table.
     admission_threshold: Annotated[int, Meta(ge=1, le=16)] = 1
@@ -403,12 +410,12 @@ class TableConfig(Section, frozen=True, kw_only=True):
     padding_idx: Annotated[int, Meta(ge=-(2**63), le=2**63 - 1)] | str | None = None
     # Makes `None`, `true`, `7.00` and `[1, 2]` ordinary string IDs. Off because one value then
     # selects different rows from different file formats. Turn it on for a table whose real IDs have
-    # these forms. See journal/id-decoding.md.
+    # these forms. See journal/design/id-decoding.md.
     # Tables stored before 0.3.0 have "unrecorded", which selects the rules of those releases.
     verbatim_ids: bool | Literal["unrecorded"] = False
     # "block16" stores a weight in 16.25 bits, which nearly halves a row in memory and on
     # the links. Off because it rounds every update. Turn it on if memory or links limit the job.
-    # See journal/block16.md.
+    # See journal/design/block16.md.
     weight_dtype: Literal["float32", "block16"] = "float32"
     lr: NonNegativeFloat | None = None
     optimizer: SparseOptimizerName | TableOptimizer | None = None

@@ -33,7 +33,8 @@ FLOAT32_PRECISION = 24
 FLOAT64_PRECISION = 53
 MIN_WEIGHT_QUANTIZATION_EXPONENT = -34
 # Under a table's weight limit, this many rows have an exact float64 sum in any order. Shards do not
-# pool a longer bag: the requesting host adds its rows in input order. See journal/long-bags.md.
+# pool a longer bag: the requesting host adds its rows in input order.
+# See journal/design/long-bags.md.
 MAX_POOLED_BAG_LENGTH = 2**14
 
 
@@ -112,7 +113,8 @@ def get_relocation_class(layout: TableLayout) -> Hashable | None:
 def get_gradient_bit_count(job: Job) -> int:
     """Return the signed bits of a bag's gradient, relative to its largest element.
 
-    Elementwise Adagrad and FTRL amplify the error of small elements. See journal/arithmetic.md.
+    Elementwise Adagrad and FTRL amplify the error of small elements.
+    See journal/design/arithmetic.md.
     """
     names = {resolve_table_optimizer(job, table).name for table in job.tables}
     default_bit_count = FLOAT32_PRECISION + 4 * bool(names & {"adagrad", "ftrl"})
@@ -120,7 +122,7 @@ def get_gradient_bit_count(job: Job) -> int:
 
 
 def compute_weight_quantization_step(initializer_scale: float) -> float:
-    """Return half the float32 spacing at `initializer_scale`. See journal/arithmetic.md."""
+    """Return half the float32 spacing at `initializer_scale`. See journal/design/arithmetic.md."""
     exponent = math.frexp(initializer_scale)[1] - 1 - FLOAT32_PRECISION
     return 2.0 ** max(
         exponent if initializer_scale else -math.inf, MIN_WEIGHT_QUANTIZATION_EXPONENT

@@ -1,7 +1,7 @@
 """The relaying side of a step on the grid: it pools and deduplicates for a column of hosts.
 
 A relay is an owner to the requesters of its grid column, and a requester to the owners of its row.
-Sums are exact, so their grouping changes no bit. See journal/grid-relays.md.
+Sums are exact, so their grouping changes no bit. See journal/design/grid-relays.md.
 """
 
 from dataclasses import dataclass

@@ -1,7 +1,7 @@
 """Lets a relay forward the sums that are complete while other vectors have not arrived.
 
 Each sum is sent in one *part* of the second hop, and is absent from the others. All parts but the
-early replies are one message, whose last part counts the frames. See journal/grid-relays.md.
+early replies are one message, whose last part counts the frames. See journal/design/grid-relays.md.
 """
 
 from typing import NamedTuple

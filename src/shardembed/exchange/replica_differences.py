@@ -3,7 +3,7 @@
 This is a lossless encoding of the owner's values: a replica adds integers, and computes no update.
 A message holds the count and the copies of `exchange.replica_kernels`, one byte per group of 16
 values with its bit count, and the groups of `numerics.bit_groups`. A row's last group has its int32
-differences if it is so short that packing saves nothing. See journal/dense-traffic.md.
+differences if it is so short that packing saves nothing. See journal/design/dense-traffic.md.
 """
 
 import numpy as np

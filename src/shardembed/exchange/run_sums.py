@@ -1,7 +1,7 @@
 """The task kernels that add the gradients of repeated bags, once for all rows of each run.
 
 Sum `i` becomes reference `i` of the step's received gradients, so messages and updates read it like
-one of those. See journal/repeated-bags.md.
+one of those. See journal/design/repeated-bags.md.
 """
 
 from shardembed.engine.kernels.heap import allocate_block

@@ -5,7 +5,7 @@ first six groups is stored as whole words, whose low bytes hold the three high b
 7. The `bit_count - 24` remaining bits of a lane's eight values form one word, group 7 first. Each
 of its used bytes, from the highest, follows as a plane of 16 bytes.
 
-Reading may access all four planes. See journal/packing.md.
+Reading may access all four planes. See journal/design/packing.md.
 """
 
 from typing import Any

@@ -1,4 +1,4 @@
-"""The authentication token of an etcd client. See journal/operational-faults.md."""
+"""The authentication token of an etcd client. See journal/design/operational-faults.md."""
 
 import threading
 import time

@@ -3,7 +3,7 @@
 A client that is suspended inside a transaction would hold the database lock and block all other
 clients. This process holds the lock instead, and never waits for its client while it does.
 It is run as a script and imports only the standard library, so that it starts in milliseconds.
-See journal/embedded-store.md.
+See journal/design/embedded-store.md.
 """
 
 import contextlib

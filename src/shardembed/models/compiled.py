@@ -2,7 +2,7 @@
 
 They compute the same functions as the modules in `builtin.py`, on the same parameters. Empty bags
 cost nothing, and a weight gradient goes from registers directly to the exact sums.
-See journal/dense_model_speed.md.
+See journal/design/dense_model_speed.md.
 """
 
 import sys

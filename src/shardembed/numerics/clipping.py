@@ -2,7 +2,7 @@
 
 The squares of one dense row are added in a fixed order. The rows are then added exactly, in an
 accumulator of int64 limbs that spans the float64 range, so tasks and hosts add theirs in any order.
-See journal/gradient-clipping.md.
+See journal/design/gradient-clipping.md.
 """
 
 import math

@@ -99,7 +99,8 @@ def prefetch_range(address: Address, byte_count: int) -> None:
 def prefetch_row_values(address: Address, count: int, width: int) -> None:
     """Prefetch `count` floats that are read in runs of `width`.
 
-    A masked access waits for the cache lines of its unused lanes too. See journal/row-kernels.md.
+    A masked access waits for the cache lines of its unused lanes too.
+    See journal/design/row-kernels.md.
     """
     prefetch_range(address, 4 * count)
     if width % LANE_COUNT != 0 and count > 1:

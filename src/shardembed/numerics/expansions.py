@@ -2,7 +2,7 @@
 
 A partial sum is an expansion: float64 vectors, its terms, whose exact sum is its value. It has one
 term unless an addition was inexact. The rounding error of term `k` is added to term `k + 1`.
-See journal/arithmetic.md.
+See journal/design/arithmetic.md.
 """
 
 from typing import Any

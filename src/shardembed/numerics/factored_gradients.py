@@ -2,7 +2,7 @@
 
 It is `group_gradient + (total - value) * interaction_gradient`, rounded. The value is a row or a
 reply that exists anyway, so neither it nor the gradient is written to memory: the kernel that sums
-the gradient computes it. See journal/factored-gradients.md.
+the gradient computes it. See journal/design/factored-gradients.md.
 """
 
 import numpy as np

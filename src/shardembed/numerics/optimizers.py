@@ -318,7 +318,7 @@ def update_ftrl_row(base: Address, rule: Any, row: int, gradient: int) -> bool:
     """Do as `update_row` with FTRL-Proximal (McMahan et al., 2013).
 
     The state has the residual `z + weight / rate` instead of the paper's `z`. A state of zeros then
-    continues from any weights, and the rate may change. See journal/optimizers.md.
+    continues from any weights, and the rate may change. See journal/design/optimizers.md.
     """
     lanes = largest_weight = largest_state = simd.get_narrow_lanes()
     column_count, state = rule.column_count, base + rule.state + 4 * row * rule.state_width

@@ -3,7 +3,7 @@
 A block16 row is a vector of `numerics.codec` with BLOCK16_HEADER: one integer from -32767 to 32767
 per column, and one exponent per column block. No plan divides a column block, and no exponent is
 below that of the table's quantization step, so every shard rounds alike and sums stay exact. The
-rounding changes no value that the format can store. See journal/block16.md.
+rounding changes no value that the format can store. See journal/design/block16.md.
 """
 
 import numpy as np

@@ -4,7 +4,7 @@ Each column block is rounded, ties to even, to the finest power-of-two quantizat
 its largest magnitude is an integer below `2**(bit_count - 1)`. No plan divides a column block, so
 every shard computes the same values. The rounding is idempotent, never produces -0.0, and keeps a
 weight a multiple of its table's quantization step, so sums of rounded rows are exact. See
-journal/exchange-bits.md.
+journal/design/exchange-bits.md.
 """
 
 import numpy as np

@@ -9,7 +9,7 @@ from shardembed.errors import InvalidJobError
 
 MAX_HOST_COUNT = 2**13
 # The agent, the libraries, and the pages that all workers share with the process they fork from;
-# and each worker's own pages. Both are fitted to measured runs: see journal/cost-model.md.
+# and each worker's own pages. Both are fitted to measured runs: see journal/design/cost-model.md.
 HOST_BYTES = 695 * 2**20
 WORKER_BYTES = 16 * 2**20
 # The row widths at which kernels are timed.
@@ -69,7 +69,7 @@ class LinkDescription(Struct, frozen=True):
 
 
 class ModelConstants(Struct, frozen=True):
-    """Relate the costs of a step to KernelTimes. See journal/cost-model.md.
+    """Relate the costs of a step to KernelTimes. See journal/design/cost-model.md.
 
     A factor is a ratio of times. An operation takes `KernelTimes.operation_seconds`.
     """
@@ -85,7 +85,7 @@ class ModelConstants(Struct, frozen=True):
     socket_factor: float = 0.929
     dense_sum_factor: float = 12.3  # Per worker and dense row, relative to a read.
     dense_update_factor: float = 0.0646  # Relative to the update of an embedding row.
-    # Per parameter and task of the model. See journal/pytorch-products.md.
+    # Per parameter and task of the model. See journal/design/pytorch-products.md.
     weight_read_seconds: float = 0.8e-9
     # Indexing, by the requester and by the owner.
     lookup_operations: float = 0.396

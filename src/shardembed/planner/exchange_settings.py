@@ -23,7 +23,7 @@ ROUND_COUNTS = (1, 2, 3, 4, 6, 8)
 # A further round must save this share of a step: its smaller tasks and frames are less efficient.
 MIN_ROUND_GAIN = 0.004
 # The grid must be predicted to gain this much as the control route of tables on other routes. The
-# model omits the wait of each second hop behind their vectors. See journal/grid-relays.md.
+# model omits the wait of each second hop behind their vectors. See journal/design/grid-relays.md.
 MIN_GRID_CONTROL_GAIN = 0.1
 
 

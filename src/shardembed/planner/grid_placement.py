@@ -1,7 +1,7 @@
 """Puts the row blocks of each pooled column block into one grid row, where relays pool them.
 
 They get consecutive hosts, which mostly stay in one row when lost hosts shift the indices. Any
-other placement is as correct, and only sends more partial sums. See journal/grid-relays.md.
+other placement is as correct, and only sends more partial sums. See journal/design/grid-relays.md.
 """
 
 from collections.abc import Iterator

@@ -1,4 +1,4 @@
-"""Plans that keep shards where a previous plan has them. See journal/plan-repair.md.
+"""Plans that keep shards where a previous plan has them. See journal/design/plan-repair.md.
 
 A host keeps a shard in memory only if its rectangle is unchanged, so only lost shards are cut.
 """

@@ -18,7 +18,7 @@ from shardembed.storage.plan import MAX_RELOCATED_ROW_COUNT, TablePlan
 # exact and the one of its CPU time is not, so a step may be predicted to be slightly slower.
 MIN_RELOCATION_LINK_SPEEDUP = 1.04
 MAX_RELOCATION_SLOWDOWN = 1.02
-# Where the cores are the limit, relocation only adds work. See journal/cost-model.md.
+# Where the cores are the limit, relocation only adds work. See journal/design/cost-model.md.
 MAX_RELOCATION_CPU_FRACTION = 0.95
 # Both limits grow by this part of the link utilization above MIN_LINK_UTILIZATION. On a full link
 # the gain is certain, and the calibration's noise would otherwise decide.

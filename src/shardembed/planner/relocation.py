@@ -27,7 +27,7 @@ MAX_POOL_MEMORY_FRACTION = 0.8
 # The number of a manager's rows on a host varies at random. Pools cover this many deviations.
 OCCUPANCY_DEVIATION_COUNT = 3
 # Any segment can have rows of any host, so in a recovery the coordinator sends each host the record
-# of every segment, and the host reads every index. See journal/relocated-commits.md.
+# of every segment, and the host reads every index. See journal/design/relocated-commits.md.
 MAX_RECOVERY_METADATA_SECONDS = 2.0
 SEGMENTS_PER_HOST = 3
 SEGMENT_RECORD_BYTES = 1100

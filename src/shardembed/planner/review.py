@@ -1,4 +1,4 @@
-"""The decision to change the plan of a running job. See journal/plan-changes.md.
+"""The decision to change the plan of a running job. See journal/design/plan-changes.md.
 
 A candidate is searched for under the speeds of one window of steps, and judged under those of later
 windows, so that it cannot profit from their noise.

@@ -1,4 +1,7 @@
-"""Shrinks the snapshot buffer if the job then fits, or is faster. See journal/launch-time.md."""
+"""Shrinks the snapshot buffer if the job then fits, or is faster.
+
+See journal/design/launch-time.md.
+"""
 
 from collections.abc import Callable, Sequence
 

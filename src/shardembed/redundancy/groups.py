@@ -1,6 +1,6 @@
 """Redundancy groups: the hosts on which a member stores the pieces of a new file.
 
-See journal/commit-redundancy.md.
+See journal/design/commit-redundancy.md.
 """
 
 import functools

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from shardembed.config.job import Job, TableConfig
 from shardembed.data.statistics.sketches import Sketch, estimate_distinct_count, merge_sketches
 
-# Collisions of this share of the IDs cost about 0.001 of AUC. See journal/dynamic-tables.md.
+# Collisions of this share of the IDs cost about 0.001 of AUC. See journal/design/dynamic-tables.md.
 MAX_COLLISION_RATE = 0.1
 # Above it, the fullest buckets evict more than 0.1% of the keys.
 MAX_DYNAMIC_LOAD = 0.8

@@ -2,7 +2,7 @@
 
 It is the only code that requests a copy, allows a commit point or releases a leaving host. It reads
 no clock, disk or network. One `ReplicationState()` serves one term of a coordinator, or one agent
-that has none. See journal/replication.md.
+that has none. See journal/design/replication.md.
 
 Events (events.py)
     ClusterObserved        In every pass: the connected hosts, the stored head and the generation.

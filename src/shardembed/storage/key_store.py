@@ -1,4 +1,4 @@
-"""The buckets that a host manages, as of several steps ahead. See journal/dynamic-tables.md.
+"""The buckets that a host manages, as of several steps ahead. See journal/design/dynamic-tables.md.
 
 Keys are resolved before their step runs, in the live directory. The host's shards of the key table
 are the stored directory, which `store_directory` brings to one step for a snapshot or evaluation.

@@ -1,4 +1,7 @@
-"""The values that a host's rows had before the latest step. See journal/commit-on-failure.md."""
+"""The values that a host's rows had before the latest step.
+
+See journal/design/commit-on-failure.md.
+"""
 
 from collections.abc import Sequence
 

@@ -1,7 +1,7 @@
 """Reusable buffers for bulk transfers and direct I/O.
 
 A disk transfers to one huge page twice as fast as to 512 scattered small pages, and a reused buffer
-has no page faults. See journal/commit-pipeline.md.
+has no page faults. See journal/design/commit-pipeline.md.
 """
 
 import contextlib

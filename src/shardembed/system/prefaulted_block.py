@@ -1,7 +1,7 @@
 """Arena memory that is faulted in before the sizes of its blocks are known.
 
 A hypervisor backs a page at its first access, which makes 1.6 GB take 6.3 s instead of 0.2. It also
-takes free pages back within seconds. See journal/launch-time.md.
+takes free pages back within seconds. See journal/design/launch-time.md.
 """
 
 import contextlib

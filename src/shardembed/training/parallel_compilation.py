@@ -1,4 +1,4 @@
-"""Fills a cold kernel cache on all cores. See journal/kernel-compilation.md."""
+"""Fills a cold kernel cache on all cores. See journal/design/kernel-compilation.md."""
 
 import contextlib
 import multiprocessing

@@ -2,7 +2,7 @@
 
 A relay forwards `RoutedCall`s, which their destinations run once. So the sender repeats on its own
 routes each call that a relay has not answered, and a failed relay costs only time.
-See journal/control-plane.md.
+See journal/design/control-plane.md.
 """
 
 import asyncio

@@ -2,7 +2,7 @@
 
 A call whose packets get no acknowledgement is also sent through intermediaries, and the destination
 runs it once. Doing so for every late reply would multiply the load of an overloaded destination.
-See journal/control-plane.md.
+See journal/design/control-plane.md.
 """
 
 import asyncio

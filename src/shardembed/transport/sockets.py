@@ -47,7 +47,7 @@ def configure_socket(connection: socket.socket) -> None:
     """Call this before `connect`, or on a listener, whose connections inherit the options."""
     # BBR leaves the link idle between the bursts of an all-to-all. Replacing it on an established
     # connection would keep its pacing, which costs a timer interrupt per packet. Reno is always
-    # available. See journal/mesh-transport.md.
+    # available. See journal/design/mesh-transport.md.
     if connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).startswith(b"bbr"):
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

@@ -1,4 +1,4 @@
-"""The performance settings of a mesh. journal/mesh-transport.md measures each default."""
+"""The performance settings of a mesh. journal/design/mesh-transport.md measures each default."""
 
 import contextlib
 import dataclasses

@@ -2,7 +2,7 @@
 
 A virtual core runs at about half speed while its hardware thread's sibling is busy, and the kernel
 cannot see that. A step waits for the last micro-batch, of which a worker has too few to balance
-this by claiming fewer. See journal/core-rotation.md.
+this by claiming fewer. See journal/design/core-rotation.md.
 """
 
 import contextlib

@@ -1,4 +1,4 @@
-"""Reintroduces the bugs of journal/bug-NAME.md, each by an edit of a function's source."""
+"""Reintroduces the bugs of journal/bugs/ with these anchors, each by an edit of a function."""
 
 import contextlib
 import inspect
@@ -57,7 +57,7 @@ BUGS = {
         "False",
         UNREPAIRED_COMMIT,
     ),
-    "commit-reported-after-failed-repair": UNREPAIRED_COMMIT,  # See journal/piece-repair.md.
+    "commit-reported-after-failed-repair": UNREPAIRED_COMMIT,  # See journal/design/piece-repair.md.
     "withheld-head-published-after-notice": Bug(
         "publication",
         859,
@@ -91,7 +91,7 @@ BUGS = {
     "early-hand-over-ignores-replacement": Bug(
         "notice", 114161, scheduling.can_hedge, "MAX_RUNNING_ROUND_COUNT", "0", NO_SOURCE_RETRY
     ),
-    # This one has no file in journal/.
+    # This one has no note in journal/bugs/.
     "restore-prefers-head-of-etcd-backup": Bug(
         "progress",
         117,

@@ -1,4 +1,4 @@
-"""Which heads continue each other. See journal/commit-histories.md."""
+"""Which heads continue each other. See journal/design/commit-histories.md."""
 
 from collections.abc import Iterable
 from typing import Protocol, TypeVar

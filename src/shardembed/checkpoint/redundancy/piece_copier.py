@@ -1,7 +1,7 @@
 """Copies pieces from other hosts into this host's directory, under their own names.
 
 Readers locate pieces by name, so such a copy counts without a new manifest. A lost stripe is
-rebuilt under its name too. See journal/piece-repair.md.
+rebuilt under its name too. See journal/design/piece-repair.md.
 """
 
 import math

@@ -1,4 +1,4 @@
-"""The copy of one piece, which a later request can resume. See journal/replication.md."""
+"""The copy of one piece, which a later request can resume. See journal/design/replication.md."""
 
 import threading
 from collections.abc import Callable

@@ -1,6 +1,6 @@
 """Replaces the corrupt files at `commit.url` of which this host has an intact cached copy.
 
-Commits and hand-overs compare those files only by size. See journal/hand-over.md.
+Commits and hand-overs compare those files only by size. See journal/design/hand-over.md.
 """
 
 import functools

@@ -1,6 +1,7 @@
 """Cuts a file into data stripes and computes its parity stripes, in one pass without the GIL.
 
-The code is that of `erasure_code`, whose library decodes it. See journal/commit-redundancy.md.
+The code is that of `erasure_code`, whose library decodes it.
+See journal/design/commit-redundancy.md.
 """
 
 import functools

@@ -1,7 +1,7 @@
 """Writing a file with its redundancy.
 
 One thread writes the full copy, which ends the snapshot early. Another reads that copy back and
-sends its stripes, at the pace that the steps allow (journal/commit-pacing.md).
+sends its stripes, at the pace that the steps allow (journal/design/commit-pacing.md).
 While training is not running, the bytes pass between the two in memory instead.
 """
 

@@ -2,7 +2,7 @@
 
 Each slot map is read by one member, which sends every stored row to its new manager. The manager
 gives the row a slot on the host whose disk has its value, if one is free, and sends each host its
-part of the new map. See journal/local-rollback.md.
+part of the new map. See journal/design/local-rollback.md.
 """
 
 from collections.abc import Callable, Collection, Iterable, Sequence

@@ -1,7 +1,7 @@
 """Moves a host's unchanged relocated rows to their slots under another plan, within its memory.
 
 A row can only occupy a slot of its manager, and most rows get another manager when the host count
-changes. See journal/planned-changes.md.
+changes. See journal/design/planned-changes.md.
 """
 
 from collections.abc import Callable, Mapping

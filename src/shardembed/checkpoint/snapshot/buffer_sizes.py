@@ -7,7 +7,7 @@ from shardembed.storage.commit_sizes import SNAPSHOT_STEP_BYTES
 from shardembed.storage.shards import LocalShard
 
 # The lowest slots are used first, and the others only while the disk is slow. Besides the rows of
-# one step, this part of the buffer is populated in advance. See journal/commit-pipeline.md.
+# one step, this part of the buffer is populated in advance. See journal/design/commit-pipeline.md.
 RESIDENT_BUFFER_FRACTION = 1 / 3
 
 

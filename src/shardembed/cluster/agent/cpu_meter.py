@@ -1,4 +1,7 @@
-"""The speed of this host's cores, which decides whether it trains. See journal/stragglers.md."""
+"""The speed of this host's cores, which decides whether it trains.
+
+See journal/design/stragglers.md.
+"""
 
 import os
 import time

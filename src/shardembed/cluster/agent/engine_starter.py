@@ -1,4 +1,4 @@
-"""Starts a host's engine while its rows are loaded. See journal/planned-changes.md."""
+"""Starts a host's engine while its rows are loaded. See journal/design/planned-changes.md."""
 
 from collections.abc import Callable
 from concurrent.futures import Future, wait

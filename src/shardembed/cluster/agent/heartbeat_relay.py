@@ -1,4 +1,4 @@
-"""The inner node of the heartbeat tree. See journal/coordination.md."""
+"""The inner node of the heartbeat tree. See journal/design/coordination.md."""
 
 import threading
 

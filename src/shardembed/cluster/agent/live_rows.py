@@ -1,4 +1,4 @@
-"""What a host keeps of its last training generation. See journal/commit-on-failure.md."""
+"""What a host keeps of its last training generation. See journal/design/commit-on-failure.md."""
 
 from dataclasses import dataclass
 

@@ -1,6 +1,6 @@
 """After a worker was killed, lets all hosts finish the open step before the fault is reported.
 
-No update is then left to undo. See journal/killed-workers.md.
+No update is then left to undo. See journal/design/killed-workers.md.
 """
 
 import time

@@ -1,7 +1,7 @@
 """Copies the files of leaving hosts while no coordinator exists, as in an outage of etcd.
 
 Copies need no authority, since a name always has the same contents. No agent is released.
-See journal/bug-hand-over-without-coordinator.md.
+See journal/bugs/competing-copy-requests.md#hand-over-without-coordinator.
 """
 
 import logging

@@ -1,7 +1,8 @@
 """Gives all agents of a job the same snapshot of each input table.
 
 Every commit head has the snapshots. Before the first, each agent has a proposal in the metadata
-store until it exits, so a launch that has failed pins nothing. See journal/warehouse-tables.md.
+store until it exits, so a launch that has failed pins nothing.
+See journal/design/warehouse-tables.md.
 """
 
 import contextlib

@@ -1,4 +1,4 @@
-"""When a local snapshot is due. See journal/local-snapshots.md."""
+"""When a local snapshot is due. See journal/design/local-snapshots.md."""
 
 import math
 import statistics

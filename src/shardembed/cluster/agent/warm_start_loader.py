@@ -1,4 +1,4 @@
-"""Loads a warm start directly into a host's shards. See journal/warm-start.md."""
+"""Loads a warm start directly into a host's shards. See journal/design/warm-start.md."""
 
 import contextlib
 import itertools

@@ -1,4 +1,4 @@
-"""The automatic interval and the pace of commits. See journal/commit-interval.md."""
+"""The automatic interval and the pace of commits. See journal/design/commit-interval.md."""
 
 import math
 import statistics

@@ -1,6 +1,6 @@
 """The listings of a job. Every host finds the files, and the hosts share the work of opening them.
 
-See journal/listing.md.
+See journal/design/listing.md.
 """
 
 import itertools

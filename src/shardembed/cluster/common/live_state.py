@@ -1,6 +1,6 @@
 """The agreement to continue from the hosts' memory or from their local snapshots.
 
-See journal/commit-on-failure.md and journal/local-snapshots.md.
+See journal/design/commit-on-failure.md and journal/design/local-snapshots.md.
 """
 
 from collections.abc import Sequence

@@ -1,4 +1,4 @@
-"""Whether a host finds the same locations as the run. See journal/location-ids.md."""
+"""Whether a host finds the same locations as the run. See journal/design/location-ids.md."""
 
 import contextlib
 from typing import Literal

@@ -236,7 +236,7 @@ class Train(Struct, frozen=True, tag=True):
     starts_with_commit: bool
     commit_history: CommitHistory
     runs_steps: bool = True  # False if the generation only commits the restored rows.
-    # Whether the final evaluation begins during the last commit. See journal/job-end.md.
+    # Whether the final evaluation begins during the last commit. See journal/design/job-end.md.
     evaluates_early: bool = False
 
 

@@ -1,4 +1,4 @@
-"""Faults in a host's share of the model before it has a plan. See journal/launch-time.md."""
+"""Faults in a host's share of the model before it has a plan. See journal/design/launch-time.md."""
 
 from collections.abc import Callable
 

@@ -11,7 +11,7 @@ MAX_HEARTBEAT_INTERVAL_SECONDS = 0.6
 
 
 class Timeouts(Struct, frozen=True, kw_only=True):
-    """See journal/failure-detection.md."""
+    """See journal/design/failure-detection.md."""
 
     # A host that sends no heartbeat for this long is lost. It is also the duration of a lease.
     host_seconds: float = 4.0

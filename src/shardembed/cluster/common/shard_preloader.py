@@ -1,4 +1,4 @@
-"""Loads a host's shards outside a generation. See journal/recovery-time.md."""
+"""Loads a host's shards outside a generation. See journal/design/recovery-time.md."""
 
 import threading
 import time

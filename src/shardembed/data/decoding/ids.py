@@ -1,7 +1,7 @@
 """Conversion of IDs of any type to integer keys.
 
 A key depends only on the value and the table, never on the file format or on other rows, so that
-training, evaluation and serving select the same row. See journal/id-decoding.md.
+training, evaluation and serving select the same row. See journal/design/id-decoding.md.
 """
 
 import contextlib

@@ -1,7 +1,8 @@
 """Decides whether a null cell of a sequence group is a null list or a list of one null.
 
 Text and scalar columns have one notation for both. The cell is one null element if the longest
-other list of its group has one element, and otherwise has none. See journal/sequence-groups.md.
+other list of its group has one element, and otherwise has none.
+See journal/design/sequence-groups.md.
 """
 
 from collections.abc import Callable

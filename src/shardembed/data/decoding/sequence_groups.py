@@ -1,7 +1,7 @@
 """The lengths and numbers of `[[data.sequences]]`, as `SampleBatch.sequence_values` holds them.
 
 A row has, for each group in turn, its length and a [max_length, dense feature count] matrix. A null
-is NaN, and the padding is 0. See journal/sequence-groups.md.
+is NaN, and the padding is 0. See journal/design/sequence-groups.md.
 """
 
 from collections.abc import Iterator, Mapping, Sequence

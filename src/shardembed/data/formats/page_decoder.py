@@ -1,7 +1,8 @@
 """The fast path for Parquet row groups whose ID columns are integers.
 
-It skips Arrow's list arrays, which cost most of the time of reading (journal/parquet-decoding.md).
-It reports no errors: it declines a row group, and Arrow then reads it.
+It skips Arrow's list arrays, which cost most of the time of reading
+(journal/design/parquet-decoding.md). It reports no errors: it declines a row group, and Arrow then
+reads it.
 """
 
 import contextlib

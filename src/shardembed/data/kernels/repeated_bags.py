@@ -1,6 +1,6 @@
 """Finds the bags that repeat the previous one, as the user's do in the samples of one request.
 
-A run is a bag and its repeats. It ends with its micro-batch. See journal/repeated-bags.md.
+A run is a bag and its repeats. It ends with its micro-batch. See journal/design/repeated-bags.md.
 """
 
 from typing import Any

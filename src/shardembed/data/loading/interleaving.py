@@ -3,7 +3,7 @@
 The step is divided into `micro_batch_size` strata of consecutive samples, and each micro-batch
 takes one sample from each. Each stratum is rotated by a seeded offset: with a fixed stride, a log
 with one positive in every four rows would give micro-batches of a single label.
-See journal/sample-mixing.md.
+See journal/design/sample-mixing.md.
 """
 
 from collections.abc import Callable

@@ -41,7 +41,7 @@ from shardembed.data.statistics.counts import SampleCounts
 from shardembed.errors import AbortedError
 from shardembed.faults import reach_fault_point
 
-# One thread decodes Parquet for about this many workers. See journal/parquet-decoding.md.
+# One thread decodes Parquet for about this many workers. See journal/design/parquet-decoding.md.
 WORKERS_PER_THREAD = 4
 MAX_THREAD_COUNT = 8
 # A thread pauses while either limit is exceeded, unless the next step needs it.

@@ -1,4 +1,4 @@
-"""The rows that `data.max_invalid_rows` allows a job to skip. See journal/invalid-rows.md.
+"""The rows that `data.max_invalid_rows` allows a job to skip. See journal/design/invalid-rows.md.
 
 A skipped row is replaced by a placeholder sample of weight 0, so no other sample changes its step.
 """

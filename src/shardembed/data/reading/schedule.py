@@ -2,7 +2,7 @@
 
 An epoch reads the extents in file order, or with `data.shuffle` in a seeded order. Consecutive
 extents form a window, from which a step takes samples in proportion to their sizes. Without
-shuffling a window is one extent. journal/sample-order.md has the reasons.
+shuffling a window is one extent. journal/design/sample-order.md has the reasons.
 """
 
 import bisect

@@ -1,1 +1,1 @@
-"""Statistics of the training input. See journal/input-statistics.md."""
+"""Statistics of the training input. See journal/design/input-statistics.md."""

@@ -2,7 +2,7 @@
 
 A selection hash of a few columns picks a register. The register keeps the lowest such hash, and the
 sum of the fingerprints of all samples that have it. A fingerprint covers every column, so equal
-sums mean the same samples, each as often. See journal/publication.md.
+sums mean the same samples, each as often. See journal/design/publication.md.
 """
 
 from typing import NamedTuple

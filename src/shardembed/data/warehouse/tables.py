@@ -1,4 +1,7 @@
-"""Pins a table to a snapshot, and lists the files of that. See journal/warehouse-tables.md."""
+"""Pins a table to a snapshot, and lists the files of that.
+
+See journal/design/warehouse-tables.md.
+"""
 
 import functools
 import importlib

@@ -1,7 +1,7 @@
 """The allocator of the workers. Blocks are aligned to 64 bytes and have four sizes per doubling.
 
 A freed block is cached for its size class. Before the heap grows, adjacent cached blocks are merged
-into spans, which serve any size. See journal/heap-fragmentation.md.
+into spans, which serve any size. See journal/design/heap-fragmentation.md.
 """
 
 import mmap

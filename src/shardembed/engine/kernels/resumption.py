@@ -1,4 +1,4 @@
-"""Lets a replacement continue the work of a killed worker. See journal/killed-workers.md.
+"""Lets a replacement continue the work of a killed worker. See journal/design/killed-workers.md.
 
 A killed worker is like an arbitrarily slow one. Whatever cannot be continued, such as a held lock
 or a partly run task that is not resumable, only keeps its successors from running.

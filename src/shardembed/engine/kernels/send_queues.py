@@ -5,7 +5,7 @@ socket buffers hold a whole all-to-all, and the network serves it first in, firs
 therefore holds large background frames in one queue, and limits the bytes of those that their next
 hop has not acknowledged. While other frames fill a queue anywhere on the path, acknowledgments are
 slow and background frames take a small share. On an idle path they take all of it.
-See journal/lookahead.md.
+See journal/design/lookahead.md.
 """
 
 import numpy as np

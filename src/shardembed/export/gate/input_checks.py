@@ -25,7 +25,8 @@ from shardembed.data.statistics.sketches import (
 )
 from shardembed.data.statistics.summary import describe_feature
 
-# The standard errors by which a share must be beyond its limit. See journal/input-statistics.md.
+# The standard errors by which a share must be beyond its limit.
+# See journal/design/input-statistics.md.
 SHARE_LIMIT_Z_SCORE = 3.5
 # Those by which the rate of a label must be beyond its limit, and from its previous value.
 RATE_LIMIT_Z_SCORE, RATE_CHANGE_Z_SCORE = 1.5, 4.5

@@ -1,4 +1,7 @@
-"""Losses and AUCs of an evaluation with their sampling errors. See journal/quality-gate.md."""
+"""Losses and AUCs of an evaluation with their sampling errors.
+
+See journal/design/quality-gate.md.
+"""
 
 import math
 from collections.abc import Sequence

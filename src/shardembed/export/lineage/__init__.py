@@ -1,1 +1,4 @@
-"""Whether a run may start, and whether its model may be published. See journal/publication.md."""
+"""Whether a run may start, and whether its model may be published.
+
+See journal/design/publication.md.
+"""

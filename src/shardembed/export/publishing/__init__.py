@@ -1,1 +1,1 @@
-"""Publication, retention and rollback of an output's exports. See journal/publication.md."""
+"""Publication, retention and rollback of an output's exports. See journal/design/publication.md."""

@@ -1,6 +1,8 @@
-"""The state of an output: its published, kept and withdrawn exports. See journal/publication.md.
+"""The state of an output: its published, kept and withdrawn exports.
 
 `model.json` records all of it under `publication`, so one replacement of that file switches it.
+
+See journal/design/publication.md.
 """
 
 import re

@@ -43,7 +43,8 @@ from shardembed.models.layout import DenseLayout
 from shardembed.outages import is_outage
 from shardembed.telemetry.summary import Summary
 
-# While one thread waits in fsync, the others copy into the page cache. See journal/export.md.
+# While one thread waits in fsync, the others copy into the page cache.
+# See journal/design/export.md.
 WRITER_THREAD_COUNT = 4
 WRITE_ERRORS = (OSError, InvalidExportError)
 

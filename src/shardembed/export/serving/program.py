@@ -20,7 +20,7 @@ from shardembed.models.specification import ModelSpec
 from shardembed.models.user_modules.user_code import report_model_errors
 
 EXAMPLE_SEQUENCE_LENGTH = 3
-# Each call of the program has a fixed cost. See journal/serving-export.md.
+# Each call of the program has a fixed cost. See journal/design/serving-export.md.
 MAX_INPUT_VALUE_COUNT = 2**20
 MIN_BATCH_SIZE, MAX_BATCH_SIZE = 64, 512
 EXPORT_REMEDY = (

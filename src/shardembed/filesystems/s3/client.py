@@ -1,6 +1,6 @@
 """The client of all S3 requests, which therefore share their endpoint, proxy and credentials.
 
-See journal/s3-client.md.
+See journal/design/s3-client.md.
 """
 
 import contextlib

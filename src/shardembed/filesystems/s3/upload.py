@@ -1,4 +1,4 @@
-"""All requests that change S3 objects. See journal/serving-safety.md.
+"""All requests that change S3 objects. See journal/design/serving-safety.md.
 
 Arrow's uploads cannot be aborted, end at 97 GiB, and have no checksum, which Object Lock requires.
 Each of its deletions also writes the key of the directory, beyond the rate limit of some stores.

@@ -2,7 +2,7 @@
 
 Two micro-batches with different distributions are run, then swap their second halves and are run
 again. Unless the model mixes samples, the summed results are equal up to rounding. Each sample
-keeps its position, and so its dropout mask. See journal/sample-mixing.md.
+keeps its position, and so its dropout mask. See journal/design/sample-mixing.md.
 """
 
 from typing import NamedTuple

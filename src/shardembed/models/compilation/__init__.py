@@ -1,1 +1,1 @@
-"""Compiles the training passes of a PyTorch model. See journal/compiled-execution.md."""
+"""Compiles the training passes of a PyTorch model. See journal/design/compiled-execution.md."""

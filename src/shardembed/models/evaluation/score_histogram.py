@@ -1,4 +1,4 @@
-"""Weights by score, in bins that adapt to the scores. See journal/evaluation.md."""
+"""Weights by score, in bins that adapt to the scores. See journal/design/evaluation.md."""
 
 from typing import NamedTuple
 

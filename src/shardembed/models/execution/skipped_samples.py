@@ -1,4 +1,7 @@
-"""Keeps the placeholders of skipped rows from the user's code. See journal/invalid-rows.md."""
+"""Keeps the placeholders of skipped rows from the user's code.
+
+See journal/design/invalid-rows.md.
+"""
 
 from collections.abc import Callable
 

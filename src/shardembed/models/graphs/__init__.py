@@ -1,1 +1,1 @@
-"""The traced graphs of the user's model. See journal/model-identity.md."""
+"""The traced graphs of the user's model. See journal/design/model-identity.md."""

@@ -1,4 +1,4 @@
-"""The forward pass of the linear layers. See journal/dense_model_speed.md."""
+"""The forward pass of the linear layers. See journal/design/dense_model_speed.md."""
 
 import numpy as np
 

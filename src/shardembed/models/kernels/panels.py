@@ -34,7 +34,7 @@ def multiply_row(
     Narrow `lanes` compute only the first 16 columns.
     """
     lane_count = simd.count_lanes(lanes)
-    # LLVM 22 miscompiled a conditional load here. See journal/dense_model_speed.md.
+    # LLVM 22 miscompiled a conditional load here. See journal/design/dense_model_speed.md.
     initial = simd.get_address(ZERO_ROW) if is_first else row
     for offset in range(0, PANEL_ROW_BYTES if lane_count > simd.LANE_COUNT else 1, 4 * lane_count):
         total, remaining = simd.load_block(lanes, initial + offset, np.float32, lane_count), mask

@@ -54,7 +54,7 @@ def describe_model_before_fork(runner: DenseRunner) -> ModelDescription:
 
     With any accelerator visible, the first backward pass starts autograd's device threads, even for
     CPU tensors, and PyTorch refuses backward passes in all processes that are forked afterwards.
-    See journal/worker-start.md.
+    See journal/design/worker-start.md.
     """
     if not runner.uses_autograd:
         return describe_model(runner)

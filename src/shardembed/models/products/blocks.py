@@ -1,4 +1,4 @@
-"""Cuts a product into blocks that fit in the L2 cache. See journal/pytorch-products.md.
+"""Cuts a product into blocks that fit in the L2 cache. See journal/design/pytorch-products.md.
 
 The depth is cut into chains of multiply-adds, which are added to the bias in ascending order.
 Nothing else affects a result, so its bits are equal for all strides, row counts and CPUs.

@@ -2,7 +2,7 @@
 
 On AMD processors, the MKL of PyTorch does not use AVX-512. Its summation order depends on shapes,
 strides and alignment, but not on values. Each layout is therefore compared once on random
-values, and moves to our kernel only if all bits are equal. See journal/pytorch-products.md.
+values, and moves to our kernel only if all bits are equal. See journal/design/pytorch-products.md.
 """
 
 import collections

@@ -1,4 +1,7 @@
-"""Records the `external_inputs` of the user's code while it runs. See journal/model-identity.md."""
+"""Records the `external_inputs` of the user's code while it runs.
+
+See journal/design/model-identity.md.
+"""
 
 import contextlib
 import functools

@@ -1,1 +1,1 @@
-"""Assigns the rows of dynamic tables to 64-bit keys. See journal/dynamic-tables.md."""
+"""Assigns the rows of dynamic tables to 64-bit keys. See journal/design/dynamic-tables.md."""

@@ -50,12 +50,12 @@ CORE_SPEED_NOISE = 1.1
 MIN_OVERHEAD_SPEED = 1 / 3
 # With fewer hosts a grid saves less than half of the messages.
 MIN_GRID_HOST_COUNT = 9
-# With more, "auto" never connects all pairs. See journal/launch-time.md.
+# With more, "auto" never connects all pairs. See journal/design/launch-time.md.
 MAX_ALL_PAIRS_HOST_COUNT = 128
 # The bytes of a dense parameter and its gradient, relative to those of an embedding value.
 DENSE_VALUE_FACTOR = 1.4
 # A slow link gets less than its share. It stores as many commit stripes as the others, and any
-# excess delays all hosts, whereas they divide a shortfall. See journal/plan-changes.md.
+# excess delays all hosts, whereas they divide a shortfall. See journal/design/plan-changes.md.
 SLOW_LINK_MARGIN_EXPONENT = 0.25
 
 

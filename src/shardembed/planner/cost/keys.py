@@ -14,7 +14,7 @@ QUERY_BYTES = 9
 LOG_HEADER_BYTES = 6 * 2**20
 # Per query: a timestamp's undo record in each logged step, and the arrays of eight open steps.
 QUERY_BUFFER_BYTES = 8 * LOGGED_STEP_COUNT + 8 * 36
-# In units of `KernelTimes.operation_seconds`. See journal/dynamic-tables.md.
+# In units of `KernelTimes.operation_seconds`. See journal/design/dynamic-tables.md.
 LOOKUP_OPERATIONS, QUERY_OPERATIONS = 0.1, 0.5
 
 

@@ -22,9 +22,9 @@ from shardembed.storage.commit_sizes import (
 from shardembed.storage.plan import Plan, TablePlan
 from shardembed.storage.replica_sizes import count_broadcast_copies
 
-# The sizes below are fitted to measured runs. See journal/cost-model.md.
+# The sizes below are fitted to measured runs. See journal/design/cost-model.md.
 # Per host of the cluster: a connection thread, its records and the search for a plan. Any host can
-# be elected. See journal/scaling.md.
+# be elected. See journal/design/scaling.md.
 COORDINATOR_BYTES = 2**19
 # From this host count on, the coordinator holds no shards.
 HOSTS_PER_COORDINATOR_HOST = 128
@@ -36,7 +36,7 @@ PYTORCH_WORKER_BYTES = 48 * 2**20
 WORKER_PARAMETER_BYTES = 16
 HOST_PARAMETER_BYTES = 106
 # In the heap, per dense parameter if all its sums have two terms: the copy of both, and the growth
-# of the sent and the received messages. See journal/arithmetic.md.
+# of the sent and the received messages. See journal/design/arithmetic.md.
 EXPANSION_PARAMETER_BYTES = 16 + 8 + 12
 # The growth of gradient messages if 1 in 32 sums has two terms instead of 24 bits per value.
 EXPANSION_MESSAGE_FACTOR = 1 + (128 / 24 - 1) / 32

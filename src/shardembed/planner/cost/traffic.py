@@ -39,7 +39,7 @@ FRAME_HEADER_BYTES = 40
 HELD_BYTES_RANGE = 0.75
 LEVELING_STEP_COUNT = 20
 # Links are measured on at most 64 hosts. A small message cost 0.33 ms there, and 0.9 ms on 255.
-# See journal/grid-relays.md.
+# See journal/design/grid-relays.md.
 MEASURED_PEER_COUNT, MESSAGE_GROWTH_EXPONENT = 64, 0.7
 RELAYED_PHASES = {"ids": "id_bytes", "replies": "reply_bytes", "gradients": "gradient_bytes"}
 

@@ -1,1 +1,1 @@
-"""Moving work from late hosts to early ones. See journal/load-balancing.md."""
+"""Moving work from late hosts to early ones. See journal/design/load-balancing.md."""

@@ -1,7 +1,9 @@
-"""Decides how much work the hosts for which the others wait give up. See journal/load-balancing.md.
+"""Decides how much work the hosts for which the others wait give up.
 
 A host's delay is how much later than the median host's its vectors arrive, as a fraction of the
 step time. All hosts compute the same results from the same delays.
+
+See journal/design/load-balancing.md.
 """
 
 import numpy as np

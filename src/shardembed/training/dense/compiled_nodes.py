@@ -2,7 +2,7 @@
 
 Micro-batches keep their activations. After the last one, each task sums one range of the dense
 gradients over all of them, so a host has one accumulator and never clears it.
-See journal/dense_model_speed.md.
+See journal/design/dense_model_speed.md.
 """
 
 import functools

@@ -1,7 +1,7 @@
 """Sums the large weight gradients of a compiled graph after a host's last micro-batch.
 
 A micro-batch stores the two operands of each product, which are much smaller than the product.
-See journal/pytorch-products.md.
+See journal/design/pytorch-products.md.
 """
 
 from __future__ import annotations

@@ -1,7 +1,9 @@
-"""The nodes that bring a step's dense gradients to their owners. See journal/dense-traffic.md.
+"""The nodes that bring a step's dense gradients to their owners.
 
 A deferred weight gradient is computed in ranges. The task that has summed a range in its worker's
 cache also sends it, so the links carry earlier ranges while later ones are computed.
+
+See journal/design/dense-traffic.md.
 """
 
 import numpy as np

@@ -1,6 +1,8 @@
-"""The task kernel of a `deepfm` whose gradients are factored. See journal/factored-gradients.md.
+"""The task kernel of a `deepfm` whose gradients are factored.
 
 It reads each vector with one source where that source lies, and stores only the other vectors.
+
+See journal/design/factored-gradients.md.
 """
 
 import numpy as np

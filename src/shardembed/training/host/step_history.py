@@ -1,4 +1,4 @@
-"""What a host must remember to undo its unfinished steps. See journal/commit-on-failure.md.
+"""What a host must remember to undo its unfinished steps. See journal/design/commit-on-failure.md.
 
 Let S be the lowest number of steps that any host has finished. An update of step t waits until
 every host has marked its rows for t, which each does only after it has finished t - 1. So no host

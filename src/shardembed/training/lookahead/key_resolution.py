@@ -1,6 +1,6 @@
 """The nodes that replace the keys of dynamic tables by rows, and reset the rows that are freed.
 
-Everything after `KeyNodes.batch` sees row indices. See journal/dynamic-tables.md.
+Everything after `KeyNodes.batch` sees row indices. See journal/design/dynamic-tables.md.
 """
 
 from collections.abc import Callable

@@ -2,7 +2,7 @@
 
 On many hosts, those sums cross few connections, which get no more of a link than the others. Only
 the rows that the next step reads are therefore updated before its replies.
-See journal/lookahead.md.
+See journal/design/lookahead.md.
 """
 
 from collections.abc import Callable

@@ -1,7 +1,7 @@
 """The nodes that send the replies that the previous step cannot change during that step.
 
 They are background frames, which use a link while it would wait for a model, a summary or an
-update. See journal/lookahead.md.
+update. See journal/design/lookahead.md.
 """
 
 import numpy as np

@@ -1,4 +1,4 @@
-"""Continues a generation that an earlier coordinator started. See journal/adoption.md."""
+"""Continues a generation that an earlier coordinator started. See journal/design/adoption.md."""
 
 import time
 

@@ -21,7 +21,8 @@ from shardembed.telemetry.status import Phase
 from shardembed.telemetry.summary import HostTotals, StopReason, Summary
 
 SLOW_STORE_SECONDS = 1.0
-# With a faster link, decoding and new memory pages limit a restore. See journal/recovery-time.md.
+# With a faster link, decoding and new memory pages limit a restore.
+# See journal/design/recovery-time.md.
 MAX_TRANSFER_BYTES_PER_SECOND = 300e6
 
 

@@ -1,4 +1,4 @@
-"""Asks a generation's members which locations they find. See journal/location-ids.md."""
+"""Asks a generation's members which locations they find. See journal/design/location-ids.md."""
 
 from collections import Counter
 from collections.abc import Callable, Sequence

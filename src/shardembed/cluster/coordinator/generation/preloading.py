@@ -1,7 +1,7 @@
 """Lets hosts load their shards before the generation that needs them begins.
 
 Before a join, the members commit in rounds and the new hosts load each commit, until few steps are
-left for the commit that stops training. See journal/planned-changes.md.
+left for the commit that stops training. See journal/design/planned-changes.md.
 """
 
 import math

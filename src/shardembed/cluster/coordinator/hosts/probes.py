@@ -1,4 +1,7 @@
-"""Connectivity probes between the candidates for a generation. See journal/control-plane.md."""
+"""Connectivity probes between the candidates for a generation.
+
+See journal/design/control-plane.md.
+"""
 
 from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence

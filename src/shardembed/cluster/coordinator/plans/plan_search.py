@@ -1,4 +1,4 @@
-"""Runs a function of the planner in the background. See journal/coordination.md."""
+"""Runs a function of the planner in the background. See journal/design/coordination.md."""
 
 import os
 import pickle

@@ -26,7 +26,7 @@ def select_repairing_addresses(
 ) -> tuple[str, ...]:
     """Return the members that wait for an unreachable one, if they can protect the files alone.
 
-    If that member returns, the next commit deletes the copies. See journal/piece-repair.md.
+    If that member returns, the next commit deletes the copies. See journal/design/piece-repair.md.
     """
     generation, seconds = observation.generation, SILENCE_FRACTION * policy.timeouts.host_seconds
     if generation and is_spare_ready(observation, generation, policy):

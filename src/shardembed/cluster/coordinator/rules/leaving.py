@@ -1,6 +1,6 @@
 """What happens to hosts that received a signal: commit, hand over their files, and release them.
 
-Their disks may be deleted when they exit. See journal/replication.md.
+Their disks may be deleted when they exit. See journal/design/replication.md.
 """
 
 from collections.abc import Iterable, Sequence

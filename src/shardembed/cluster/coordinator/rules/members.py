@@ -21,7 +21,8 @@ from shardembed.cluster.coordinator.observation import (
 )
 from shardembed.cluster.coordinator.stragglers.straggler_policy import count_useful_hosts
 
-# One more than this many per host costs less than a standby saves. See journal/stragglers.md.
+# One more than this many per host costs less than a standby saves.
+# See journal/design/stragglers.md.
 MAX_EVEN_MICRO_BATCH_COUNT = 8
 
 

@@ -1,8 +1,10 @@
-"""Whether to wait for an absent member or to move its shards. See journal/returning-hosts.md.
+"""Whether to wait for an absent member or to move its shards.
 
 A silent member may still have its memory and connections, so the generation waits for it. One
 whose agent has exited is awaited only for the sake of its local snapshot. Otherwise the others
 continue, and go back if it returns in time.
+
+See journal/design/returning-hosts.md.
 """
 
 from collections.abc import Sequence

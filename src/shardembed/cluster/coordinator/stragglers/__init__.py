@@ -1,1 +1,1 @@
-"""The detection of slow hosts, and the policy for them. See journal/stragglers.md."""
+"""The detection of slow hosts, and the policy for them. See journal/design/stragglers.md."""

@@ -1,6 +1,6 @@
 """Compares each host's resources with the median host's, as pure functions of their reports.
 
-A host that merely has more work is not slower. See journal/stragglers.md.
+A host that merely has more work is not slower. See journal/design/stragglers.md.
 """
 
 import math

@@ -1,4 +1,4 @@
-"""Which slow hosts are replaced, removed or given less work. See journal/stragglers.md."""
+"""Which slow hosts are replaced, removed or given less work. See journal/design/stragglers.md."""
 
 import itertools
 import math

@@ -1,4 +1,4 @@
-"""Turns suspicions that persist into stragglers. See journal/stragglers.md."""
+"""Turns suspicions that persist into stragglers. See journal/design/stragglers.md."""
 
 import math
 from collections import Counter
