@@ -294,8 +294,17 @@ family 25. All tuning had been done on family 26, and we had expected about 2 ti
 
 ## Large tables in release 0.5.0
 
-[Performance](../docs/performance.md#large-tables) has the runs of revision `6b19c2ef` against `8bcfe07`, with seed 4712. They are
+Revision `6b19c2ef` ran against `8bcfe07` with seed 4712. It committed 30,448, 30,574 and 27,772 samples per second on `marketplace` (2.80 times TorchRec,
+1.17 times 0.4.1), and 37,853, 43,693 and 33,869 on `uniform_8_workers` (1.75 and 1.09). The runs are
 shorter than the standard 190 s, so their only commit weighs more: 22%, 12% and 21% of the `marketplace` runs, and 33%, 18% and 32% of
 the others. One `marketplace` run committed fewer samples per second than the run of 0.4.1 after it, although its steps were faster.
 The median steps in ms were 101, 115 and 114 against 131, 131 and 123, and on `uniform_8_workers` 143, 150 and 162 against 169, 174 and 171.
 Idle time there fell from 11% to 4%, which is about two thirds of the gain.
+
+[Performance](../docs/performance.md#large-tables) has the same runs of revision `e4ac786f`, with seed 5813, after [factored gradients](factored-gradients.md).
+The median steps in ms were 100, 101 and 96 against 127, 118 and 112, and on `uniform_8_workers` 125, 129 and 121 against 169, 164 and 157.
+
+- On `marketplace` the ratio to 0.4.1 has not risen. Its steps before the final commit went from 35,260 to 40,169 samples per second, but those of
+  0.4.1 also went from 31,042 to 34,361 on this other machine. The links are now 81% to 86% busy, and allow 49,000 without commits.
+- The last run of `uniform_8_workers` committed fewer samples per second than the run of 0.4.1 after it: its final commit took 36% of the time, against 15%.
+- The hypervisor withheld 4%, 2% and 12% of the cores' time from TorchRec's runs of `uniform_8_workers`, and at most 1.2% from the others.
