@@ -88,6 +88,12 @@ Two cases remain limits of this check. The model is still exactly the one that t
 | The job reads other columns | A second sketch of the ancestor's columns | Works only if columns were added, and doubles the hashing for each distinct set of columns in the lineage |
 | | A sketch of each column | A key's count in a month differs from that in a day, so it finds only inputs of equal extent. It also refuses a log with one row per user and day |
 
+Both misses have strict expected-failure tests.
+
+`validate` used to accept a warm start that `train` refused, because it had its own subset of the checks. `validate --full` now
+calls `check_new_run`, the part of a run's start that writes nothing. Without `--full` it says that it has not compared the files:
+the run key needs a checksum of every column that the job reads, which on one machine takes as long as reading the input.
+
 ## Ancestors
 
 The commit of step 0 stores the digests and keys of the warm start and its ancestors, so the check needs no

@@ -193,7 +193,10 @@ def test_validate_command(tmp_path):
     write_sharded_export(tmp_path / "model", load_job(job_path))
     arguments = ("validate", job_path, "--set", "warm_start.path=model")
     grown = ("--set", "tables.user.num_embeddings=60")
-    output = run_command(*arguments, *grown, "--full", "--output", tmp_path / "next").stdout
+    full = (*arguments, *grown, "--full", "--output", tmp_path / "next")
+    assert "does not record its training files" in run_command(*full, expected_status=2).stderr
+    repeated = ("--set", "data.allow_repeated_files=true", "--set", "training.run_name=next")
+    output = run_command(*full, *repeated).stdout
     assert "40,000 decoded" in output and "from 50 to 60 rows" in output and "ok  model" in output
 
     result = run_command(*arguments, "--output", job_path / "model", expected_status=2)

@@ -9,6 +9,8 @@ import msgspec
 import numpy as np
 
 from shardembed.config.deadline import check_deadline, parse_deadline
+from shardembed.config.id_rules import inherit_id_notations
+from shardembed.config.identity import describe_arithmetic
 from shardembed.config.job import Job
 from shardembed.config.tables import TableLayout
 from shardembed.data.batch import SampleBatch, slice_batch
@@ -26,7 +28,8 @@ from shardembed.export.gate.input_checks import find_input_change
 from shardembed.export.gate.quality_gate import describe_inactive_gate
 from shardembed.export.initialization.warm_start import WarmStart, read_warm_start_index
 from shardembed.export.lineage.repeated_samples import find_repeated_samples
-from shardembed.export.publishing.trained_files import read_trained_files
+from shardembed.export.lineage.run import EarlierResult, check_new_run
+from shardembed.export.lineage.run_key import RunInputs
 from shardembed.export.publishing.writer import check_output, check_writable
 from shardembed.export_format.rows import get_table_region
 from shardembed.models.user_modules.environment import get_worker_environment
@@ -92,7 +95,7 @@ def run_checks(
     os.environ.update(get_worker_environment(job))  # PyTorch reads these variables on import.
     check_deadline(job.training, parse_deadline(job.training.deadline, datetime.datetime.now()))
     check_tracking(job)
-    listing = list_dataset(job, "train")
+    listing = list_dataset(job, "train", hashes_content=is_full)
     id_sketches = np.full((1, len(job.features), MAX_REGISTER_COUNT), EMPTY_REGISTER, np.uint16)
     description, samples, skipped, statistics = check_data(
         job, listing, is_full, SkippedRows(), id_sketches
@@ -101,7 +104,7 @@ def run_checks(
     step_count = schedule.step_count
     yield Check("training data", f"{description}, steps: {step_count:,}")
     yield from list_size_warnings(schedule, worker_count)
-    if (eval_listing := list_dataset(job, "eval")).files:
+    if (eval_listing := list_dataset(job, "eval", listing)).files:
         description, _, skipped, _ = check_data(job, eval_listing, is_full, skipped)
         check_group_column(job, eval_listing)
         check_held_out(job, listing, eval_listing)
@@ -130,7 +133,7 @@ def run_checks(
         f"{len(job.tables):,} with {len(job.features):,} features, "
         f"{table_mebibytes:,.1f} MiB including optimizer state and the dense model",
     )
-    repetition = None
+    index = None
     if job.warm_start is not None:
         index = read_warm_start_index(job)
         warm_start = WarmStart(job, layouts, dense_layout, index)
@@ -139,9 +142,21 @@ def run_checks(
                 pass  # Reading verifies the checksums and the range of the weights.
         yield Check("warm start", "\n".join(warm_start.report.format_lines()))
         statistics = statistics and add_export_baselines(job, statistics, index)
-        if is_full and step_count:
-            runs = read_trained_files(job.warm_start.path, index)
-            repetition = find_repeated_samples(job, statistics, runs)
+    repetition = None
+    if is_full:
+        run_job = inherit_id_notations(job, index.job) if index else job
+        arithmetic = describe_arithmetic(job)
+        inputs = RunInputs(
+            run_job, arithmetic, dense_layout, listing, eval_listing, step_count, output_url
+        )
+        run = check_new_run(inputs, index, trainer.runner.get_initial_values())
+        if isinstance(run, EarlierResult):
+            result = "its result exists already, so a new run would train and publish nothing"
+            yield Check("run", result, is_warning=True)
+        elif step_count:
+            repetition = find_repeated_samples(job, statistics, run.provenance.inherited_files)
+    elif index:
+        yield Check("run", "only --full compares the files with those of earlier runs")
     if is_full and (summary := summarize_input(statistics)):
         yield Check("input statistics", format_statistics(summary))
         if loads := list_table_loads(job, id_sketches[0]):

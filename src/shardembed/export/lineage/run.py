@@ -54,6 +54,11 @@ class EarlierResult(NamedTuple):
     summary: Summary
 
 
+class NewRun(NamedTuple):
+    provenance: Provenance
+    published: ExportIndex | None  # The export at the run's output.
+
+
 class ResumedCommit(NamedTuple):
     provenance: Provenance | None  # None before release 0.4.0.
     warm_start_id: str | None
@@ -157,13 +162,13 @@ def check_start(
     raise InvalidJobError(message)
 
 
-def start_run(
+def check_new_run(
     inputs: RunInputs,
     warm_start: ExportIndex | None,
     initial_values: NDArray[np.float32],
     on_progress: Callable[[], None] = lambda: None,
-) -> Provenance | EarlierResult:
-    """Return the provenance of a new run. `initial_values` is the dense table of a new module."""
+) -> NewRun | EarlierResult:
+    """Decide the start without a write. `initial_values` is the dense table of a new module."""
     job, url = inputs.job, inputs.output_url
     provenance = build_provenance(inputs, hash_initial_values(inputs, initial_values))
     if inputs.step_count:
@@ -176,10 +181,23 @@ def start_run(
     state = read_output_state(ExportDirectory(url)) if url else None
     if state and state.published not in (None, warm_start):
         check_warm_start_unchanged(job, warm_start)  # The run must not replace its successor.
-    if result := check_start(inputs, provenance, state, warm_start, True, on_progress):
-        return result
-    if url and state:
-        provenance = replace(provenance, output=record_output(url, state.published))
+    result = check_start(inputs, provenance, state, warm_start, True, on_progress)
+    return result or NewRun(provenance, state.published if state else None)
+
+
+def start_run(
+    inputs: RunInputs,
+    warm_start: ExportIndex | None,
+    initial_values: NDArray[np.float32],
+    on_progress: Callable[[], None] = lambda: None,
+) -> Provenance | EarlierResult:
+    """Return the provenance of a run that `check_new_run` accepts, and record its output."""
+    run = check_new_run(inputs, warm_start, initial_values, on_progress)
+    if isinstance(run, EarlierResult):
+        return run
+    provenance = run.provenance
+    if url := inputs.output_url:
+        provenance = replace(provenance, output=record_output(url, run.published))
     return inherit_files(provenance, provenance.inherited_files)
 
 
