@@ -1,4 +1,4 @@
-# Build from the repository root: docker build -f examples/kubernetes/Dockerfile -t shardembed:0.4.1 .
+# Build from the repository root: docker build -f examples/kubernetes/Dockerfile -t shardembed:0.5.0 .
 FROM python:3.11-slim
 COPY pyproject.toml README.md LICENSE /source/
 COPY src /source/src

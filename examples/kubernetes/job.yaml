@@ -43,7 +43,7 @@ spec:
                   app: ranking-nightly
       containers:
         - name: agent
-          image: shardembed:0.4.1
+          image: shardembed:0.5.0
           command: [shardembed, agent, /job/job.toml]
           args:
             - --job-id=$(JOB_ID)

@@ -103,6 +103,15 @@ def test_corrupt_column_is_named(tmp_path, clean_night_count, column, corrupt, e
     assert f'`unchecked_columns = ["{column}"]` to [export]' in reason
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="docs/known-issues.md")
+def test_renamed_ids_that_rarely_recur_are_withheld(tmp_path):
+    history, rng = InputHistory(tmp_path), np.random.default_rng(5)
+    for day, offset in enumerate([0, 0, 10**9]):  # 2% of a night's users are in the previous one.
+        users = offset + rng.integers(0, 50 * ROW_COUNT, ROW_COUNT)
+        reason = history.judge_night(draw_night(day) | {"user": users})
+    assert reason is not None
+
+
 def test_missing_rows_are_withheld_after_a_warm_started_night(tmp_path):
     history = InputHistory(tmp_path)
     assert history.judge_night(draw_night(0)) is history.judge_night(draw_night(1)) is None

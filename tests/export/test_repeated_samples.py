@@ -11,7 +11,7 @@ from shardembed.config.loader import load_job
 from shardembed.data.listing import list_dataset
 from shardembed.data.reading.invalid_rows import SkippedRows
 from shardembed.data.statistics.sample_sketches import compress_sample_sketch
-from shardembed.errors import QualityGateError
+from shardembed.errors import InvalidJobError, QualityGateError
 from shardembed.export.lineage.repeated_samples import find_repeated_samples
 from shardembed.export_format.provenance import TrainedFiles
 from shardembed.reference.input_validation import decode_all_rows
@@ -74,6 +74,33 @@ def test_validate_and_a_cluster_recognize_parquet_rows_in_a_csv_file(tmp_path):
     assert summary["model_digest"] == nights.read_published_digest() != digest
 
 
+def test_full_validation_decides_the_start_as_a_run_does(tmp_path):
+    def validate_job(path, output, *overrides):
+        checks = run_checks(load_job(path, overrides), str(output), is_full=True)
+        return [check.result for check in checks if check.name == "run"]
+
+    nights = JobSequence(tmp_path)
+    output = nights.output_directory
+    nights.run_night()
+    path = nights.write_job()
+    assert validate_job(path, output) == validate_job(path, tmp_path / "new") == []
+    nights.run_job(path)
+    assert "would train and publish nothing" in validate_job(path, output)[0]
+    path = nights.write_job(data={"train": "night-0-train.parquet"})
+    with pytest.raises(InvalidJobError, match=r"has trained on .*night-0-train.parquet"):
+        validate_job(path, output)
+    assert validate_job(path, output, *REPEAT_OVERRIDES) == []
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="docs/known-issues.md")
+def test_retry_on_rewritten_files_with_fewer_columns_is_withheld(tmp_path):
+    nights = JobSequence(tmp_path)
+    nights.run_night()
+    path = rewrite_night(nights, 0, lambda table: table)
+    with pytest.raises(QualityGateError, match="twice on the same samples"):
+        nights.run_job(path, "data.dense_features=[]", "export.max_log_loss_increase=off")
+
+
 def compare_inputs(directory, first, second):
     tables = [{"name": list(first), "num_embeddings": 16, "embedding_dim": 4, "hash": True}]
     statistics = []
@@ -99,6 +126,12 @@ def test_independent_inputs_with_recurring_samples_are_distinct(tmp_path, value_
         first, second = (rng.integers(0, value_count, count) for count in (20_000, row_count))
         assert compare_inputs(tmp_path, {"id_0": first}, {"id_0": second}) is None
     assert compare_inputs(tmp_path, {"id_0": first}, {"id_0": first[::-1]})
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="docs/known-issues.md")
+def test_repeated_part_of_a_200_times_larger_input_is_found(tmp_path):
+    ids = np.arange(200_000)
+    assert compare_inputs(tmp_path, {"id_0": ids}, {"id_0": ids[:1000]})
 
 
 def test_each_column_distinguishes_samples(tmp_path):
