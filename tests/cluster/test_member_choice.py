@@ -16,7 +16,6 @@ from shardembed.cluster.common.job_metadata import JobMetadata, MemberRecord
 from shardembed.cluster.common.membership import Membership
 from shardembed.cluster.common.messages import Heartbeat, StorageCheck
 from shardembed.cluster.coordinator import decisions
-from shardembed.cluster.coordinator.control_loop import Coordinator
 from shardembed.cluster.coordinator.hosts.agent_registry import AgentRegistry
 from shardembed.cluster.coordinator.hosts.exclusions import Exclusions, find_storage_errors
 from shardembed.cluster.coordinator.hosts.probes import MAX_PROBE_TARGET_COUNT, probe_agents
@@ -32,6 +31,7 @@ from shardembed.cluster.coordinator.stragglers.straggler_tracker import (
     ChangeConditions,
     StragglerTracker,
 )
+from shardembed.cluster.coordinator.term import Term
 from shardembed.errors import InvalidJobError, PeerError
 from shardembed.metadata.embedded import EmbeddedStore
 from shardembed.metadata.store import MetadataUnavailableError
@@ -157,10 +157,10 @@ def test_coordinator_that_cannot_store_its_resignation_lets_its_lease_expire(tmp
             own.start(None)
             wait_until(lambda: coordinators, "the election")
             closed = threading.Event()
-            coordinator = SimpleNamespace(
-                _metadata=SimpleNamespace(read_state=fail_read), _membership=own, close=closed.set
+            term = SimpleNamespace(
+                metadata=SimpleNamespace(read_state=fail_read), membership=own, close=closed.set
             )
-            Coordinator.end_term(coordinator)
+            Term.resign(term)
             assert closed.is_set()
             wait_until(lambda: metadata.read_state().coordinator is None, "the lease's expiry")
             wait_until(lambda: member in metadata.list_members(), "the new registration")

@@ -6,9 +6,9 @@ import pytest
 
 from shardembed.cluster.common.job_metadata import GenerationRecord, JobState, MemberRecord
 from shardembed.cluster.common.messages import Heartbeat
-from shardembed.cluster.coordinator import control_loop
 from shardembed.cluster.coordinator.generation.generation_state import GenerationState
 from shardembed.cluster.coordinator.hosts.agent_registry import AgentRegistry
+from shardembed.cluster.coordinator.observer import ClusterObserver
 from shardembed.cluster.coordinator.rules.copies import build_cluster_event
 from shardembed.cluster.coordinator.state import CoordinatorState, GenerationChanged
 from shardembed.cluster.coordinator.store_watcher import StoreSnapshot
@@ -49,11 +49,10 @@ def test_decommission_gets_the_pending_head_until_a_generation_has_fenced_it(
 )
 def test_coordinator_resigns_only_if_a_successor_can_read_the_store(fields, is_resigning):
     connected = [build_heartbeat("a"), build_heartbeat("b", **fields)]
-    coordinator = SimpleNamespace(
+    observer = SimpleNamespace(
         _state=SimpleNamespace(store_read_time=0.0),
-        _membership=SimpleNamespace(has_lease=True),
+        _term=SimpleNamespace(membership=SimpleNamespace(has_lease=True), tick_time=17.0),
         _host=SimpleNamespace(member=connected[0].member),
-        tick_time=17.0,
     )
-    is_unreadable = control_loop.Coordinator._is_store_unreadable(coordinator, POLICY, connected)
+    is_unreadable = ClusterObserver._is_store_unreadable(observer, POLICY, connected)
     assert is_unreadable == is_resigning

@@ -1,0 +1,148 @@
+"""Updates the coordinator's trackers, and builds the observation of one pass."""
+
+import dataclasses
+import logging
+import time
+from collections.abc import Sequence
+
+from shardembed.checkpoint.format.ancestry import select_latest_head
+from shardembed.cluster.common.job_metadata import (
+    MemberRecord,
+)
+from shardembed.cluster.common.messages import (
+    Heartbeat,
+)
+from shardembed.cluster.coordinator.generation.straggler_monitor import StragglerMonitor
+from shardembed.cluster.coordinator.hosts.exclusions import delay_suspect_joins
+from shardembed.cluster.coordinator.hosts.stop_confirmation import StopConfirmation
+from shardembed.cluster.coordinator.observation import (
+    AgentView,
+    Observation,
+    Policy,
+    build_policy,
+    select_connected,
+    select_ready,
+)
+from shardembed.cluster.coordinator.rules.copies import add_replication_state, build_cluster_event
+from shardembed.cluster.coordinator.rules.returning import (
+    select_silent_members,
+)
+from shardembed.cluster.coordinator.rules.stragglers import select_spares
+from shardembed.cluster.coordinator.term import STORE_READ_TIMEOUT_COUNT, Term
+from shardembed.replication.runs import KnownRun, merge_known_runs
+from shardembed.telemetry.events import (
+    WaitingEvent,
+)
+
+logger = logging.getLogger(__name__)
+
+
+class ClusterObserver:
+    def __init__(self, term: Term) -> None:
+        self._term, self._host, self._state = term, term.host, term.state
+        self._straggler_monitor = StragglerMonitor(term.stragglers, term.host.events)
+        self._spares: list[tuple[MemberRecord, float]] = []  # See `ChangeConditions`.
+        self._stop_confirmation = StopConfirmation(term.state.registry, term.settings_hash)
+
+    def observe_cluster(self) -> tuple[Observation, Policy, tuple[Heartbeat, ...]]:
+        """Return the inputs of `decide_action`. The heartbeats are those of connected agents."""
+        host, state = self._host, self._state
+        assert state.snapshot
+        self._term.stragglers.remove_expired(time.time())
+        self._straggler_monitor.check_generation(state.monitor, self._spares, self._term.tick_time)
+        # Heartbeats that arrived after `tick_time` are still in the queue.
+        observation = state.observe_cluster(host.member.agent_id, self._term.tick_time)
+        policy = build_policy(host.job, host.settings, observation)
+        if silent := self._term.silent_agents.list_silent_agents(
+            observation, policy, self._term.tick_time
+        ):
+            observation = dataclasses.replace(observation, silent_agents=silent)
+        connected = state.registry.get_heartbeats(
+            agent.agent_id for agent in select_connected(observation, policy)
+        )
+        self._join_run(connected)
+        observation = self._apply_exclusions(observation, policy, connected)
+        self._term.stragglers.remove_recovered(connected, time.time())
+        self._spares = [
+            (state.registry.get_heartbeat(agent.agent_id).member, agent.cpu_slowdown)
+            for agent in select_spares(observation, policy)
+        ]
+        for agent in select_silent_members(observation, policy):
+            state.registry.record_silence(agent.agent_id, policy.timeouts.probe_seconds)
+        has_ready_agent = bool(state.ready_time or state.last_monitor)
+        driver_head = state.last_monitor.state.head if state.last_monitor else None
+        observation = dataclasses.replace(
+            observation,
+            head=select_latest_head(
+                [self._term.get_head(), driver_head, state.snapshot.state.head]
+            ),
+            is_store_unreadable=self._is_store_unreadable(policy, connected),
+            stop=self._stop_confirmation.build_view(
+                state.snapshot, observation, policy, has_ready_agent, self._term.tick_time
+            ),
+        )
+        self._term.advance_replication(build_cluster_event(observation, policy, connected))
+        return add_replication_state(observation, self._term.replicator.state), policy, connected
+
+    def _join_run(self, connected: Sequence[Heartbeat]) -> None:
+        """After the store was emptied, the run is known for as long as any agent is connected."""
+        host, snapshot = self._host, self._state.snapshot
+        if snapshot and snapshot.state.run:
+            self._term.known_run = KnownRun(snapshot.state.run, -1)
+        else:
+            others = (beat.known_run for beat in connected)
+            self._term.known_run = merge_known_runs(host.get_known_run(), others)
+        if self._term.known_run:
+            host.checkpointer.join_run(*self._term.known_run)
+
+    def _is_store_unreadable(self, policy: Policy, connected: Sequence[Heartbeat]) -> bool:
+        """Return whether only this host's reads fail, as on a link that drops large packets.
+
+        Otherwise no successor could be elected, and leaving hosts would copy nothing.
+        """
+        if not self._term.membership.has_lease:
+            self._state.store_read_time = self._term.tick_time
+        seconds = self._term.tick_time - self._state.store_read_time
+        return seconds > STORE_READ_TIMEOUT_COUNT * policy.timeouts.host_seconds and any(
+            beat.can_read_store and beat.worker_count and beat.member != self._host.member
+            for beat in connected
+        )
+
+    def _apply_exclusions(
+        self, observation: Observation, policy: Policy, connected: Sequence[Heartbeat]
+    ) -> Observation:
+        state = self._state
+        assert state.snapshot
+        agents = state.exclusions.mark_agents(
+            observation.agents, connected, policy, self._term.tick_time
+        )
+        if observation.generation:
+            agents = delay_suspect_joins(agents, connected, observation.generation.agent_ids)
+        head = state.snapshot.state.head
+        may_yield = self._term.membership.yielded_head != head
+        input_error = state.input_errors.compare_hosts(
+            agents, connected, policy.timeouts.host_seconds, self._term.tick_time
+        )
+        observation = dataclasses.replace(
+            observation,
+            agents=agents,
+            may_yield=may_yield,
+            is_elected_by_minority=self._term.membership.has_used_minority_election(head),
+            input_error=input_error,
+        )
+        self._log_exclusions(agents)
+        ready = select_ready(select_connected(observation, policy))
+        if sum(not agent.is_backing_off for agent in ready) < policy.required_host_count:
+            state.registry.align_link_backoffs()
+        return observation
+
+    def _log_exclusions(self, agents: Sequence[AgentView]) -> None:
+        previous, reasons = self._state.exclusion_reasons, {}
+        for agent in agents:
+            if reason := agent.waiting_for if agent.has_other_location else agent.exclusion_reason:
+                reasons[agent.agent_id] = reason
+            if reason and agent.agent_id not in previous:
+                url = f" ({self._host.job.commit.url})" if agent.has_other_location else ""
+                self._host.events.append(WaitingEvent(reason=f"{agent.name}: {reason}{url}"))
+                logger.warning("A host is left out. %s: %s%s", agent.name, reason, url)
+        self._state.exclusion_reasons = reasons
