@@ -1,13 +1,9 @@
 """Continues a generation that an earlier coordinator started. See journal/design/adoption.md."""
 
-import time
-
 import msgspec
 
-from shardembed.checkpoint.coordinator import CommitCoordinator
 from shardembed.checkpoint.format.records import get_next_sequence
 from shardembed.cluster.common.cluster_state import decode_cluster_state
-from shardembed.cluster.common.job_metadata import FencedError
 from shardembed.cluster.common.messages import Adopt, CommitPart, get_commit_key
 from shardembed.cluster.coordinator.generation.generation_driver import (
     GenerationDriver,
@@ -24,7 +20,7 @@ class AdoptingDriver(GenerationDriver):
     def run(self) -> Outcome | None:
         host, previous = self._host, self.request.members[0].generation
         assert previous
-        self._update_state(phase="training", is_adopting=True)
+        self._context.update_state(phase="training", is_adopting=True)
         content = host.training_records.fetch_record(self.addresses[0], previous)
         record = msgspec.msgpack.decode(content, type=TrainingRecord)
         self._planning.adopt_placement(record.placement)
@@ -33,17 +29,14 @@ class AdoptingDriver(GenerationDriver):
         self._publisher.provenance, self._publisher.deadline = provenance, deadline
         host.deadline_time = deadline.time if deadline else None
 
-        self._update_state(store_call_time=time.monotonic())
-        generation, head = self._metadata.adopt_generation(
-            host.member, previous, self._cancellation.canceled
-        )
-        self._state = record.state
-        self._update_state(generation=generation, head=head, is_adopting=True)
+        generation, head = self._records.adopt_generation(previous)
+        self._context.state = record.state
+        self._context.update_state(generation=generation, head=head, is_adopting=True)
         reach_fault_point("cluster.adoption", stage="fenced")
-        self._broadcast_command(Adopt(generation, host.member.address))
+        self._context.broadcast_command(Adopt(generation, host.member.address))
         reach_fault_point("cluster.adoption", stage="announced")
 
-        commits = self._read_commit()
+        commits = self._opener.read_adopted_commit()
         commit_count = record.state.commit_count + get_next_sequence(head)
         commit_count -= get_next_sequence(record.state.head)
         parts = []
@@ -56,7 +49,7 @@ class AdoptingDriver(GenerationDriver):
         if commit_count and commits.manifest:
             committed_state = decode_cluster_state(commits.manifest)
             self._publisher.provenance = committed_state.provenance
-            self._update_state(
+            self._context.update_state(
                 confirmed_head=head,
                 is_redundant=commits.is_redundant,
                 skipped_rows=committed_state.skipped_rows,
@@ -64,21 +57,6 @@ class AdoptingDriver(GenerationDriver):
                 committed_disk_ids=record.cluster_state.disk_ids,
                 commit_count=commit_count,
             )
-        self._update_state(confirmed_manifest=commits.manifest, is_adopting=False)
+        self._context.update_state(confirmed_manifest=commits.manifest, is_adopting=False)
         host.events.append(GenerationAdoptedEvent(generation=generation.number))
         return self._follow_training(commits, record.cluster_state)
-
-    def _read_commit(self) -> CommitCoordinator:
-        """Locate the files of the head on the agents that take part in the generation."""
-        stored, head = self._read_records(), self._state.head
-        number = self._get_generation().number
-        run, latest_head, inventories, refusals = self._select_run(
-            stored, self._collect_inventories()
-        )
-        self._refuse_disks(refusals)
-        if latest_head != head or any(each.generation > number for each in inventories):
-            raise FencedError("the hosts have a newer head or generation than the metadata store")
-        self._register_generation(stored, inventories)
-        self._publish_run(run)
-        inventories = [each for each in inventories if each.generation == number]
-        return self._create_commit_coordinator(head, inventories)
