@@ -80,7 +80,7 @@ class Host:
         self.gather(0, int)
         result = {}
         start_time, start = time.perf_counter(), resource.getrusage(resource.RUSAGE_SELF)
-        sent_bytes = self.checkpointer.get_sent_bytes()
+        sent_bytes = self.checkpointer.files.activity.sent_bytes
         yield result
         self.gather(0, int)
         stop = resource.getrusage(resource.RUSAGE_SELF)
@@ -88,7 +88,7 @@ class Host:
             "seconds": round(time.perf_counter() - start_time, 2),
             "cpu_seconds": round(sum(stop[:2]) - sum(start[:2]), 2),
             "page_faults": stop.ru_minflt - start.ru_minflt,
-            "sent_megabytes": (self.checkpointer.get_sent_bytes() - sent_bytes) // 10**6,
+            "sent_megabytes": (self.checkpointer.files.activity.sent_bytes - sent_bytes) // 10**6,
         }
         if self.index == 0:
             print(json.dumps({"phase": phase, **result}), flush=True)
@@ -110,7 +110,7 @@ class Host:
             for layout, owner in zip(self.store.layouts, owners, strict=True)
         )
         plan = Plan(host_count=host_count, tables=tables)
-        self.checkpointer.fence_generation()
+        self.checkpointer.rows.fence_generation()
         inventories = self.gather(self.checkpointer.get_inventory(), Inventory)[:host_count]
         if self.index == 0:
             self.coordinator = CommitCoordinator(self.checkpointer, self.head, inventories)
@@ -119,14 +119,16 @@ class Host:
         self.gather(0, int)
         digest = 0
         if self.index < host_count:
-            digest = self.checkpointer.restore_shards(self.generation, self.store, plan, self.index)
+            digest = self.checkpointer.restorer.restore_shards(
+                self.generation, self.store, plan, self.index
+            )
         digests = self.gather(digest, int)
         if self.index == 0:
             self.coordinator.check_digests(digests)
 
     def change_all_rows(self) -> None:
         for index, local in enumerate(self.store.shards[:TABLES_PER_HOST]):
-            self.checkpointer.prepare_update(index << ROW_KEY_BITS | np.arange(self.row_count))
+            self.checkpointer.rows.prepare_update(index << ROW_KEY_BITS | np.arange(self.row_count))
             units = self.rng.integers(-(2**21), 2**21, WIDTH)
             local.weights[...] += (units * local.layout.weight_quantization_step).astype(np.float32)
             local.state[...] += 1
@@ -141,7 +143,7 @@ class Host:
         milliseconds = []
         while not future.done() if future else len(milliseconds) < len(steps):
             start_time = time.perf_counter()
-            self.checkpointer.prepare_update(steps[len(milliseconds) % len(steps)])
+            self.checkpointer.rows.prepare_update(steps[len(milliseconds) % len(steps)])
             milliseconds.append(1000 * (time.perf_counter() - start_time))
             time.sleep(self.arguments.step_seconds)
         return {
@@ -166,10 +168,10 @@ class Host:
         with self.measure("steps without a commit") as result:
             result |= self.run_steps(steps[:10], None)
         with self.measure("commit without steps"):
-            self.finish_commit(checkpointer.take_snapshot(TrainingProgress(step=1)))
+            self.finish_commit(checkpointer.rows.take_snapshot(TrainingProgress(step=1)))
         self.change_all_rows()
         with self.measure("commit during steps") as result:
-            future = checkpointer.take_snapshot(TrainingProgress(step=2))
+            future = checkpointer.rows.take_snapshot(TrainingProgress(step=2))
             result |= self.run_steps(steps, future)
             self.finish_commit(future)
         checkpointer.maintainer.wait_for_deletions()

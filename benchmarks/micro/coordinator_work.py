@@ -99,8 +99,8 @@ class SyntheticCluster:
         self._checkpointer = checkpoint_host.HostCheckpointer(
             JOB_ID, self._job.commit, directory, server, self._client
         )
-        self._checkpointer.create_writer = self._create_writer
-        self._checkpointer.create_reader = lambda: types.SimpleNamespace(
+        self._checkpointer.files.create_writer = self._create_writer
+        self._checkpointer.files.create_reader = lambda: types.SimpleNamespace(
             read_verified=lambda file, *_: self._contents[file.name]
         )
         self._contents, self._written_bytes = {}, 0

@@ -44,7 +44,7 @@ def write_content(cluster, content, copy_host_index=0, is_training=False):
     checkpointer = cluster.members[0].checkpointer
     name = FileName(checkpointer.job_tag, 0, cluster.generation, "h0")
     group = RedundancyGroup((cluster.members[copy_host_index].server.address,), 0)
-    writer = checkpointer.create_writer(name, group, checkpointer.cancellation)
+    writer = checkpointer.files.create_writer(name, group, checkpointer.rows.cancellation)
     if is_training:
         writer.byte_queue.close()
     early_files = []

@@ -6,8 +6,7 @@ import threading
 
 import pytest
 
-from shardembed.checkpoint import coordinator
-from shardembed.checkpoint import host as host_module
+from shardembed.checkpoint import coordinator, host_files
 from shardembed.checkpoint.errors import CommitWriteError
 from shardembed.checkpoint.inspection import describe_commit
 from shardembed.checkpoint.reader import open_commit
@@ -38,7 +37,7 @@ def test_contiguous_third_is_destroyed_twice(cluster, host_count, loss_count):
     for host, commit in zip(cluster.members[1:], cluster.host_commits[1:], strict=True):
         padding_bytes = host_count
         max_bytes = 1.5 * commit.segment.file.byte_count + padding_bytes
-        assert host.checkpointer.get_sent_bytes() <= max_bytes
+        assert host.checkpointer.files.activity.sent_bytes <= max_bytes
     for count in (loss_count, (host_count - loss_count) // 3):
         numbers = sorted(cluster.hosts, key=lambda number: cluster.hosts[number].server.address)
         cluster.destroy_hosts(*numbers[1 : 1 + count])
@@ -149,7 +148,7 @@ def test_restore_reads_only_from_members(cluster, monkeypatch):
 
 
 def test_slow_read_from_a_member_is_hedged_before_its_timeout(cluster, monkeypatch):
-    monkeypatch.setattr(host_module, "FAST_READ_TIMEOUT_SECONDS", 3600)
+    monkeypatch.setattr(host_files, "FAST_READ_TIMEOUT_SECONDS", 3600)
     monkeypatch.setattr(file_reader, "MIN_HEDGE_SECONDS", 0.05)
     is_blocked, is_released = threading.Event(), threading.Event()
 
@@ -162,7 +161,7 @@ def test_slow_read_from_a_member_is_hedged_before_its_timeout(cluster, monkeypat
     cluster.train(fraction=1.0)
     file, reader = (
         cluster.host_commits[1].segment.file,
-        cluster.members[0].checkpointer.create_reader(),
+        cluster.members[0].checkpointer.files.create_reader(),
     )
     with inject_faults(block_read):
         try:

@@ -19,7 +19,7 @@ from tests.support.checkpoints import Host, build_row_wise_plan
 
 def request_commit(cluster, delay_seconds=0.0):
     request = CommitRequest(cluster.generation, cluster.head.sequence + 1, delay_seconds)
-    members = [host.checkpointer for host in cluster.members]
+    members = [host.checkpointer.rows for host in cluster.members]
     tasks = [start_thread("request", member.request_commit, request) for member in members]
     for member in members:
         while not member.is_commit_requested:
@@ -42,7 +42,9 @@ def preload_next_commit(cluster, part_count=3):
             *cluster.coordinator.manifest.segments,
             *(each.segment for each in parts[:count]),
         ]
-        host.checkpointer.preload_shards(host.store, plan, 0, segments, sequence, Cancellation())
+        host.checkpointer.restorer.preload_shards(
+            host.store, plan, 0, segments, sequence, Cancellation()
+        )
 
 
 def test_segments_that_were_not_loaded_early_are_read_later(cluster):
@@ -86,7 +88,7 @@ def test_rows_of_an_abandoned_commit_are_replaced(cluster, later_commit_count):
 def test_steps_are_delayed_during_a_requested_commit_and_until_the_next_request(cluster):
     cluster.begin_generation([0])
     cluster.train()
-    get_delay = cluster.members[0].checkpointer.get_step_delay
+    get_delay = cluster.members[0].checkpointer.rows.get_step_delay
     assert get_delay() == 0
     request_commit(cluster, delay_seconds=600)
     assert get_delay() == 600
@@ -101,7 +103,9 @@ def test_request_of_another_generation_or_a_replaced_commit_is_refused(cluster):
     cluster.train(2)
     for generation, sequence in ((cluster.generation - 1, 2), (cluster.generation, 0)):
         with pytest.raises(PeerError):
-            cluster.members[0].checkpointer.request_commit(CommitRequest(generation, sequence, 0.0))
+            cluster.members[0].checkpointer.rows.request_commit(
+                CommitRequest(generation, sequence, 0.0)
+            )
 
 
 @pytest.mark.parametrize(("segment_count", "is_exceeded"), [(19, False), (20, True)])
@@ -128,11 +132,11 @@ def test_pieces_of_a_deleted_disk_are_not_reported_as_corrupt(cluster, is_droppe
     host.checkpointer.maintainer.set_referenced_files({}, True)  # As in a new agent.
     for path in cluster.list_files(host=1):
         path.unlink()
-    host.checkpointer.discard_rows()
+    host.checkpointer.restorer.discard_rows()
     if is_dropped:
         segments = [drop_absent_pieces(item, host.server.address, ()) for item in segments]
     plan = build_row_wise_plan(cluster.layouts, 1)
-    host.checkpointer.preload_shards(host.store, plan, 0, segments, 0, Cancellation())
+    host.checkpointer.restorer.preload_shards(host.store, plan, 0, segments, 0, Cancellation())
     assert bool(host.checkpointer.get_inventory().corrupt_files) != is_dropped
 
 
@@ -144,5 +148,5 @@ def test_preload_reads_no_piece_of_an_absent_host(cluster, absent_count):
     absent = [member.server.address for member in cluster.members[:absent_count]]
     arguments = build_row_wise_plan(cluster.layouts, 1), 0, segments, cluster.head.sequence
     with pytest.raises(CommitUnavailableError) if absent_count == 3 else contextlib.nullcontext():
-        host.checkpointer.preload_shards(host.store, *arguments, Cancellation(), absent)
+        host.checkpointer.restorer.preload_shards(host.store, *arguments, Cancellation(), absent)
     cluster.begin_generation([3])  # This compares all rows.

@@ -68,7 +68,7 @@ def test_unreadable_head_is_not_absent(tmp_path):
             with pytest.raises(InvalidInputError, match="Input/output error"):
                 read_latest_head(job.commit.url)
             with pytest.raises(CommitUnavailableError, match="Input/output error"):
-                cluster.members[0].checkpointer.find_latest_head([])
+                cluster.members[0].checkpointer.files.find_latest_head([])
 
 
 def test_job_does_not_start_at_step_0_with_an_unlistable_directory(tmp_path):

@@ -10,8 +10,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from shardembed.checkpoint import host as host_module
-from shardembed.checkpoint import local_snapshots
+from shardembed.checkpoint import local_snapshots, restorer
 from shardembed.checkpoint.coordinator import CommitCoordinator
 from shardembed.checkpoint.errors import LocalSnapshotError
 from shardembed.checkpoint.local_snapshots import MAX_ATTEMPT_COUNT, SnapshotContext
@@ -47,11 +46,11 @@ class SnapshotCluster(ResumingCluster):
 
     def begin_local_snapshot(self):
         pairs = zip(self.members, self.list_contexts(), strict=True)
-        return [host.checkpointer.take_local_snapshot(context) for host, context in pairs]
+        return [host.checkpointer.rows.take_local_snapshot(context) for host, context in pairs]
 
     def write_unconfirmed_commit(self):
         for host, context in zip(self.members, self.list_contexts(), strict=True):
-            host.checkpointer.take_snapshot(context.progress, context).result()
+            host.checkpointer.rows.take_snapshot(context.progress, context).result()
 
     def train_locally(self, snapshot_count=1, fraction=0.3):
         for _ in range(snapshot_count):
@@ -75,7 +74,7 @@ class SnapshotCluster(ResumingCluster):
     def restore_snapshot(self):
         """Load the newest complete snapshot, and compare every row with the model of its step."""
         for host in self.members:
-            host.checkpointer.fence_generation()
+            host.checkpointer.rows.fence_generation()
         state, self.generation = self.find_snapshot(), self.generation + 1
         key, self.plan = (int(state.snapshot_nonce), state.progress.step), state.plan
         inventories = [host.checkpointer.get_inventory() for host in self.members]
@@ -83,7 +82,9 @@ class SnapshotCluster(ResumingCluster):
         addresses = [host.server.address for host in self.members]
         self.coordinator.begin_generation(self.generation, self.plan, addresses)
         digests = [
-            host.checkpointer.restore_local_snapshot(self.generation, host.store, self.plan, each)
+            host.checkpointer.restorer.restore_local_snapshot(
+                self.generation, host.store, self.plan, each
+            )
             for host, snapshots in zip(self.members, self.list_snapshots(), strict=True)
             for each in snapshots
             if (each.generation, each.context.progress.step) == key
@@ -106,7 +107,7 @@ def cluster(tmp_path):
 
 @pytest.mark.parametrize("seed", range(6))
 def test_random_snapshots_restarts_and_rollbacks(tmp_path, monkeypatch, seed):
-    monkeypatch.setattr(host_module, "get_snapshot_budget", lambda *_: [1, 2**20][seed % 2])
+    monkeypatch.setattr(restorer, "get_snapshot_budget", lambda *_: [1, 2**20][seed % 2])
     with SnapshotCluster(tmp_path, build_job(SHAPES), seed) as cluster:
         rng = cluster.rng
         cluster.begin_relocation(HOST_NUMBERS)
@@ -127,7 +128,7 @@ def test_random_snapshots_restarts_and_rollbacks(tmp_path, monkeypatch, seed):
                 cluster.begin_relocation(HOST_NUMBERS)
                 cluster.update_rows()
             for host in cluster.members:
-                host.checkpointer.fence_generation()
+                host.checkpointer.rows.fence_generation()
             cluster.restart_hosts(*rng.permutation(3)[: rng.integers(4)].tolist())
             cluster.restore_snapshot()
             assert cluster.step >= stored_step
@@ -142,7 +143,7 @@ def test_random_snapshots_restarts_and_rollbacks(tmp_path, monkeypatch, seed):
 
 def test_snapshot_sends_nothing_and_survivors_read_only_rows_that_changed_since(cluster):
     def count_sent_bytes():
-        return sum(host.checkpointer.get_sent_bytes() for host in cluster.members)
+        return sum(host.checkpointer.files.activity.sent_bytes for host in cluster.members)
 
     sent_bytes, commit_files = count_sent_bytes(), cluster.list_files()
     cluster.train_locally(3)
@@ -198,7 +199,7 @@ def test_parts_of_different_states_are_not_combined(cluster, difference):
 
 def test_host_whose_rows_may_be_corrupt_deletes_its_snapshots(cluster):
     cluster.train_locally()
-    cluster.members[1].checkpointer.discard_rows()
+    cluster.members[1].checkpointer.restorer.discard_rows()
     assert [len(snapshots) for snapshots in cluster.list_snapshots()] == [1, 0, 1]
     assert not cluster.list_snapshot_files(host=1)
 
@@ -229,7 +230,7 @@ def test_corrupt_snapshot_is_deleted_and_the_commit_is_restored(cluster, offset)
 
 def test_rows_with_another_digest_are_refused(cluster):
     cluster.train_locally()
-    cluster.members[1].checkpointer._get_committer().tracker.row_hashes[:] += 1
+    cluster.members[1].checkpointer.rows.get_committer().tracker.row_hashes[:] += 1
     with pytest.raises(LocalSnapshotError, match="digest"):
         cluster.restore_snapshot()
     cluster.begin_relocation(HOST_NUMBERS)

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from shardembed.checkpoint import host, pacing
+from shardembed.checkpoint import pacing, restorer
 from shardembed.checkpoint.pacing import CommitPace, CommitPacer
 from shardembed.config.progress import TrainingProgress
 from shardembed.system.cancellation import Cancellation
@@ -54,7 +54,7 @@ def begin_paced_commit(cluster, monkeypatch, pace):
     cluster.begin_generation(range(4))
     cluster.update_rows(1.0)
     for member in cluster.members:
-        member.checkpointer.set_pace(pace._replace(expiry_time=time.monotonic() + 3600))
+        member.checkpointer.rows.set_pace(pace._replace(expiry_time=time.monotonic() + 3600))
     with monkeypatch.context() as patch:
         patch.setattr(CommitPacer, "remove_limits", lambda self: None)
         cluster.take_snapshot()
@@ -71,7 +71,7 @@ def test_stripes_that_are_sent_in_bursts_restore_a_lost_host(tmp_path, monkeypat
 
 
 def test_update_that_needs_the_buffer_ends_the_pace_of_the_sweep(tmp_path, monkeypatch):
-    monkeypatch.setattr(host, "get_snapshot_budget", lambda *_: 1)
+    monkeypatch.setattr(restorer, "get_snapshot_budget", lambda *_: 1)
     with CheckpointCluster(tmp_path) as cluster:
         begin_paced_commit(cluster, monkeypatch, CommitPace(sweep_bytes_per_second=1e-3))
         cluster.update_rows(1.0)
@@ -85,7 +85,9 @@ def test_next_snapshot_ends_the_pace_of_the_running_commit(tmp_path, monkeypatch
         snapshots = start_thread(
             "steps",
             map_in_threads,
-            lambda member: member.checkpointer.take_snapshot(TrainingProgress(step=2)).result(),
+            lambda member: member.checkpointer.rows.take_snapshot(
+                TrainingProgress(step=2)
+            ).result(),
             cluster.members,
             4,
         )

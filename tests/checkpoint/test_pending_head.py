@@ -107,12 +107,12 @@ def test_suspended_commit_writes_its_full_copy_but_sends_no_byte(cluster):
     cluster.begin_generation(range(4))
     cluster.update_rows(1.0)
     checkpointer = cluster.members[0].checkpointer
-    checkpointer.suspension.set_duration(600)
+    checkpointer.files.suspension.set_duration(600)
     cluster.take_snapshot()
     for future in cluster.futures[1:]:
         future.result()
-    wait_until(lambda: checkpointer._get_committer()._early_segment.segment, "the full copy")
-    assert not cluster.futures[0].done() and checkpointer.get_sent_bytes() == 0
-    checkpointer.suspension.set_duration(0)
+    wait_until(lambda: checkpointer.rows.get_committer()._early_segment.segment, "the full copy")
+    assert not cluster.futures[0].done() and checkpointer.files.activity.sent_bytes == 0
+    checkpointer.files.suspension.set_duration(0)
     cluster.finish_commit()
     check_restore_without(cluster, [0, 1])

@@ -8,7 +8,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from shardembed.checkpoint import host as host_module
+from shardembed.checkpoint import host_files
 from shardembed.checkpoint.errors import CommitUnavailableError, CommitWriteError
 from shardembed.checkpoint.inspection import verify_commit
 from shardembed.checkpoint.reader import open_commit
@@ -58,7 +58,7 @@ def test_traffic_of_each_redundancy(tmp_path, redundancy, factor):
         cluster.train(fraction=1.0)
         segment = cluster.host_commits[1].segment
         assert segment.file.byte_count < 0.85 * segment.row_bytes
-        sent_bytes = cluster.members[1].checkpointer.get_sent_bytes()
+        sent_bytes = cluster.members[1].checkpointer.files.activity.sent_bytes
         assert sent_bytes == pytest.approx(factor * segment.file.byte_count, abs=3)
 
 
@@ -116,7 +116,7 @@ def test_intact_restart_needs_no_commit(cluster):
 
 
 def test_restore_does_not_wait_for_a_host_whose_pieces_are_redundant(cluster, monkeypatch):
-    monkeypatch.setattr(host_module, "FAST_READ_TIMEOUT_SECONDS", 0.2)
+    monkeypatch.setattr(host_files, "FAST_READ_TIMEOUT_SECONDS", 0.2)
     monkeypatch.setattr(Locations.get_store, "__defaults__", (3600,))
     is_blocked, is_released, finished_reads = threading.Event(), threading.Event(), []
 
@@ -139,7 +139,7 @@ def test_restore_does_not_wait_for_a_host_whose_pieces_are_redundant(cluster, mo
 
 
 def test_restore_waits_for_a_slow_host_that_has_the_only_copy(cluster, monkeypatch):
-    monkeypatch.setattr(host_module, "FAST_READ_TIMEOUT_SECONDS", 0.05)
+    monkeypatch.setattr(host_files, "FAST_READ_TIMEOUT_SECONDS", 0.05)
     is_repeated, read_paths = threading.Event(), set()
 
     def block_first_read(name, path=None, **context):

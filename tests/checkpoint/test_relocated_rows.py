@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from shardembed.checkpoint import host as host_module
+from shardembed.checkpoint import restorer
 from shardembed.checkpoint.errors import CorruptFileError
 from shardembed.checkpoint.inspection import verify_commit
 from shardembed.checkpoint.reader import open_commit
@@ -56,7 +56,10 @@ class RelocatingCluster(CheckpointCluster):
         for item, start in zip(slots.ranges, slots.arrays.range_starts, strict=False):
             self.slot_rows |= {start + row: (item, row) for row in range(item.shard.row_count)}
         for host in self.members:
-            entries, first_slot = host.checkpointer.list_slot_entries(), host.store.slots.first_slot
+            entries, first_slot = (
+                host.checkpointer.rows.list_slot_entries(),
+                host.store.slots.first_slot,
+            )
             for slot in np.flatnonzero(entries != NO_ROW):
                 owner_slot = int(slots.get_owner_slots(slot, entries[slot]))
                 assert self.locations.setdefault(owner_slot, first_slot + slot) == first_slot + slot
@@ -123,8 +126,10 @@ class RelocatingCluster(CheckpointCluster):
                 if self.slot_rows[slot][0].host_index == index
             ]
             arrivals = np.array(filled, np.int32).reshape(-1, 2).T
-            host.checkpointer.record_moves(SlotChanges(self.list_keys(vacated, index), *arrivals))
-            host.checkpointer.prepare_update(
+            host.checkpointer.rows.record_moves(
+                SlotChanges(self.list_keys(vacated, index), *arrivals)
+            )
+            host.checkpointer.rows.prepare_update(
                 self.list_keys(map(self.locations.get, owner_slots), index)
             )
         for owner_slot in owner_slots:
@@ -182,7 +187,10 @@ def test_rows_return_to_their_shards_for_an_export(cluster):
     cluster.begin_relocation(range(3))
     cluster.train(3, 0.2)
     segments = cluster.coordinator.manifest.segments
-    digests = [host.checkpointer.return_rows(host.store, segments) for host in cluster.members]
+    digests = [
+        host.checkpointer.restorer.return_rows(host.store, segments, cluster.head.sequence)
+        for host in cluster.members
+    ]
     cluster.coordinator.check_digests(digests)
     CheckpointCluster.check_rows(cluster)
     cluster.begin_relocation(range(3))
@@ -269,7 +277,7 @@ def test_rows_of_dropped_shards_are_read_again_without_spare_memory(
     cluster.begin_relocation(range(3))
     cluster.train(2, 1.0)
     pooled_count = sum(cluster.slot_rows[slot][0].is_pool for slot in cluster.locations.values())
-    monkeypatch.setattr(host_module.HostCheckpointer, "_get_spare_bytes", lambda *_: 0)
+    monkeypatch.setattr(restorer.ShardRestorer, "_get_spare_bytes", lambda *_: 0)
     cluster.begin_generation(range(3), cluster.build_plan(3, 200))
     assert decoded_rows.total() == pooled_count > 0
 
@@ -304,7 +312,7 @@ def test_joining_host_keeps_the_shards_that_it_preloaded(cluster, decoded_rows):
     plan, manifest = cluster.build_plan(4), cluster.coordinator.manifest
     host = cluster.hosts[3] = Host(cluster.job, cluster.layouts, cluster.directory / "host-3")
     arguments = (manifest.segments, cluster.head.sequence, Cancellation())
-    host.checkpointer.preload_shards(host.store, plan, 3, *arguments)
+    host.checkpointer.restorer.preload_shards(host.store, plan, 3, *arguments)
     cluster.begin_generation(range(4), plan)
     owner_slots = [slot for slot in cluster.locations if slot >= host.store.slots.first_slot]
     assert all(cluster.locations[slot] == slot for slot in owner_slots)
@@ -317,7 +325,7 @@ def test_spare_preloads_the_slots_of_the_host_that_it_replaces(cluster, decoded_
     plan, manifest = cluster.build_plan(4), cluster.coordinator.manifest
     host = cluster.hosts[4] = Host(cluster.job, cluster.layouts, cluster.directory / "host-4")
     arguments = (manifest.segments, cluster.head.sequence, Cancellation())
-    host.checkpointer.preload_shards(host.store, plan, 2, *arguments)
+    host.checkpointer.restorer.preload_shards(host.store, plan, 2, *arguments)
     assert decoded_rows.total() > 0
     decoded_rows.clear()
     cluster.destroy_hosts(2)
@@ -387,7 +395,7 @@ def test_random_plans_restore_relocated_rows(tmp_path, monkeypatch, seed):
 @pytest.mark.parametrize("seed", range(4))
 def test_random_moves_commits_and_failures(tmp_path, monkeypatch, seed):
     """Each commit checks the digest, and each generation compares every row with the model."""
-    monkeypatch.setattr(host_module, "get_snapshot_budget", lambda *_: [1, 2**20][seed % 2])
+    monkeypatch.setattr(restorer, "get_snapshot_budget", lambda *_: [1, 2**20][seed % 2])
     monkeypatch.setattr(tracker, "MAX_CHUNK_SPAN", 16)
     with RelocatingCluster(tmp_path, build_job(SHAPES), seed) as cluster:
         rng, numbers = cluster.rng, [0, 1, 2, 3]

@@ -85,7 +85,7 @@ def test_survivor_reads_only_chunks_with_changed_rows(tmp_path):
         index_read_count = 1
         assert count_chunk_reads(cluster, [0]) == 0
         host = cluster.members[0]
-        host.checkpointer.prepare_update(np.array([7]))
+        host.checkpointer.rows.prepare_update(np.array([7]))
         host.store.shards[0].weights[7] = 1
         assert count_chunk_reads(cluster, [0]) == index_read_count + 1
         assert count_chunk_reads(cluster, [0], is_full=True) > 5
@@ -118,12 +118,12 @@ def test_loaded_rows_are_committed(cluster):
     model.weights[-1][:] = cluster.rng.random(model.weights[-1].shape)
     model.weights[0][::2], model.state[0][::2] = 0.5, 2.0
     for host in cluster.members:
-        host.checkpointer.load_dense_values(model.weights[-1])
+        host.checkpointer.rows.load_dense_values(model.weights[-1])
         local = host.store.shards[0]
         row_ids = local.get_row_ids(np.arange(local.shard.row_count))
         row_ids = row_ids[row_ids % 2 == 0]
         chunk = RowChunk(0, 0, row_ids, model.weights[0][row_ids], model.state[0][row_ids])
-        host.checkpointer.load_rows(local, [chunk])
+        host.checkpointer.rows.load_rows(local, [chunk])
     cluster.commit()
     cluster.stop_hosts(0, 1, 2)
     cluster.begin_generation([0])
@@ -150,7 +150,7 @@ def test_discarded_rows_are_reloaded_even_if_they_are_unchanged(cluster):
     cluster.begin_generation([0])
     cluster.train(fraction=0.5)
     cluster.members[0].store.shards[0].weights[:] += 1
-    cluster.members[0].checkpointer.discard_rows()
+    cluster.members[0].checkpointer.restorer.discard_rows()
     cluster.begin_generation([0])  # This compares all rows.
     cluster.train()
 
@@ -165,7 +165,9 @@ def test_preloaded_host_reads_only_later_commits(cluster, later_commit_count):
     host, plan = cluster.hosts[1], build_row_wise_plan(cluster.layouts, 1)
     (segments,) = assign_segments(cluster.coordinator.manifest, plan)
     sequence = cluster.head.sequence
-    host.checkpointer.preload_shards(host.store, plan, 0, segments, sequence, Cancellation())
+    host.checkpointer.restorer.preload_shards(
+        host.store, plan, 0, segments, sequence, Cancellation()
+    )
     cluster.train(later_commit_count, fraction=0.6)
     read_count = count_chunk_reads(cluster, [1])  # This also compares all rows.
     later_count = sum(item.sequence > sequence for item in cluster.coordinator.manifest.segments)
@@ -176,7 +178,7 @@ def test_restore_releases_the_pages_of_a_tracker_that_is_still_referenced(tmp_pa
     with CheckpointCluster(tmp_path, build_job(((20_000, 16),))) as cluster:
         cluster.begin_generation([0])
         cluster.train(fraction=1.0)
-        hashes = cluster.members[0].checkpointer._committer.tracker.hashes[0]
+        hashes = cluster.members[0].checkpointer.rows.committer.tracker.hashes[0]
         assert hashes.all()
         cluster.begin_generation([0])
         assert not hashes[1000:-1000].any()  # A released page reads as zeros.

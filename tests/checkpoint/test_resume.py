@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from shardembed.checkpoint import host as host_module
+from shardembed.checkpoint import restorer
 from shardembed.checkpoint.coordinator import CommitCoordinator
 from shardembed.checkpoint.errors import DigestMismatchError
 from shardembed.checkpoint.snapshot import tracker
@@ -34,8 +34,8 @@ class ResumingCluster(RelocatingCluster):
                 )
                 host_moves[index].insert(0, changes)
                 if step < step_count - 1 or self.rng.random() < 0.7:
-                    host.checkpointer.record_moves(changes)
-                    host.checkpointer.prepare_update(self.list_keys(filled.values(), index))
+                    host.checkpointer.rows.record_moves(changes)
+                    host.checkpointer.rows.prepare_update(self.list_keys(filled.values(), index))
             for item, row in map(self.slot_rows.get, moves.values()):
                 self.get_local_shard(item).weights[row] = np.nan
         return host_moves
@@ -43,15 +43,17 @@ class ResumingCluster(RelocatingCluster):
     def resume_generation(self, plan, host_moves):
         checkpointers = [host.checkpointer for host in self.members]
         for checkpointer in checkpointers:
-            checkpointer.fence_generation()
+            checkpointer.rows.fence_generation()
             commit_id = (self.head.generation, self.head.sequence)
-            assert commit_id in checkpointer.list_resumable_commits()
+            assert commit_id in checkpointer.rows.list_resumable_commits()
         self.generation += 1
         inventories = [checkpointer.get_inventory() for checkpointer in checkpointers]
         self.coordinator = CommitCoordinator(checkpointers[0], self.head, inventories)
         addresses = [host.server.address for host in self.members]
         self.coordinator.begin_generation(self.generation, plan, addresses)
-        digests = [each.resume_rows(i, host_moves[i]) for i, each in enumerate(checkpointers)]
+        digests = [
+            each.restorer.resume_rows(i, host_moves[i]) for i, each in enumerate(checkpointers)
+        ]
         if self.step == self.head.step:
             self.coordinator.check_digests(digests)
         self.check_rows()
@@ -60,7 +62,7 @@ class ResumingCluster(RelocatingCluster):
 @pytest.mark.parametrize("seed", range(6))
 def test_resumed_rows_are_committed_and_restored(tmp_path, monkeypatch, gate, seed):
     """Each commit checks the digest, and each generation compares every row with the model."""
-    monkeypatch.setattr(host_module, "get_snapshot_budget", lambda *_: 2**20)
+    monkeypatch.setattr(restorer, "get_snapshot_budget", lambda *_: 2**20)
     monkeypatch.setattr(tracker, "MAX_CHUNK_SPAN", 16)
     with ResumingCluster(tmp_path, build_job(SHAPES), seed) as cluster:
         rng, plan = cluster.rng, cluster.build_plan(3, pool_row_count=60 * (seed > 0))
@@ -113,4 +115,4 @@ def test_host_with_a_corrupt_row_cannot_resume(cluster):
     cluster.members[0].store.shards[0].weights[5, 0] += 1
     with pytest.raises(DigestMismatchError):
         cluster.commit()
-    assert cluster.members[0].checkpointer.list_resumable_commits() == ()
+    assert cluster.members[0].checkpointer.rows.list_resumable_commits() == ()

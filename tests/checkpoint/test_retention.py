@@ -168,7 +168,7 @@ def test_emptied_or_restored_metadata_causes_no_rollback_or_deletion(cluster, is
     assert cluster.list_files() == files
     checkpointers = [host.checkpointer for host in cluster.members]
     inventories = [checkpointer.get_inventory() for checkpointer in checkpointers]
-    assert checkpointers[0].find_latest_head(inventories) == latest_head
+    assert checkpointers[0].files.find_latest_head(inventories) == latest_head
 
 
 def test_corrupt_head_does_not_cause_a_start_from_step_zero(cluster):
@@ -176,7 +176,7 @@ def test_corrupt_head_does_not_cause_a_start_from_step_zero(cluster):
     cluster.train()
     flip_byte(cluster.list_files("*-head")[0], 5)
     checkpointer = cluster.members[0].checkpointer
-    cluster.head = checkpointer.find_latest_head([checkpointer.get_inventory()])
+    cluster.head = checkpointer.files.find_latest_head([checkpointer.get_inventory()])
     with pytest.raises(CommitUnavailableError, match="commit 0 was made"):
         cluster.begin_generation([0])
 

@@ -31,11 +31,11 @@ def test_commit_survives_the_loss_of_all_hosts_and_the_metadata(tmp_path, url):
         cluster.begin_generation(range(2))
         cluster.train(fraction=1.0)
         cluster.train(fraction=0.1)
-        assert cluster.members[1].checkpointer.get_sent_bytes() == 0
+        assert cluster.members[1].checkpointer.files.activity.sent_bytes == 0
         cluster.destroy_hosts(0, 1)
         assert read_latest_head(url) == cluster.head
         cluster.begin_generation([2, 3, 4])
-        assert cluster.members[0].checkpointer.find_latest_head([]) == cluster.head
+        assert cluster.members[0].checkpointer.files.find_latest_head([]) == cluster.head
         assert not cluster.needs_commit
 
 

@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from shardembed.checkpoint import host
+from shardembed.checkpoint import restorer
 from shardembed.config.progress import TrainingProgress
 from shardembed.errors import AbortedError
 from shardembed.system.cancellation import Cancellation
@@ -49,7 +49,7 @@ def test_heartbeat_reads_the_uncommitted_bytes_while_a_snapshot_begins(
     cluster.begin_generation(range(1))
     cluster.update_rows(0.6)
     get_bytes, append, results = (
-        cluster.members[0].checkpointer.get_uncommitted_bytes,
+        cluster.members[0].checkpointer.rows.get_uncommitted_bytes,
         np.append,
         [],
     )
@@ -71,7 +71,7 @@ def test_heartbeat_reads_the_uncommitted_bytes_while_a_snapshot_begins(
 def test_every_step_changes_every_row_during_a_commit(
     tmp_path, monkeypatch, buffer_bytes, helper_count
 ):
-    monkeypatch.setattr(host, "get_snapshot_budget", lambda *_: buffer_bytes)
+    monkeypatch.setattr(restorer, "get_snapshot_budget", lambda *_: buffer_bytes)
     with CheckpointCluster(tmp_path, build_job(((9000, 64), (500, 5)), "adam")) as cluster:
         cluster.begin_generation(range(2))
         for _ in range(3):
@@ -79,7 +79,9 @@ def test_every_step_changes_every_row_during_a_commit(
             cluster.take_snapshot(helper_count)
             cluster.update_rows(1.0)
             cluster.finish_commit()
-        assert len(cluster.members[0].checkpointer._committer.tracker.buffer) < buffer_bytes + 4096
+        assert (
+            len(cluster.members[0].checkpointer.rows.committer.tracker.buffer) < buffer_bytes + 4096
+        )
         cluster.begin_generation(range(2))
         assert cluster.step == 5
 
@@ -87,14 +89,14 @@ def test_every_step_changes_every_row_during_a_commit(
 def test_update_waits_for_a_full_buffer_until_aborted(
     cluster, monkeypatch, executor, gate, has_waited
 ):
-    monkeypatch.setattr(host, "get_snapshot_budget", lambda *_: 4096)
+    monkeypatch.setattr(restorer, "get_snapshot_budget", lambda *_: 4096)
     cluster.begin_generation([0])
     cluster.update_rows(1.0)
     cluster.take_snapshot()
     update = executor.submit(cluster.update_rows, 1.0)
     has_waited.wait()
     assert not update.done()
-    cluster.members[0].checkpointer.abort()
+    cluster.members[0].checkpointer.rows.abort()
     for future in (update, *cluster.futures):
         with pytest.raises(AbortedError):
             future.result()
@@ -109,7 +111,7 @@ def test_snapshot_awaits_the_confirmation_of_the_previous_commit(tmp_path, execu
         cluster.begin_generation(range(2))
         cluster.update_rows(1.0)
         cluster.take_snapshot()
-        first, second = (member.checkpointer for member in cluster.members)
+        first, second = (member.checkpointer.rows for member in cluster.members)
         assert first.is_commit_running
         next_snapshot = executor.submit(first.take_snapshot, TrainingProgress(step=1))
         has_waited.wait()

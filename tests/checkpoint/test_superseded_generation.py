@@ -21,7 +21,7 @@ def test_late_start_keeps_the_files_of_the_successor(tmp_path, has_url, commit_c
         cluster.list_files()  # Waits for deletions.
         inventories = [host.checkpointer.get_inventory() for host in cluster.members]
         paused_host = cluster.hosts.pop(0)
-        paused_host.checkpointer.fence_generation()
+        paused_host.checkpointer.rows.fence_generation()
         superseded = CommitCoordinator(paused_host.checkpointer, cluster.head, inventories)
         cluster.generation = superseded_number = cluster.generation + 1
         try:

@@ -40,7 +40,7 @@ class SimulatedHost:
     ):
         self.time, self.snapshot_steps, self.paces, self.changed_bytes = 0.0, [], [], changed_bytes
         self.needs_commit, self.is_commit_running = needs_commit, False
-        self.is_local_snapshot_running, self.confirmed_head = False, None
+        self.is_local_snapshot_running, self.has_head = False, False
         self.is_commit_requested = False
         clock = SimpleNamespace(monotonic=lambda: self.time, time=lambda: self.time)
         monkeypatch.setattr(commit_scheduler, "time", clock)

@@ -28,7 +28,7 @@ class SimulatedHost:
     """A step takes 1 s. A snapshot or commit runs for one more step, and costs `cost_seconds`."""
 
     needs_commit = is_commit_requested = is_commit_running = is_local_snapshot_running = False
-    confirmed_head = None
+    has_head = False
 
     def __init__(self, directory, monkeypatch, cost_seconds, history, **options):
         self.time, self.snapshot_times, self.commit_times = 0.0, [], []

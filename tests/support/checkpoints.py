@@ -233,7 +233,7 @@ class CheckpointCluster:
                 directory, domain = self.directory / f"host-{number}", self.domains.get(number)
                 self.hosts[number] = Host(self.job, self.layouts, directory, domain)
         for host in self.hosts.values():
-            host.checkpointer.fence_generation()
+            host.checkpointer.rows.fence_generation()
         self.members = [self.hosts[number] for number in numbers]
         self.generation += 1
         plan = plan or build_row_wise_plan(self.layouts, len(numbers))
@@ -250,7 +250,7 @@ class CheckpointCluster:
 
         def restore_host(index):
             host = self.members[index]
-            return host.checkpointer.restore_shards(
+            return host.checkpointer.restorer.restore_shards(
                 self.generation, host.store, plan, index, is_full
             )
 
@@ -286,7 +286,7 @@ class CheckpointCluster:
                 rows = local.get_local_rows(changed[local.shard.table_index])
                 shard_rows.append(rows[(rows >= 0) & (rows < local.shard.row_count)])
             keys = [index << ROW_KEY_BITS | rows for index, rows in enumerate(shard_rows)]
-            host.checkpointer.prepare_update(np.concatenate([np.zeros(0, np.int64), *keys]))
+            host.checkpointer.rows.prepare_update(np.concatenate([np.zeros(0, np.int64), *keys]))
             for local, rows in zip(host.store.shards, shard_rows, strict=True):
                 weights, local.state[rows] = self.model.read_shard(local, rows)
                 local.write_weights(rows, weights)
@@ -296,7 +296,8 @@ class CheckpointCluster:
         self.snapshot_model = self.model.copy()
         progress = TrainingProgress(step=self.step, sample_count=10 * self.step)
         self.futures = [
-            host.checkpointer.take_snapshot(progress, None, helper_count) for host in self.members
+            host.checkpointer.rows.take_snapshot(progress, None, helper_count)
+            for host in self.members
         ]
 
     def swap_head(self):
@@ -324,7 +325,7 @@ class CheckpointCluster:
 
     @property
     def needs_commit(self):
-        return any(host.checkpointer.needs_commit for host in self.members)
+        return any(host.checkpointer.rows.needs_commit for host in self.members)
 
 
 def flip_byte(path, offset):

@@ -115,7 +115,7 @@ def delay_commit(sequence, path, released_path):
     gc.unfreeze()
     (checkpointer,) = find_instances(HostCheckpointer)
     while not released_path.exists():
-        checkpointer._count_activity()
+        checkpointer.files.activity.count_block()
         time.sleep(POLL_SECONDS)
 
 

@@ -116,7 +116,7 @@ class CommitCoordinator:
         self._inventories = {inventory.address: inventory for inventory in inventories}
         self._domains = {i.address: i.failure_domain for i in inventories if i.failure_domain}
         listings = {inventory.address: inventory.files for inventory in inventories}
-        listings[SHARED_ADDRESS] = self._shared_names = checkpointer.list_shared_files()
+        listings[SHARED_ADDRESS] = self._shared_names = checkpointer.files.list_shared_files()
         self._check_head_is_latest(listings)
         if head is None and (
             errors := [item.read_error for item in inventories if item.read_error]
@@ -131,7 +131,7 @@ class CommitCoordinator:
         if head:
             index = build_piece_index(inventories, self._shared_names)
             file = self._manifest_file = index.locate_file(head.manifest)
-            reader = checkpointer.create_reader()
+            reader = checkpointer.files.create_reader()
 
             def read_files(head: CommitHead) -> Manifest:
                 manifest = index.locate_segments(read_manifest(reader, head, file))
@@ -326,7 +326,7 @@ class CommitCoordinator:
         """Return the files at `commit.url`. Raise CommitWriteError if a segment is missing."""
         if (store := self._shared_store) is None:
             return {}
-        sizes = self._checkpointer.list_shared_files()
+        sizes = self._checkpointer.files.list_shared_files()
         self._check_head_is_latest({SHARED_ADDRESS: sizes})  # Another run may use the URL.
         check_mount(store, sizes, self.head)
         files = [segment.file for segment in segments]
@@ -361,7 +361,7 @@ class CommitCoordinator:
         address = checkpointer.locations.address
         group = self._host_groups.get(address, self._host_groups[self._members[0]])
         is_striped = len(content) > MAX_COPIED_MANIFEST_BYTES
-        writer = checkpointer.create_writer(name, group, self._cancellation, is_striped)
+        writer = checkpointer.files.create_writer(name, group, self._cancellation, is_striped)
         return writer.write_file(lambda stream: stream.append(content))
 
     def _record_locations(self, head: CommitHead) -> None:

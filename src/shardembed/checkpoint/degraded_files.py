@@ -146,7 +146,7 @@ class DegradedFiles:
     def _estimate_rewrite_bytes(self, segment: Segment, manifest: Manifest) -> float:
         """Steps wait for the busiest link, so a single sender's bytes count for each member."""
         file, member_count = segment.file, len(self._members)
-        overhead = get_traffic_factor(member_count, self._checkpointer.is_striped)
+        overhead = get_traffic_factor(member_count, self._checkpointer.files.is_striped)
         live_bytes = file.byte_count * segment.live_bytes / max(1, segment.row_bytes)
         is_writer_replaced = member_count >= manifest.plan.host_count
         is_writer_replaced &= self._member_set.isdisjoint(file.pieces[0].addresses)

@@ -43,7 +43,7 @@ class Coordinator:
         self._cluster, self._loop, self.agent = cluster, cluster.loop, agent
         self.executor = Executor(cluster, agent, self.request_pass)
         self.checkpointer = SimpleNamespace(
-            locations=LOCATIONS, is_striped=True, unrepairable_head=None
+            locations=LOCATIONS, files=SimpleNamespace(is_striped=True), unrepairable_head=None
         )
         self.generation = self.proposed_head = self._last_generation = None
         self._policy = Policy(3, cluster.schedule.member_count, required_host_count=3)

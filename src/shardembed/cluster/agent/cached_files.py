@@ -45,7 +45,7 @@ logger = logging.getLogger(__name__)
 def register_check_methods(host: Host) -> None:
     checkpointer, control_rpc = host.checkpointer, host.control_rpc
     control_rpc.register_method(
-        HEAD_CHECK_METHOD, type(None), lambda _: checkpointer.read_shared_head() is not None
+        HEAD_CHECK_METHOD, type(None), lambda _: checkpointer.files.read_shared_head() is not None
     )
     control_rpc.register_method(
         FILE_CHECK_METHOD,
@@ -149,7 +149,7 @@ class SharedFileCheck:
         checkpointer, inventory = self._checkpointer, self._fetch_inventory()
         if not inventory.files:
             return []
-        if (head := checkpointer.read_shared_head()) is None:
+        if (head := checkpointer.files.read_shared_head()) is None:
             return None
         files = CommitCoordinator(checkpointer, head, [inventory]).list_files()
         return [file for file in files if is_cached_at(file, inventory.address)]

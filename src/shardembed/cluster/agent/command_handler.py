@@ -132,7 +132,7 @@ class CommandHandler:
         self.has_unfinished_work = False
         self.hooks = CommitScheduler(
             host.job.commit,
-            host.checkpointer,
+            host.checkpointer.rows,
             host.recorder,
             host.events,
             self.host_index,
@@ -173,7 +173,7 @@ class CommandHandler:
 
     def discard_rows_after_crash(self) -> None:
         if self.prepared.workers.pool.collect_crash():
-            self._host.checkpointer.discard_rows()
+            self._host.checkpointer.restorer.discard_rows()
 
     def run_command(self, command: Command) -> object:
         match command:
@@ -209,7 +209,12 @@ class CommandHandler:
                 self.has_unfinished_work = True
                 assert self.trainer
                 self.trainer.stop_workers(self._host.timeouts.host_seconds)
-                return self._host.checkpointer.return_rows(self.prepared.store, segments)
+                restorer, head = (
+                    self._host.checkpointer.restorer,
+                    self._host.checkpointer.confirmed_head,
+                )
+                assert head
+                return restorer.return_rows(self.prepared.store, segments, head.sequence)
             case Export(output, location_id):
                 with translate_write_errors(output):  # No part goes below a bare mount point.
                     check_output_location(output, location_id)
@@ -217,11 +222,13 @@ class CommandHandler:
                 return self._export_shards(output)
             case ReportTotals():
                 self._end_training()
-                return self._host.recorder.get_totals(self._host.checkpointer.get_sent_bytes())
+                return self._host.recorder.get_totals(
+                    self._host.checkpointer.files.activity.sent_bytes
+                )
         return None
 
     def _offer_live_state(self) -> LiveStateOffer | None:
-        commit_ids = self._host.checkpointer.list_resumable_commits()
+        commit_ids = self._host.checkpointer.rows.list_resumable_commits()
         return self.live_rows.build_offer(commit_ids) if self.live_rows and commit_ids else None
 
     def _offer_snapshots(self) -> tuple[SnapshotOffer, ...]:
@@ -305,7 +312,7 @@ class CommandHandler:
         load_time = time.monotonic()
         if live_progress:  # The coordinator publishes no commit before these checks.
             trainer = self._prepare_trainer(live_progress)
-            if (slot_entries := host.checkpointer.list_slot_entries()) is not None:
+            if (slot_entries := host.checkpointer.rows.list_slot_entries()) is not None:
                 trainer.load_locations(live_progress, slot_entries)
             trainer.start_engine(live_progress)
             trainer.verify_replicas(live_progress.step)
@@ -332,7 +339,7 @@ class CommandHandler:
         callbacks = (start_engine, self.engine_starter.report_loaded_rows)
         wait = None if self._has_shards else lambda: self._take_over_preload(command.plan)
         checkpointer = self._host.checkpointer
-        digest = checkpointer.restore_shards(*arguments, command.is_full, *callbacks, wait)
+        digest = checkpointer.restorer.restore_shards(*arguments, command.is_full, *callbacks, wait)
         if command.head_progress:
             return RestoreResult(digest)
         result = self._load_initial_values(digest)
@@ -377,8 +384,10 @@ class CommandHandler:
         assert live_rows and head and store.has_placement(plan, self.host_index)
         reach_fault_point("undo.started", step=progress.step, host_index=self.host_index)
         store.assign_shards(plan, self.host_index)
-        digest = checkpointer.resume_rows(self.host_index, live_rows.history.undo_steps(progress))
-        store.store_keys(progress, checkpointer.prepare_update)
+        digest = checkpointer.restorer.resume_rows(
+            self.host_index, live_rows.history.undo_steps(progress)
+        )
+        store.store_keys(progress, checkpointer.rows.prepare_update)
         uncommitted_steps = range(head.step, progress.step)
         self._skipped_samples = live_rows.skipped_samples.copy_steps(uncommitted_steps)
         counts = live_rows.input_counts.encode_steps(uncommitted_steps)
@@ -400,7 +409,7 @@ class CommandHandler:
             raise LocalSnapshotError(f"the local snapshot of step {progress.step} is missing")
         self.live_rows = None
         reach_fault_point("local_snapshot.loading", step=progress.step, host_index=self.host_index)
-        digest = self._host.checkpointer.restore_local_snapshot(
+        digest = self._host.checkpointer.restorer.restore_local_snapshot(
             self.generation.number, self.prepared.store, plan, snapshot
         )
         reach_fault_point("local_snapshot.loaded", step=progress.step, host_index=self.host_index)
@@ -412,7 +421,7 @@ class CommandHandler:
 
     def _load_initial_values(self, digest: int) -> RestoreResult:
         host, prepared = self._host, self.prepared
-        host.checkpointer.load_dense_values(prepared.workers.pool.get_initial_dense_values())
+        host.checkpointer.rows.load_dense_values(prepared.workers.pool.get_initial_dense_values())
         if not host.job.warm_start:
             return RestoreResult(digest)
         try:
@@ -420,7 +429,7 @@ class CommandHandler:
         except InvalidJobError as error:  # The coordinator has read it, so the cause is this host.
             raise_unavailable(str(error))
         warm_start = WarmStart(host.job, prepared.layouts, prepared.dense_layout, index)
-        mark_rows = host.checkpointer.mark_loaded_rows
+        mark_rows = host.checkpointer.rows.mark_loaded_rows
         load_warm_start(warm_start, prepared.store.shards, mark_rows, self.record_work)
         report = warm_start.report.format_summary() if self.host_index == 0 else ()
         return RestoreResult(
@@ -498,10 +507,10 @@ class CommandHandler:
     def _evaluate_early(self) -> ScoredSamples:
         """An error ends the generation only after the commit, unless the rows may be corrupt."""
         checkpointer = self._host.checkpointer
-        cancellation = checkpointer.cancellation
+        cancellation = checkpointer.rows.cancellation
 
         def are_links_free() -> bool:  # A stop may be the start of a notice.
-            return not (self.hooks.requires_stop and checkpointer.is_commit_running)
+            return not (self.hooks.requires_stop and checkpointer.rows.is_commit_running)
 
         try:
             return self._score_samples(None, lambda: cancellation.wait_until(are_links_free))

@@ -8,9 +8,9 @@ from concurrent.futures import Future
 from msgspec.structs import replace
 
 from shardembed.checkpoint.format.records import HostCommit
-from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.checkpoint.local_snapshots import LocalSnapshot, SnapshotContext
 from shardembed.checkpoint.pacing import CommitPace
+from shardembed.checkpoint.tracked_rows import TrackedRows
 from shardembed.cluster.agent.snapshot_timer import (
     MIN_SNAPSHOT_INTERVAL_SECONDS,
     SMOOTHED_SNAPSHOT_COUNT,
@@ -70,7 +70,7 @@ class CommitScheduler:
     def __init__(
         self,
         config: CommitConfig,
-        checkpointer: HostCheckpointer,
+        rows: TrackedRows,
         recorder: StepRecorder,
         events: EventLog,
         host_index: int,
@@ -79,7 +79,7 @@ class CommitScheduler:
         build_context: Callable[[TrainingProgress], SnapshotContext],
     ) -> None:
         self._config = config
-        self._checkpointer = checkpointer
+        self._rows = rows
         self._recorder = recorder
         self._events = events
         self._host_index = host_index
@@ -111,8 +111,7 @@ class CommitScheduler:
         # One timer suffices, and the timers of other hosts could only shorten the interval.
         is_due = self._host_index == 0 and self._is_commit_due()
         is_requested = self._is_commit_requested()
-        checkpointer = self._checkpointer
-        is_running = checkpointer.is_commit_running or checkpointer.is_local_snapshot_running
+        is_running = self._rows.is_commit_running or self._rows.is_local_snapshot_running
         self._renew_pace()
         return CommitFlags(
             requests_commit=is_due or is_requested or self._is_repair_due(),
@@ -122,22 +121,22 @@ class CommitScheduler:
         )
 
     def record_moves(self, changes: SlotChanges) -> None:
-        self._checkpointer.record_moves(changes)
+        self._rows.record_moves(changes)
 
     def prepare_update(self, row_keys: RowKeys) -> None:
-        self._checkpointer.prepare_update(row_keys)
-        get_delay = self._checkpointer.get_step_delay
+        self._rows.prepare_update(row_keys)
+        get_delay = self._rows.get_step_delay
         deadline = time.monotonic() + get_delay()
         while get_delay() and not self.requires_stop and time.monotonic() < deadline:
             time.sleep(DELAY_POLL_SECONDS)
 
     def take_snapshot(self, progress: TrainingProgress) -> None:
-        is_urgent = self.requires_stop or self._checkpointer.needs_commit
+        is_urgent = self.requires_stop or self._rows.needs_commit
         is_urgent = is_urgent or self._is_commit_requested()
         seconds = self._config.local_snapshot_seconds
         seconds = MIN_SNAPSHOT_INTERVAL_SECONDS if seconds == "auto" else seconds
         is_snapshot_due = 0 < seconds <= time.monotonic() - self._snapshot_time
-        has_head = self._checkpointer.confirmed_head is not None
+        has_head = self._rows.has_head
         context = self._build_context(progress) if is_snapshot_due and has_head else None
         self.start_commit(progress, progress.step < self._step_count and not is_urgent, context)
 
@@ -157,7 +156,7 @@ class CommitScheduler:
                 event = LocalSnapshotEndedEvent(progress.step, bool(snapshot), size, seconds)
                 self._events.append(event)
 
-        future = self._checkpointer.take_local_snapshot(self._build_context(progress))
+        future = self._rows.take_local_snapshot(self._build_context(progress))
         is_paced = self._config.local_snapshot_seconds == "auto"
         is_paced = is_paced and not has_recent_fault(self._history, time.time())
         self._pace = CommitPace(choose_sweep_rate(self._history) if is_paced else math.inf)
@@ -173,10 +172,9 @@ class CommitScheduler:
         """With `context`, the commit's local files are a local snapshot until it is confirmed."""
         reach_fault_point("cluster.snapshot", step=progress.step, host_index=self._host_index)
         elapsed_seconds = time.monotonic() - self._snapshot_time
-        checkpointer = self._checkpointer
-        changed_bytes = checkpointer.get_uncommitted_bytes()
+        changed_bytes = self._rows.get_uncommitted_bytes()
         helper_count = 0 if is_periodic else min(self._history.worker_count - 1, MAX_HELPER_COUNT)
-        future: Future[HostCommit] = checkpointer.take_snapshot(progress, context, helper_count)
+        future: Future[HostCommit] = self._rows.take_snapshot(progress, context, helper_count)
         traffic, start_time = self._traffic, self._get_unpaced_time()
         if self._is_periodic and self._host_index == 0:
             self._log_cost()
@@ -201,7 +199,7 @@ class CommitScheduler:
 
     def report_step(self, report: StepReport) -> None:
         self._recorder.record_step(report)
-        is_busy = self._checkpointer.is_commit_running
+        is_busy = self._rows.is_commit_running
         if self._local_meter:
             if report.progress.step > self._local_snapshot_step:
                 self._is_local_snapshot_running &= report.is_commit_running
@@ -230,7 +228,7 @@ class CommitScheduler:
         """Return those of the next commit, which usually has as many as the previous one."""
         costs = self._recorder.commit_history.costs
         previous_bytes = costs[-1].changed_bytes if costs else 0
-        return max(self._checkpointer.get_uncommitted_bytes(), previous_bytes)
+        return max(self._rows.get_uncommitted_bytes(), previous_bytes)
 
     def _choose_pace(self) -> CommitPace:
         max_seconds = self._estimate_remaining_seconds()
@@ -238,7 +236,7 @@ class CommitScheduler:
             max_seconds = min(max_seconds, self.get_interval_seconds())
         seconds = choose_paced_seconds(self._history, self._changed_bytes, time.time())
         seconds = min(seconds, MAX_PACED_FRACTION * max_seconds)
-        if not (seconds and (row_bytes := self._checkpointer.get_snapshot_bytes())):
+        if not (seconds and (row_bytes := self._rows.get_snapshot_bytes())):
             return CommitPace()
         send_rate = row_bytes / seconds
         return CommitPace(max(choose_sweep_rate(self._history), send_rate), send_rate)
@@ -248,11 +246,11 @@ class CommitScheduler:
         expiry_time = time.monotonic() + PACE_LEASE_STEP_COUNT * step_seconds
         pace = self._pace._replace(step_seconds=step_seconds, expiry_time=expiry_time)
         is_urgent = self.requires_stop or self._is_commit_requested()
-        self._checkpointer.set_pace(CommitPace() if is_urgent else pace)
+        self._rows.set_pace(CommitPace() if is_urgent else pace)
 
     def _get_unpaced_time(self) -> float:
         """Return the time on a clock that stops while the pace delays a commit."""
-        return time.monotonic() - self._checkpointer.get_paced_seconds()
+        return time.monotonic() - self._rows.get_paced_seconds()
 
     def _estimate_cost(self) -> float:
         return estimate_commit_cost(self._busy, self._idle, self._blocked_seconds)
@@ -290,7 +288,7 @@ class CommitScheduler:
             return 0 < interval_seconds <= elapsed_seconds
         history = self._recorder.commit_history
         interval_seconds = choose_snapshot_interval(
-            estimate_snapshot_cost(history.snapshot_costs, self._checkpointer.get_dirty_bytes()),
+            estimate_snapshot_cost(history.snapshot_costs, self._rows.get_dirty_bytes()),
             estimate_seconds_between_recoveries(history, time.time()),
         )
         # A snapshot just before a commit would protect few steps. That commit protects none until
@@ -306,11 +304,11 @@ class CommitScheduler:
 
     def _is_commit_requested(self) -> bool:
         is_counted = self.commit_count < self.requested_commit_count
-        return is_counted or self._checkpointer.is_commit_requested
+        return is_counted or self._rows.is_commit_requested
 
     def _is_repair_due(self) -> bool:
         elapsed_seconds = time.monotonic() - self._snapshot_time
-        needs_commit = self._checkpointer.needs_commit
+        needs_commit = self._rows.needs_commit
         return needs_commit and elapsed_seconds >= choose_repair_delay(self._predict_cost())
 
     def _predict_cost(self) -> float:
@@ -335,7 +333,7 @@ class CommitScheduler:
     def _is_commit_due(self) -> bool:
         if self._config.interval_steps:
             return False
-        interval_seconds = self._choose_interval(self._checkpointer.get_uncommitted_bytes())
+        interval_seconds = self._choose_interval(self._rows.get_uncommitted_bytes())
         # A commit just before the last step would only delay the final one.
         is_automatic = self._config.interval_seconds == "auto"
         fraction = AUTOMATIC_FINAL_FRACTION if is_automatic else FIXED_FINAL_FRACTION

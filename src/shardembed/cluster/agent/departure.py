@@ -22,7 +22,7 @@ def is_head_at_url(checkpointer: HostCheckpointer) -> bool:
     """Return whether `commit.url` alone restores a commit that is as new as any on this disk."""
     inventory = checkpointer.get_inventory()
     try:
-        head = checkpointer.read_shared_head()
+        head = checkpointer.files.read_shared_head()
         CommitCoordinator(checkpointer, head, [])  # It raises an error if a file is missing.
     except ShardembedError:
         return False

@@ -89,7 +89,7 @@ class GenerationExecutor:
         if not (live_rows and checkpointer.confirmed_head):
             return False
         is_ahead = live_rows.history.get_finished_step_count() > checkpointer.confirmed_head.step
-        return is_ahead and bool(checkpointer.list_resumable_commits())
+        return is_ahead and bool(checkpointer.rows.list_resumable_commits())
 
     @property
     def is_adoptable(self) -> bool:
@@ -104,7 +104,7 @@ class GenerationExecutor:
         self.handler.generation = adopted
         self._results.redirect_results(adopted.generation_id, command.coordinator_address)
         # No commit could finish since the loss, and the next periodic one may be minutes away.
-        if self.handler.host_index == 0 and not self._host.checkpointer.is_commit_running:
+        if self.handler.host_index == 0 and not self._host.checkpointer.rows.is_commit_running:
             self.handler.hooks.requested_commit_count = self.handler.hooks.commit_count + 1
 
     def enqueue_command(self, command: Command) -> None:
@@ -117,7 +117,7 @@ class GenerationExecutor:
             trainer.get_activity().counter if trainer else 0
         )
         if self.command_name != "Train":
-            counter += self._host.checkpointer.get_activity_counter()
+            counter += self._host.checkpointer.files.activity.block_count
         return counter
 
     @property
@@ -154,7 +154,7 @@ class GenerationExecutor:
             if self.handler.trainer:
                 self.handler.trainer.abort()
             if self._owns_resources:
-                self._host.checkpointer.abort()
+                self._host.checkpointer.rows.abort()
             if self.handler.mesh:
                 self._end_connections(self.handler.mesh.abort, self.handler.trainer)
             self._commands.put(None)
@@ -201,7 +201,7 @@ class GenerationExecutor:
         wait(filter(None, [handler.early_evaluation]))
         with self._lock:  # Wait for an `abort` in another thread.
             trainer, mesh, handler.trainer, handler.mesh = handler.trainer, handler.mesh, None, None
-        self._host.checkpointer.fence_generation()
+        self._host.checkpointer.rows.fence_generation()
         if trainer:
             self._is_replacing_workers = True
             trainer.close()

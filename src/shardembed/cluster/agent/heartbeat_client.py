@@ -211,11 +211,13 @@ class HeartbeatClient:
             failure=executor.failure,
             training_index=executor.host_index if executor.is_adoptable else None,
             activity_counter=executor.get_activity_counter(),
-            commit_activity_counter=host.checkpointer.get_activity_counter()
+            commit_activity_counter=host.checkpointer.files.activity.block_count
             + host.checkpointer.local_snapshots.activity_counter,
             # A local snapshot that hangs would prevent all commits, so it is a stall too.
-            is_commit_running=host.checkpointer.is_local_snapshot_running
-            or (executor.handler.hooks.commit_count > 0 and host.checkpointer.is_commit_running),
+            is_commit_running=host.checkpointer.rows.is_local_snapshot_running
+            or (
+                executor.handler.hooks.commit_count > 0 and host.checkpointer.rows.is_commit_running
+            ),
             commit_interval_seconds=executor.handler.hooks.get_interval_seconds(),
             waiting_for=trainer.get_activity().waiting_for if trainer else "",
             progress=recorder.progress if executor.handler.has_started_training else None,
@@ -298,7 +300,7 @@ class HeartbeatClient:
         self.contact_time = self._host.clock.get_time()
         self._record_peers(heartbeat_response)
         seconds = heartbeat_response.is_commit_suspended * self._host.timeouts.host_seconds
-        self._host.checkpointer.suspension.set_duration(seconds)
+        self._host.checkpointer.files.suspension.set_duration(seconds)
         checkpointer, step = self._host.checkpointer, heartbeat_response.status.committed_step
         if heartbeat_response.run:
             checkpointer.join_run(*heartbeat_response.run)

@@ -44,7 +44,7 @@ class SnapshotAgreement:
         while True:
             entries = store.list_prefix(self._prefix)
             guard = entries.pop(self._guard_key, None)
-            head = self._metadata.read_state().head or checkpointer.find_latest_head(
+            head = self._metadata.read_state().head or checkpointer.files.find_latest_head(
                 [checkpointer.get_inventory()]
             )
             pins: dict[str, SnapshotPin] = {}

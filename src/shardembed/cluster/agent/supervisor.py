@@ -316,7 +316,7 @@ class Supervisor:
 
     def _read_shared_head(self, state: JobState) -> None:
         """For a summary before the first generation, which reports an unreadable URL itself."""
-        head = self._host.checkpointer.read_shared_head()
+        head = self._host.checkpointer.files.read_shared_head()
         if head and (state.run is None or (state.head and is_ancestor(state.head, head))):
             self._initial_head = head
 

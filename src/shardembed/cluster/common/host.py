@@ -139,7 +139,7 @@ class Host:
             self.checkpointer, self.control_rpc, events, settings, self.timeouts
         )
         self.control_rpc.register_method(
-            "request_commit", CommitRequest, self.checkpointer.request_commit
+            "request_commit", CommitRequest, self.checkpointer.rows.request_commit
         )
         self.status_write_time = math.inf  # The start of the running write of the status file.
         # What delays `prepare_job`. Heartbeats carry it to the job's status.
@@ -244,7 +244,7 @@ class Host:
     def _report_commit(self, head: CommitHead) -> None:
         """Every member has fsynced `head`."""
         self.recorder.record_commit(head)
-        sent_bytes = self.checkpointer.get_sent_bytes()
+        sent_bytes = self.checkpointer.files.activity.sent_bytes
         self.events.append(
             StepCommittedEvent(
                 step=head.step,

@@ -138,7 +138,9 @@ class ShardPreloader:
         if (store := self._store) and self.shard_lock.acquire(timeout=self._timeouts.host_seconds):
             try:
                 empty_plan = Plan(host_count=1, tables=())
-                self._checkpointer.preload_shards(store, empty_plan, 0, (), -1, Cancellation())
+                self._checkpointer.restorer.preload_shards(
+                    store, empty_plan, 0, (), -1, Cancellation()
+                )
                 store.arena.release_free_memory()
             finally:
                 self.shard_lock.release()
@@ -180,7 +182,7 @@ class ShardPreloader:
         reach_fault_point("cluster.preload")
         # A predecessor with another disk had this address. A failed read counts as corruption.
         location = (inventory.address, inventory.files)
-        checkpointer.preload_shards(
+        checkpointer.restorer.preload_shards(
             store,
             request.plan,
             request.host_index,

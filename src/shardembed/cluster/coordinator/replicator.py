@@ -65,7 +65,7 @@ class Replicator:
     ) -> None:
         self.state = ReplicationState()
         self._checkpointer = checkpointer
-        self._reading_checkpointer = checkpointer  # Its reads of `commit.url` have a timeout.
+        self._reading_files = checkpointer.files  # Its reads of `commit.url` have a timeout.
         self._on_event = on_event
         self._fence_generation = fence_generation
         self._fence_canceled = threading.Event()
@@ -156,8 +156,8 @@ class Replicator:
         assert self._checkpointer.locations.shared_store
         timeout = events.STORAGE_TIMEOUT_COUNT * self.state.cluster.timeout_seconds
         store = OptionalStore(self._checkpointer.locations.shared_store, timeout)
-        checkpointer = self._reading_checkpointer = self._checkpointer.replace_shared_store(store)
-        head, sizes = checkpointer.read_shared_head(), checkpointer.list_shared_files()
+        files = self._reading_files = self._checkpointer.files.replace_shared_store(store)
+        head, sizes = files.read_shared_head(), files.list_shared_files()
         if store.error:
             raise PeerError(f"cannot read commit.url: {store.error}")
         return Inventory(
@@ -170,7 +170,7 @@ class Replicator:
         )
 
     def _read_manifest(self, command: commands.ReadManifest) -> events.ManifestRead:
-        head, reader = command.head, self._reading_checkpointer.create_reader()
+        head, reader = command.head, self._reading_files.create_reader()
         try:
             manifest = read_manifest(reader, head, command.located_file)
         except RecoverableError as error:

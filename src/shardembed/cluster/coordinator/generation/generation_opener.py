@@ -124,7 +124,7 @@ class GenerationOpener:
         if not self._host.job.commit.url:
             return False
         with self._context.track_call("url_call_time"):
-            shared_head = self._host.checkpointer.read_shared_head()
+            shared_head = self._host.checkpointer.files.read_shared_head()
         return shared_head != commits.head or not all(
             any(SHARED_ADDRESS in piece.addresses for piece in file.pieces)
             for file in commits.list_files()

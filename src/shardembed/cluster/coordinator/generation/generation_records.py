@@ -141,7 +141,7 @@ class GenerationRecords:
             self._context.track_call("url_call_time"),
             contextlib.closing(CommitPin([store], ALL_SEQUENCES)),
         ):
-            if (head := self._host.checkpointer.read_shared_head()) is None:
+            if (head := self._host.checkpointer.files.read_shared_head()) is None:
                 return
             try:
                 manifest = StoredCommit([store], head).manifest
@@ -154,7 +154,7 @@ class GenerationRecords:
     def select_run(self, stored: JobState, inventories: Sequence[Inventory]) -> RunSelection:
         host = self._host
         with self._context.track_call("url_call_time"):
-            shared_head = host.checkpointer.read_shared_head()
+            shared_head = host.checkpointer.files.read_shared_head()
         has_all_disks = bool(host.settings.local_agent_count)
         return select_run(
             stored, inventories, shared_head, host.job.commit.url or "", has_all_disks
