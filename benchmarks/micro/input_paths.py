@@ -70,6 +70,21 @@ def register_tables(plain_directory: Path) -> dict[str, str]:
     return {name: f'{{format="{name}", url="{url}"}}' for name, url in urls.items()}
 
 
+def write_transform_job(job_path: Path) -> Path:
+    """Return a copy of the `marketplace` job with 70 further buckets and 30 crosses."""
+    boundaries = np.linspace(-3, 3, 32).tolist()
+    steps = [f'input = "dense_{index % 13}"\nboundaries = {boundaries}' for index in range(70)]
+    steps += [f'cross = ["entity_{index}", "derived_{index}"]' for index in range(30)]
+    tables, transforms = "tables = [", ""
+    for index, step in enumerate(steps):
+        name = f'name = "derived_{index}"'
+        tables += f"{{{name}, num_embeddings = 1000, hash = {str('cross' in step).lower()}}},"
+        transforms += f"\n[[data.transforms]]\n{name}\n{step}\n"
+    path = job_path.with_name("transforms.toml")
+    path.write_text(job_path.read_text().replace("tables = [", tables) + transforms)
+    return path
+
+
 def write_jobs(directory: Path, sample_count: int) -> dict[str, Job]:
     paths = {
         name: generate_workload(name, directory / name, files=8, samples_per_file=sample_count // 8)
@@ -99,6 +114,7 @@ def write_jobs(directory: Path, sample_count: int) -> dict[str, Job]:
     return {
         "marketplace": load_job(paths["marketplace"]),
         **load_table_jobs("marketplace", directory / "marketplace/train"),
+        "marketplace, 100 transforms": load_job(write_transform_job(paths["marketplace"])),
         "marketplace, shuffled": load_job(paths["marketplace"], ["data.shuffle=true"]),
         "marketplace, one row group": load_with_file(paths["marketplace"], "one_group"),
         **load_table_jobs("marketplace, one row group", directory / "one_group"),

@@ -44,6 +44,8 @@ MEMORY_POLL_SECONDS = 1.0
 WARMUP_STEP_COUNT = 8
 MEASURED_SECONDS = 3.0
 MIN_STEP_COUNT = 8
+# Of a case with commits.
+COMMIT_INTERVAL_SECONDS, MEASURED_COMMIT_COUNT = 5, 3
 MODEL_SPAN = "train_micro_batch"
 # The tables in which one ID takes half of the lookups: a pooled and a deduplicated one.
 DOMINATED_FEATURES = ("history_0", "entity_0")
@@ -59,6 +61,7 @@ class Case(NamedTuple):
     model_name: str = ""
     batch_size: int = 4096
     repeat_index: int = 0
+    has_commits: bool = False  # Whether commits run during the measured steps.
 
     @property
     def group(self) -> str:
@@ -70,6 +73,7 @@ class Case(NamedTuple):
     @property
     def name(self) -> str:
         suffix = f" repeat {self.repeat_index}" if self.repeat_index else ""
+        suffix += " with commits" * self.has_commits
         return f"{self.group} {'+'.join(self.settings) or 'auto'}{suffix}"
 
 
@@ -143,10 +147,12 @@ class HostMonitor:
         text = self.events_path.read_text() if self.events_path.exists() else ""
         return {event["event"]: event for event in map(json.loads, text.split("\n")[:-1])}
 
-    def has_enough_steps(self) -> bool:
+    def has_enough_steps(self, case: Case) -> bool:
         progress = self.read_latest_events().get("progress", {"step": 0})
         count = progress["step"] - WARMUP_STEP_COUNT
-        return count >= MIN_STEP_COUNT and count * progress["step_seconds"] >= MEASURED_SECONDS
+        commit_seconds = case.has_commits * COMMIT_INTERVAL_SECONDS * MEASURED_COMMIT_COUNT
+        min_seconds = max(MEASURED_SECONDS, commit_seconds)
+        return count >= MIN_STEP_COUNT and count * progress["step_seconds"] >= min_seconds
 
     def take_sample(self) -> None:
         if not self.processes:
@@ -196,7 +202,7 @@ def build_command(directory: Path, case: Case) -> list[str]:
     settings = [
         "training.epochs=1000",
         f"training.batch_size={case.batch_size}",
-        "commit.interval_seconds=60",
+        f"commit.interval_seconds={COMMIT_INTERVAL_SECONDS if case.has_commits else 60}",
         *([f"model.name={case.model_name}"] if case.model_name else []),
         *(f"plan.{setting}" for setting in case.settings),
     ]
@@ -229,7 +235,7 @@ def run_job(directory: Path, case: Case, monitors: list[HostMonitor]) -> tuple[f
             except (psutil.NoSuchProcess, FileNotFoundError, ProcessLookupError):
                 process.wait()
             # A run that reaches its last step would first return its relocated rows.
-            if stop_time == math.inf and monitors[0].has_enough_steps():
+            if stop_time == math.inf and monitors[0].has_enough_steps(case):
                 stop_time = time.monotonic()
                 process.terminate()
     if stop_time == math.inf or json.loads(log_path.read_text().splitlines()[-1])["recovery_count"]:
