@@ -40,7 +40,7 @@ The median is 3% lower, and the ranges overlap. The digests are equal again, and
 Seed 140871, on 32-core virtual machines. Two cases ran at once, each on 16 cores, and they shared one disk.
 Within a case the order was 0.4.0, 0.2.0 (`e35607b`), TorchRec. Both releases ran the same steps, and the last
 32 bits of every digest were those of 0.3.0's reference, except on `attention`. Its reference ran on another
-processor family, and both releases agreed with each other. `docs/performance.md` has the rates.
+processor family, and both releases agreed with each other. [Below](#040-beside-another-job) are the rates.
 
 Running two cases at once was a mistake: these figures are lower bounds, and cannot show that a target is met
 or missed on an idle machine. `mlp`, `mixed`, `narrow` and `tapered` are from the first series below. The others are of
@@ -220,7 +220,7 @@ apart. "Last commit" is the rest of the run, in which no step runs. Periodic com
 ## 0.3.0, main cases
 
 Revision `6c936dd`, seed 507562668, on 16 cores of an idle EPYC of family 25. The order was 0.3.0, 0.2.0,
-TorchRec, three times. `docs/performance.md` has each run of 0.3.0 and TorchRec.
+TorchRec, three times. [Below](#030-on-an-idle-machine) is each run of 0.3.0 and TorchRec.
 
 | Case | 0.3.0, median | 0.2.0, each run | Over TorchRec (target) | Over 0.2.0 (target) |
 |---|---|---|---|---|
@@ -259,6 +259,63 @@ Revision `688e579`, one run of about 30 s per system, on 16 cores of a machine w
 
 The series timed out before `tapered` and `attention` finished. The largest gaps are `long_bags`, whose
 ratio by median step is 1.4, and `one_worker`. Launch is slower than 0.2.0's in most cases.
+
+## 0.3.0 on an idle machine
+
+Three runs of each system on an otherwise idle machine (EPYC family 25), in committed samples per second:
+
+| Case | shardembed, each run | TorchRec, each run | Ratio of medians |
+|---|---|---|---|
+| `marketplace` | 31,567; 29,750; 32,880 | 10,550; 10,397; 10,130 | **3.04** |
+| `marketplace_unlimited` | 38,520; 40,060; 31,614 | 14,999; 13,676; 16,645 | **2.57** |
+| `multihot` | 70,541; 73,867; 79,339 | 22,247; 23,410; 22,786 | **3.24** |
+
+The `marketplace` runs last 181 to 200 s, have 3 commits and end with the reference's digest. The others
+last 63 to 112 s and were not compared with the reference. The fastest `marketplace_unlimited` run and the
+two fastest `multihot` runs have only their final commit. On `multihot`, TorchRec leaves 57% of the cores'
+time idle. With `--split-bag-length 50` it is faster ([below](#040-beside-another-job)), and the ratio would be 2.4.
+All runs repeat their input for several epochs.
+
+Medians of the same runs, with TorchRec's value in parentheses:
+
+| | `marketplace` | `marketplace_unlimited` | `multihot` |
+|---|---|---|---|
+| Step p50, ms | 121 (394) | 102 (277) | 49 (179) |
+| Step p99 over p50 | 1.51 | 1.56 | 1.30 |
+| Interface kB per sample, with commits | 54 (144) | 71 | 16 (23) |
+| Link utilization | 68% (60%) | | 47% (21%) |
+| Idle time of the cores, before the last commit | 10% (30%) | 11% (14%) | 12% (57%) |
+| Peak memory, GiB | 15.8 (15.6) | 14.4 (15.7) | 12.7 (13.8) |
+| Launch to first step, s | 6.0 (24) | 5.2 (22) | 5.3 (9.0) |
+
+## 0.4.0 beside another job
+
+These runs are of release 0.4.0 before its last changes, on an EPYC of family 25. Another benchmark used the machine's other 16 cores
+and the same disk, which slows commits and so favors TorchRec. The hypervisor withheld up to 10% of the
+cores' time, and 15% in the first `mlp` run. Each run has at least 3 commits. They are 60 s apart on
+`marketplace`, whose runs last about 205 s. The other runs last 40 to 100 s, with a commit every 15 s.
+
+| Case | shardembed, each run | TorchRec, each run | Ratio of medians | Step p50, ms | Peak GiB |
+|---|---|---|---|---|---|
+| `marketplace` | 25,814; 25,487; 25,774 | 10,760; 10,226 | 2.5 | 141 (391) | 16.1 (15.8) |
+| `multihot` | 48,859; 44,850; 40,148 | 30,497; 31,089 | 1.5 | 59 (132) | 13.9 (14.0) |
+| `mixed` | 89,100; 77,418 | 38,638; 38,206 | 2.2 | 44 (104) | 10.3 (10.6) |
+| `narrow` | 116,065; 147,684 | 39,430; 37,378 | 3.4 | 29 (104) | 10.2 (10.2) |
+| `tapered` | 78,601; 87,546 | 42,563; 29,666 | 2.3 | 42 (112) | 10.5 (10.3) |
+| `mlp` | 4,668; 6,501 | 2,292; 2,345 | 2.4 | 583 (1,765) | 23.3 (25.0) |
+| `one_worker` | 4,012; 4,560; 3,987 | 3,277; 3,134; 3,011 | 1.3 | 44 (80) | 9.9 (8.7) |
+| `one_host` | 49,548; 41,800; 47,805 | | | 72 | 13.2 |
+
+TorchRec's values are in parentheses. It split the longest bags on `multihot`, and ran without MKL's fast kernels.
+The digests are those of the reference, which ran on an EPYC of family 26.
+
+Three cases have only one run of release 0.3.0, of about 30 s on a busy machine and without a reference:
+
+| Case | Samples/s | Ratio | Step p50, ms | Peak memory, GiB |
+|---|---|---|---|---|
+| `uniform` | 22,053 (9,295) | 2.4 | 136 (440) | 16.0 (15.7) |
+| `long_bags` | 29,032 (28,183) | 1.0 | 95 (136) | 13.4 (14.4) |
+| `low_skew` | 61,584 (17,243) | 3.6 | 51 (230) | 13.8 (14.1) |
 
 ## 0.2.0
 
