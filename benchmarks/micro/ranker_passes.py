@@ -9,6 +9,7 @@ import argparse
 import collections
 import ctypes
 import itertools
+import math
 import os
 import sys
 import time
@@ -84,7 +85,7 @@ class Worker:
         self._store = OperandStore(self._shapes, job.training.micro_batch_size, job.model.precision)
         self._memory = allocate_aligned(len(self._parts) * self._store.micro_batch_bytes)
         self._sums, self._range_sums = (
-            DenseSums.create_zeros(count, 2**10) for count in (layout.row_count, 2**14)
+            DenseSums.create_zeros(count, 2**10) for count in (layout.row_count, 2**16)
         )
         self._flags = np.zeros(1 + len(layout.tensors), np.bool_)
 
@@ -93,7 +94,8 @@ class Worker:
         for start in range(0, len(self._parts), MAX_MERGED_COUNT):
             parts = [(x, y.copy()) for x, y in self._parts[start:][:MAX_MERGED_COUNT]]
             time_calls("micro-batches", self._train_micro_batches)(start, parts)
-        for position, (row_count, column_count) in enumerate(self._shapes):
+        for position, (*row_counts, column_count) in enumerate(self._shapes):
+            row_count = math.prod(row_counts)
             height = max(192, RANGE_VALUE_COUNT // column_count // 48 * 48)
             for start in range(0, row_count, height):
                 self._range_sums.clear_rows(0, height * column_count // 128 + 1)

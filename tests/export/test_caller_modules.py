@@ -11,6 +11,7 @@ import torch
 import xxhash
 
 import shardembed
+from shardembed.errors import InvalidJobError
 from shardembed.models.checks.determinism import create_synthetic_input
 from shardembed.models.checks.synthetic_lengths import call_with_accepted_lengths
 from shardembed.models.execution.random_draws import has_random_operators
@@ -242,3 +243,25 @@ def test_frozen_parameter_is_not_hashed_in_each_micro_batch(tmp_path, monkeypatc
             *create_synthetic_input(runner.spec, sample_count, key=0), 0, index
         )
     assert sum(byte_counts) < 4 * runner.module.frozen.weight.nbytes
+
+
+def test_eager_model_hashes_a_frozen_parameter_once_and_refuses_a_write_to_it(
+    tmp_path, monkeypatch
+):
+    constructor = "self.frozen = nn.Linear(512, 512).requires_grad_(False)"
+    forward = "if dense[0, 0] == 7: self.frozen.weight.data.add_(1)"
+    runner = DenseRunner(create_model_job(tmp_path, constructor, forward, model=EAGER))
+    describe_model(runner)
+    byte_counts, compute_hash = [], xxhash.xxh3_64_intdigest
+    monkeypatch.setattr(
+        xxhash,
+        "xxh3_64_intdigest",
+        lambda data: byte_counts.append(memoryview(data).nbytes) or compute_hash(data),
+    )
+    batch, vectors = create_synthetic_input(runner.spec, 8, key=0)
+    for index in range(8):
+        runner.train_micro_batch(batch, vectors, 0, index)
+    assert byte_counts.count(runner.module.frozen.weight.nbytes) == 1 + 8
+    batch.dense[0, 0] = 7
+    with pytest.raises(InvalidJobError, match=r"writes to parameter 'frozen\.weight'"):
+        runner.train_micro_batch(batch, vectors, 0, 8)

@@ -38,6 +38,26 @@ class WideDropoutNetwork(WideCrossNetwork):
         self.tower.extend([nn.BatchNorm1d(16), nn.Dropout(0.1)])
 
 
+class StackedExperts(PlainRanker):
+    """Each parameter has several matrices, or shares a product with another parameter."""
+
+    def __init__(self, spec):
+        super().__init__(spec)
+        shapes = [(3, 270, 270), (3, 200, 270), (2, 2, 200, 200), (170, 200), (190, 200)]
+        self.weights = nn.ParameterList(torch.randn(shape) / 14 for shape in shapes)
+        self.projection = nn.Linear(INPUT_WIDTH, 270)
+        self.tower = nn.Sequential(nn.Linear(360, 16), nn.GELU())
+
+    def compute_logits(self, inputs):
+        first, second, layers, *parts = self.weights
+        hidden = torch.einsum("bd,edh->beh", self.projection(inputs), first).tanh()
+        hidden = torch.einsum("bed,ehd->beh", hidden, second).tanh()
+        hidden = hidden[:, 0] * hidden[:, 1] + hidden[:, 2]
+        for layer in layers:
+            hidden = torch.matmul(layer[1], (hidden @ layer[0]).unsqueeze(2)).squeeze(2) + hidden
+        return super().compute_logits(functional.linear(hidden, torch.cat(parts)).tanh())
+
+
 class DropoutTransformer(PlainRanker):
     def __init__(self, spec):
         super().__init__(spec)

@@ -21,7 +21,7 @@ def compute_loss(outputs, labels):
     [
         ({"name": "dcn_v2", "cross_rank": 530, "cross_layer_count": 1}, 64, 4),
         ({"name": "dcn_v2", "cross_rank": 530, "cross_layer_count": 1}, 100, 4),
-        ({"name": "dlrm"}, 100, 2),
+        ({"name": "dlrm", "execution": "traced"}, 100, 2),
         ({"name": "dlrm"}, 250, 2),
         ({"name": "mlp", "loss": "squared_error:compute_loss", "raw_outputs": ["label"]}, 64, 0),
     ],

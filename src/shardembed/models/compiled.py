@@ -18,7 +18,7 @@ from shardembed.models.kernels.passes import backpropagate_logits, compute_logit
 from shardembed.models.kernels.weight_gradients import add_weight_gradients
 from shardembed.models.layout import count_rows
 from shardembed.models.network import Network
-from shardembed.models.products.gradients import ProductGradient
+from shardembed.models.products.gradients import ProductGradient, StackedGradient
 from shardembed.models.vectors import PooledVectors, ReusableBuffer
 from shardembed.numerics.dense_sums import Accumulator, DenseSums, add_dense_values
 
@@ -45,7 +45,7 @@ class WeightGradient(NamedTuple):
         return sums.terms.ravel()[: self.value_count].astype(np.float32)
 
 
-DenseGradient = Floats | WeightGradient | ProductGradient
+DenseGradient = Floats | WeightGradient | ProductGradient | StackedGradient
 
 
 def add_dense_gradient(gradient: DenseGradient, sums: Accumulator, index: int) -> bool:

@@ -124,6 +124,7 @@ class ReferenceTrainer:
         must_fork = may_select_program(job.model, sample_count)
         description = (describe_model_before_fork if must_fork else describe_model)(self.runner)
         select_execution(self.runner, description.layout, sample_count)
+        self.runner.defer_weight_gradients()
         dense_layout, self._is_interleaved = description.layout, description.is_interleaved
         self._interleaves_predictions = description.interleaves_predictions
         self.dense_layout = dense_layout

@@ -39,7 +39,7 @@ def test_resume_with_other_execution_is_refused(harness, first, second):
     assert f"`execution = {json.dumps(first)}`" in command.stderr
 
 
-@pytest.mark.parametrize("name", ["WideCrossNetwork", "NonEmptyBags"])
+@pytest.mark.parametrize("name", ["WideCrossNetwork", "StackedExperts", "NonEmptyBags"])
 def test_digest_does_not_depend_on_the_plan(tmp_path, monkeypatch, name):
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[3]))
     job, rng = create_ranker_job(tmp_path, name), np.random.default_rng(0)

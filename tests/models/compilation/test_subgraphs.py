@@ -1,5 +1,6 @@
 """Subgraphs drop padding and repeated sequences only where that changes no update."""
 
+import contextlib
 import gc
 from pathlib import Path
 
@@ -13,6 +14,7 @@ from shardembed.models.compilation import code_generation
 from shardembed.models.compilation.selection import create_example
 from shardembed.models.execution.runner import DenseRunner
 from shardembed.models.programs.subgraphs import SubgraphRun
+from shardembed.reference.trainer import ReferenceTrainer
 from shardembed.system.forks import call_in_fork
 from tests.models.compilation.test_updates import (
     check_float64_updates,
@@ -21,7 +23,8 @@ from tests.models.compilation.test_updates import (
     train_reference,
 )
 from tests.support import hosts, sequence_models
-from tests.support.compiled_jobs import create_ranker_job
+from tests.support.clusters import JobHarness
+from tests.support.compiled_jobs import create_ranker_job, get_job_options
 from tests.support.sequence_models import LENGTH
 
 
@@ -117,3 +120,22 @@ def test_digest_with_repeated_sequences_does_not_depend_on_the_plan(tmp_path, mo
         expected = hosts.train_reference(job)
         for host_count in (1, 2, 2):
             assert cluster.train(hosts.draw_plan(rng, cluster.layouts, host_count)) == expected
+
+
+def test_killed_and_resumed_job_has_the_digest_of_the_reference(tmp_path):
+    job = create_sequence_job(tmp_path / "job", "MaskedMean")
+    with contextlib.closing(JobHarness(tmp_path)) as harness:
+        options = get_job_options("PlainRanker", None, LENGTH, factory=job.model.factory)
+        options["training"]["epochs"] = 4
+        harness.write_job(**options, train_data=[pq.read_table(tmp_path / "job/train")])
+        harness.faults.add_rule("crash", "worker.gradients", "kill", step=2)
+        harness.add_step_barrier(9)
+        command = harness.start_train(2)
+        harness.wait_for_fault("crash")
+        harness.wait_for_fault("barrier")
+        harness.wait_for_event("step_committed", step=8)
+        command.kill()
+        harness.check_result(harness.start_train(1, worker_count=2))
+        assert harness.read_events("training_started")[-1]["step"] == 8
+        (subgraph,) = ReferenceTrainer(load_job(harness.job_path)).runner.program._program.subgraphs
+    assert subgraph.is_trimmed and subgraph.merges_samples

@@ -19,6 +19,7 @@ from tests.support.module_trainer import run_step
 # The model, its loss, and the `max_length` of the history.
 CASES = [
     ("WideCrossNetwork", None, 4),
+    ("StackedExperts", None, 4),
     ("BatchNormalization", "compute_focal_loss", 4),
     ("ReplacedBuffer", None, 4),
     ("TiedAndFrozenParameters", None, 4),
@@ -108,8 +109,16 @@ def test_random_numbers_equal_those_of_the_code(tmp_path, name, loss_name):
     check_updates(initial, read_model(compiled), read_model(traced), 1e-3)
 
 
-@pytest.mark.parametrize("name", ["dlrm", "dcn_v2"])
-def test_builtin_model_has_the_updates_of_float64(tmp_path, name):
-    model = {"name": name, "execution": "compiled", "cross_layer_count": 2}
+@pytest.mark.parametrize(
+    ("name", "execution", "hidden_sizes"),
+    [
+        ("dlrm", "compiled", [40, 20]),
+        ("dcn_v2", "compiled", [40, 20]),
+        ("dcn_v2", "traced", [370, 360]),
+    ],
+)
+def test_builtin_model_has_the_updates_of_float64(tmp_path, name, execution, hidden_sizes):
+    model = {"name": name, "execution": execution, "cross_layer_count": 2}
+    model["hidden_sizes"] = hidden_sizes
     errors = measure_errors(tmp_path, "sgd", "sgd", model=model)
     assert max(errors[0]) < 1e-5

@@ -3,6 +3,7 @@
 import bisect
 import collections
 import itertools
+import math
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
@@ -38,14 +39,15 @@ def cut_for_frames(rows: range) -> Iterator[range]:
 
 
 def get_matrix_rows(tensor: DenseTensor, rows: range) -> range:
-    """Return the rows of the matrix `tensor` that have a value in the dense `rows`."""
+    """Return the rows of the matrices in `tensor` that have a value in the dense `rows`."""
     start, stop = (DENSE_ROW_WIDTH * (row - tensor.row_start) for row in (rows.start, rows.stop))
-    return range(start // tensor.shape[1], min(-(-stop // tensor.shape[1]), tensor.shape[0]))
+    *row_counts, width = tensor.shape
+    return range(start // width, min(-(-stop // width), math.prod(row_counts)))
 
 
 def cut_matrix(tensor: DenseTensor, max_value_count: int) -> Iterator[range]:
     """Yield ranges of dense rows, of which most cover a multiple of MATRIX_ROW_UNIT matrix rows."""
-    rows, width = range(tensor.row_start, tensor.row_stop), tensor.shape[1]
+    rows, width = range(tensor.row_start, tensor.row_stop), tensor.shape[-1]
     value_count = max(PREFERRED_MATRIX_ROW_COUNT * width, MIN_RANGE_VALUE_COUNT)
     max_unit_count = max(1, min(value_count, max_value_count) // (MATRIX_ROW_UNIT * width))
     while rows:

@@ -1,5 +1,7 @@
 """Replaces the matrix products of a functional graph by calls of `models.products`."""
 
+import functools
+import operator
 from collections.abc import Callable
 from typing import Any
 
@@ -8,20 +10,20 @@ from torch import Tensor, fx
 from torch.fx.experimental.symbolic_shapes import optimization_hint, statically_known_true
 
 from shardembed.models.compilation.graph_editing import (
+    VIEW_OPERATORS,
     add_call,
     define_operator,
     get_size,
     get_value,
+    is_random_node,
 )
+from shardembed.models.compilation.weight_matrices import split_copied_weight, split_gradient
 from shardembed.models.programs.records import GradientKind
 
 aten = torch.ops.aten
 # A smaller weight stays in the cache from one micro-batch to the next.
 MIN_SHARED_WEIGHT_SIZE = 2**16
-# A smaller gradient is cheaper to add as an array than to keep its operands for.
-MIN_PRODUCT_GRADIENT_SIZE = 2**14
 MAX_LOCKSTEP_RESULT_SIZE = 2**23
-VIEW_OPERATORS = (aten.view.default, aten.reshape.default, aten._unsafe_view.default)
 
 
 def create_product(left: Tensor, right: Tensor, bias: Tensor | None) -> Tensor:
@@ -44,6 +46,8 @@ def decompose_vector_product(left: Tensor, right: Tensor) -> Any:
         return (left * right.mT).sum(-1, keepdim=True)
     if statically_known_true(left.shape[-2] == 1):
         return (left.mT * right).sum(-2, keepdim=True)
+    if left.dim() == 3 and statically_known_true(left.shape[0] == 1):  # As `einsum` creates it.
+        return (left.squeeze(0) @ right.squeeze(0)).unsqueeze(0)
     return NotImplemented
 
 
@@ -86,10 +90,21 @@ def strip_transposes(node: Any) -> tuple[Any, bool]:
         node = node.args[0]
 
 
+def find_weight_nodes(graph: fx.Graph, weights: list[fx.Node]) -> set[fx.Node]:
+    """Return the nodes that depend only on `weights`, and so are equal in all micro-batches."""
+    nodes = set(weights)
+    for node in graph.nodes:
+        is_operator = getattr(node.target, "namespace", "") == "aten" and not is_random_node(node)
+        is_pure = is_operator or node.target is operator.getitem
+        if is_pure and node.all_input_nodes and nodes.issuperset(node.all_input_nodes):
+            nodes.add(node)
+    return nodes
+
+
 class ProductRewriter:
     def __init__(self, graph: fx.Graph, weights: list[fx.Node], sample_count: int) -> None:
         self._graph = graph
-        self._weights, self._sample_count = set(weights), sample_count
+        self._weights, self._sample_count = find_weight_nodes(graph, weights), sample_count
         self._shared_weight_size = self._result_size = 0  # Summed over the products.
 
     def prefers_lockstep(self, subgraph_result_size: int) -> bool:
@@ -104,7 +119,7 @@ class ProductRewriter:
         gradients, kinds = results[first_index:], list[GradientKind]()
         del results[first_index:]
         for gradient in gradients:
-            operands = gradient and self._split_gradient(gradient)
+            operands = gradient and split_gradient(gradient, self._sample_count)
             kinds.append("none" if gradient is None else "product" if operands else "values")
             results += [] if gradient is None else operands or [gradient]
         output.args = (tuple(results),)
@@ -119,19 +134,14 @@ class ProductRewriter:
             bias, (left, right) = node.args[0] if len(node.args) == 3 else None, node.args[-2:]
             if get_value(node).dtype != torch.float32:
                 continue
-            is_shared = (
-                node.target is not aten.bmm.default
-                and strip_transposes(right)[0] in self._weights
-                and (bias is None or bias in self._weights)
-                and get_value(right).numel() >= MIN_SHARED_WEIGHT_SIZE
-            )
-            self._shared_weight_size += get_value(right).numel() if is_shared else 0
             self._result_size += optimization_hint(get_value(node).numel(), fallback=0)
             with self._graph.inserting_before(node):
                 if node.target is aten.bmm.default:
                     left, right = self._skip_batch_copies(left, right)
-                operator = MULTIPLY_SHARED if is_shared else MULTIPLY
-                product = add_call(self._graph, operator, left, right, bias)
+                if node.target is not aten.bmm.default and self._is_shared(right, bias):
+                    product = self._multiply_shared(left, right, bias)
+                else:
+                    product = add_call(self._graph, MULTIPLY, left, right, bias)
                 if get_value(product).dim() == 4:
                     sizes = [-1, get_size(product, 2), get_size(product, 3)]
                     product = add_call(self._graph, aten.view.default, product, sizes)
@@ -142,18 +152,24 @@ class ProductRewriter:
         *batch, row, column = range(get_value(node).dim())
         return add_call(self._graph, aten.permute.default, node, [*batch, column, row])
 
-    def _split_gradient(self, gradient: fx.Node) -> list[fx.Node]:
-        product, is_transposed = strip_transposes(gradient)
-        if product.target is not aten.mm.default or get_value(product).dtype != torch.float32:
-            return []
-        left, right = product.args
-        is_small = get_value(product).numel() < MIN_PRODUCT_GRADIENT_SIZE
-        if is_small or not statically_known_true(get_value(right).shape[0] <= self._sample_count):
-            return []
-        with self._graph.inserting_before(product):
-            if is_transposed:
-                return [self._transpose(right), self._transpose(left)]
-            return [left, right]
+    def _is_shared(self, right: fx.Node, bias: fx.Node | None) -> bool:
+        is_large = statically_known_true(get_value(right).numel() >= MIN_SHARED_WEIGHT_SIZE)
+        return is_large and right in self._weights and (bias is None or bias in self._weights)
+
+    def _multiply_shared(self, left: fx.Node, right: fx.Node, bias: fx.Node | None) -> fx.Node:
+        graph, (depth, width) = self._graph, get_value(right).shape
+        self._shared_weight_size += depth * width
+        if bias or not (blocks := split_copied_weight(right)):
+            return add_call(graph, MULTIPLY_SHARED, left, right, bias)
+        if (step := get_value(blocks[0]).shape[0]) == depth:
+            products = [add_call(graph, MULTIPLY_SHARED, left, each, None) for each in blocks]
+            return add_call(graph, aten.cat.default, products, 1)
+        lefts = [
+            add_call(graph, aten.slice.Tensor, left, 1, x, x + step) for x in range(0, depth, step)
+        ]
+        pairs = zip(lefts, blocks, strict=True)
+        products = [add_call(graph, MULTIPLY_SHARED, *pair, None) for pair in pairs]
+        return functools.reduce(functools.partial(add_call, graph, aten.add.Tensor), products)
 
     def _skip_batch_copies(self, *operands: fx.Node) -> tuple[fx.Node, ...]:
         """Return the operands with the two batch dimensions that `matmul` has merged by a copy."""

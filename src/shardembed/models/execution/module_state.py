@@ -199,6 +199,7 @@ class ModuleState:
                 self.parameter_arrays.append(array)
         self._views = [named for named in self._tensors if named.is_view]
         self._view_states = [get_view_state(named.tensor) for named in self._views]
+        self._frozen_hashes: dict[int, int] = {}  # By index in `parameter_arrays`.
         self.load_copies()
 
     def get_aligned_values(self) -> NDArray[np.float32]:
@@ -233,22 +234,27 @@ class ModuleState:
             if layer._parameters[name] is not parameter:
                 raise build_parameter_write_error(path)
 
-    def _hash_parameters(self) -> list[int]:
-        return [xxhash.xxh3_64_intdigest(array.reshape(-1).data) for array in self.parameter_arrays]
+    def _hash_parameter(self, index: int) -> int:
+        return xxhash.xxh3_64_intdigest(self.parameter_arrays[index].reshape(-1).data)
 
     @contextlib.contextmanager
     def detect_parameter_writes(self, is_enabled: bool) -> Iterator[None]:
-        """A write through `parameter.data` or NumPy changes neither the address nor the version."""
+        """A write through `parameter.data` or NumPy changes neither the address nor the version.
+
+        The frozen parameters in `values` must not change between the first call and `bind_values`.
+        """
         if not is_enabled:
             yield
             return
         self.get_aligned_values()  # A later `load_copies` then changes nothing.
-        hashes = self._hash_parameters()
+        indices = range(len(self._views))
+        hashes = [self._frozen_hashes.get(x) or self._hash_parameter(x) for x in indices]
+        self._frozen_hashes = {x: hashes[x] for x in indices if self._views[x].kind == CONSTANT}
         yield
         self.record_first_ties()
         self.check_parameters()
-        for named, before, after in zip(self._views, hashes, self._hash_parameters(), strict=True):
-            if before != after:
+        for index, named in enumerate(self._views):
+            if self._hash_parameter(index) != hashes[index]:
                 raise build_parameter_write_error(named.names[0])
 
     def list_initial_ranges(self) -> dict[str, range]:

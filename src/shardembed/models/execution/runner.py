@@ -25,6 +25,10 @@ from shardembed.models.compiled import (
 from shardembed.models.construction.factory import build_module
 from shardembed.models.embedding_batch import EmbeddingBatch
 from shardembed.models.execution.attention import disable_attention_fast_path
+from shardembed.models.execution.linear_gradients import (
+    record_weight_gradients,
+    select_deferrable_layers,
+)
 from shardembed.models.execution.module_state import ModuleState, allocate_dense_values
 from shardembed.models.execution.skipped_samples import (
     find_placeholders,
@@ -80,6 +84,7 @@ class DenseRunner:
                 self.loss_function = import_function("model.loss", loss, job.base_directory)
         self._compiled = CompiledModel(job) if job.model.has_own_kernels else None
         self.program: ProgramRunner | None = None  # Set by `select_execution`.
+        self._deferred_layers: list[nn.Linear] = []
         # Those of `export.gate_metrics`, once an evaluation has imported them.
         self.metric_functions: list[LossFunction] | None = None
         self.uses_autograd = self._compiled is None or self.loss_function is not None
@@ -104,6 +109,14 @@ class DenseRunner:
         self.overrides_eval = type(self.module).eval is not nn.Module.eval
         self.is_serving = False
         self.module.train()
+
+    def defer_weight_gradients(self) -> None:
+        """Call this before the first step, but after the checks and `select_execution`.
+
+        The fingerprints in existing commits have the bits of autograd's weight gradients.
+        """
+        if not (self.program or self.job.model.factory):
+            self._deferred_layers = select_deferrable_layers(self.module)
 
     def enter_serving_mode(self) -> None:
         """Predict as PyTorch does after `eval()`. Training cannot follow: `train` may not undo it.
@@ -292,10 +305,14 @@ class DenseRunner:
     def _train_module(self, pooled: PooledVectors) -> tuple[float, list[DenseGradient]]:
         parameters, batch = self.state.parameters, pooled.batch
         may_write = bool(self.job.model.factory) and batch.sample_count != self.traced_sample_count
-        with torch.enable_grad(), self.state.detect_parameter_writes(may_write):
+        with (
+            torch.enable_grad(),
+            self.state.detect_parameter_writes(may_write),
+            record_weight_gradients(self._deferred_layers) as products,
+        ):
             outputs = self.module(torch.tensor(batch.dense), EmbeddingBatch(pooled))
             loss_sum = backpropagate_loss(outputs, batch, self.spec.label_names, self.loss_function)
-        return loss_sum, [take_gradient(parameter) for parameter in parameters]
+        return loss_sum, [products.get(id(each)) or take_gradient(each) for each in parameters]
 
     def _train_compiled_model(
         self, model: CompiledModel, pooled: PooledVectors

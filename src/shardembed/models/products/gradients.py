@@ -1,7 +1,8 @@
 """A weight gradient as the two operands of its product. Does not import torch."""
 
+import math
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -26,6 +27,14 @@ Floats = NDArray[np.float32]
 
 WORDS = {"float32": np.float32(0), "bfloat16": np.uint32(0)}
 WORD_VALUE_COUNTS = {"float32": 1, "bfloat16": 2}
+# The sums of a smaller tensor stay in the caches, and would not repay tasks of their own.
+MIN_DEFERRED_WEIGHT_COUNT, MIN_WEIGHTS_PER_OPERAND_COLUMN = 2**17, 64
+
+
+def is_deferrable(shape: Sequence[int]) -> bool:
+    """Return whether a host stores the operands of the gradient of a tensor with this shape."""
+    is_large = len(shape) >= 2 and math.prod(shape) >= MIN_DEFERRED_WEIGHT_COUNT
+    return is_large and math.prod(shape[-2:]) >= MIN_WEIGHTS_PER_OPERAND_COLUMN * sum(shape[-2:])
 
 
 def get_strides(matrix: Floats) -> tuple[int, int]:
@@ -60,8 +69,20 @@ class ProductGradient(NamedTuple):
         return values
 
 
+class StackedGradient(NamedTuple):
+    """The gradient of a tensor with several matrices in its last two dimensions."""
+
+    matrices: list[ProductGradient]
+
+    def compute_values(self) -> Floats:
+        return np.concatenate([each.compute_values() for each in self.matrices])
+
+
 class OperandStore:
-    """The layout of the `ProductGradient`s of some matrices, for consecutive micro-batches."""
+    """The layout of the operands of some tensors' gradients, for consecutive micro-batches.
+
+    The rows of a tensor are those of all its matrices.
+    """
 
     def __init__(self, shapes: Sequence[Sequence[int]], sample_count: int, precision: str) -> None:
         self._shapes, self._word = shapes, WORDS[precision]
@@ -69,44 +90,59 @@ class OperandStore:
         word_count = -(-sample_count // (value_count * LANE_COUNT)) * LANE_COUNT
         self._max_word_count = min(word_count, CHAIN_WORD_COUNT)
         self._max_depth = self._max_word_count * value_count
-        sizes = [count_slot_bytes(shape[0], shape[1], self._max_word_count) for shape in shapes]
-        self._offsets = np.cumsum([0, *sizes]).tolist()
-        self.micro_batch_bytes: int = self._offsets[-1]
+        self._offsets: list[range] = []  # By tensor, of the slot of each matrix.
+        self.micro_batch_bytes = 0
+        for *counts, row_count, column_count in shapes:
+            slot_bytes = count_slot_bytes(row_count, column_count, self._max_word_count)
+            start = self.micro_batch_bytes
+            self.micro_batch_bytes += math.prod(counts) * slot_bytes
+            self._offsets.append(range(start, self.micro_batch_bytes, slot_bytes))
 
     def store_gradient(
-        self, memory: NDArray[np.uint8], matrix_index: int, gradient: object
+        self, memory: NDArray[np.uint8], tensor_index: int, gradient: object
     ) -> bool:
         """Store it in one micro-batch's aligned `memory`, or else zeros and return False."""
-        if (
-            not isinstance(gradient, ProductGradient)
-            or not 0 < len(gradient.right) <= self._max_depth
+        matrices: list[Any] = (
+            gradient.matrices if isinstance(gradient, StackedGradient) else [gradient]
+        )
+        if not all(
+            isinstance(each, ProductGradient) and 0 < len(each.right) <= self._max_depth
+            for each in matrices
         ):
-            memory[self._offsets[matrix_index] :][:RUN_BYTES] = 0
+            for offset in self._offsets[tensor_index]:
+                memory[offset:][:RUN_BYTES] = 0
             return False
-        rows = [ensure_unit_stride(each) for each in (gradient.left, gradient.right.T)]
-        assert [len(each) for each in rows] == list(self._shapes[matrix_index])
-        slots = self._get_slots(memory, matrix_index)
-        store_operands(self._word, slots, 0, *map(describe_block, rows))
+        for matrix, offset in zip(matrices, self._offsets[tensor_index], strict=True):
+            rows = [ensure_unit_stride(each) for each in (matrix.left, matrix.right.T)]
+            assert [len(each) for each in rows] == list(self._shapes[tensor_index][-2:])
+            slots = self._get_slots(memory, tensor_index, offset)
+            store_operands(self._word, slots, 0, *map(describe_block, rows))
         return True
 
     def add_rows(
         self,
         memory: NDArray[np.uint8],
-        matrix_index: int,
+        tensor_index: int,
         rows: range,
         sums: Accumulator,
         index: int,
     ) -> bool:
         """Do as `add_dense_values` for these rows of each micro-batch's gradient in `memory`."""
-        slots = self._get_slots(memory, matrix_index)
-        assert index + len(rows) * slots.column_count <= sums.value_count
-        return add_stored_products(
-            self._word, slots, rows.start, rows.stop, sums, index, scratch.address
-        )
+        (height, width), is_finite = self._shapes[tensor_index][-2:], True
+        assert index + len(rows) * width <= sums.value_count
+        for matrix_index in range(rows.start // height, -(-rows.stop // height)):
+            slots = self._get_slots(memory, tensor_index, self._offsets[tensor_index][matrix_index])
+            first_row = matrix_index * height
+            start, stop = max(rows.start - first_row, 0), min(rows.stop - first_row, height)
+            is_finite &= add_stored_products(
+                self._word, slots, start, stop, sums, index, scratch.address
+            )
+            index += (stop - start) * width
+        return is_finite
 
-    def _get_slots(self, memory: NDArray[np.uint8], matrix_index: int) -> Slots:
-        address, stride = memory.ctypes.data + self._offsets[matrix_index], self.micro_batch_bytes
-        row_count, column_count = self._shapes[matrix_index]
+    def _get_slots(self, memory: NDArray[np.uint8], tensor_index: int, offset: int) -> Slots:
+        address, stride = memory.ctypes.data + offset, self.micro_batch_bytes
+        row_count, column_count = self._shapes[tensor_index][-2:]
         return Slots(
             address, stride, len(memory) // stride, row_count, column_count, self._max_word_count
         )

@@ -15,7 +15,7 @@ from torch import Tensor
 
 from shardembed.models.compiled import DenseGradient
 from shardembed.models.layout import DenseLayout
-from shardembed.models.products.gradients import ProductGradient
+from shardembed.models.products.gradients import ProductGradient, StackedGradient
 from shardembed.models.products.operators import multiply, multiply_each
 from shardembed.models.programs.dropout import draw_mask
 from shardembed.models.programs.inputs import ProgramInputs
@@ -189,10 +189,13 @@ class ProgramRunner:
         vector_calls = [x for x, _ in self._signature.calls if x not in NO_GRADIENT_METHODS]
         finished.inputs.add_gradients([next(outputs) for _ in vector_calls])
         gradients: list[DenseGradient] = []
-        for kind in self._signature.gradient_kinds:
+        for kind, entry in zip(self._signature.gradient_kinds, self._layout.tensors, strict=False):
             if kind == "product":
-                operands = next(outputs).numpy(), next(outputs).numpy()
-                gradients.append(ProductGradient(*operands, self._precision))
+                matrices = [
+                    ProductGradient(next(outputs).numpy(), next(outputs).numpy(), self._precision)
+                    for _ in range(math.prod(entry.shape[:-2]))
+                ]
+                gradients.append(StackedGradient(matrices) if matrices[1:] else matrices[0])
             else:
                 is_absent = kind == "none"
                 gradients.append(NO_VALUES if is_absent else next(outputs).numpy().ravel())

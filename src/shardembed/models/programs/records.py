@@ -13,7 +13,7 @@ TRACED_REMEDY = 'To train without compiling, set `execution = "traced"` in [mode
 InputCall = tuple[str, int]
 # The other methods return vectors.
 NO_GRADIENT_METHODS = ("get_lengths", "get_requests", "get_group_values")
-# A gradient is absent, one output, or the product of two outputs.
+# A gradient is absent, one output, or for each of its matrices the product of two outputs.
 GradientKind = Literal["none", "values", "product"]
 STATIC, SAMPLES, TOKENS = range(3)
 # A group keeps at least this many tokens, since the compiler assumes that of a symbolic size.

@@ -1,4 +1,4 @@
-"""Sums the large weight gradients of a compiled graph after a host's last micro-batch.
+"""Sums the large weight gradients of a PyTorch model after a host's last micro-batch.
 
 A micro-batch stores the two operands of each product, which are much smaller than the product.
 See journal/design/pytorch-products.md.
@@ -6,7 +6,6 @@ See journal/design/pytorch-products.md.
 
 from __future__ import annotations
 
-import math
 from typing import TYPE_CHECKING
 
 import numpy as np
@@ -19,7 +18,7 @@ from shardembed.engine.task import Task
 from shardembed.exchange.graph import ExchangeGraph
 from shardembed.exchange.requester import RequesterIndex
 from shardembed.models.layout import DenseLayout
-from shardembed.models.products.gradients import OperandStore
+from shardembed.models.products.gradients import OperandStore, is_deferrable
 from shardembed.numerics.dense_sums import Accumulator
 from shardembed.system.arena import GrowingBuffer
 from shardembed.training.dense.micro_batches import GradientSums
@@ -27,22 +26,19 @@ from shardembed.training.dense.micro_batches import GradientSums
 if TYPE_CHECKING:  # The agent imports this module, but not torch.
     from shardembed.models.execution.runner import MicroBatchResult
 
-# The sums of a smaller matrix stay in the caches, and would not repay tasks of their own.
-MIN_WEIGHT_COUNT, MIN_WEIGHTS_PER_OPERAND_COLUMN = 2**17, 64
 # Per dense parameter and worker. With a float32 gradient, that is the planner's allowance.
 MAX_OPERAND_BYTES = 12
 NO_VALUES = np.empty(0, np.float32)
 
 
 def select_deferred_tensors(job: Job, layout: DenseLayout) -> list[int]:
-    if not job.model.may_compile:
+    model = job.model
+    if model.has_own_kernels or (model.factory and not model.may_compile):
         return []
     return [
         index
-        for index, (tensor, shape) in enumerate((each, each.shape) for each in layout.tensors)
-        if len(shape) == 2
-        and tensor.row_start < layout.buffer_row_start
-        and math.prod(shape) >= max(MIN_WEIGHT_COUNT, MIN_WEIGHTS_PER_OPERAND_COLUMN * sum(shape))
+        for index, tensor in enumerate(layout.tensors)
+        if tensor.row_start < layout.buffer_row_start and is_deferrable(tensor.shape)
     ]
 
 

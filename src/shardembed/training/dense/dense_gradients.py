@@ -131,7 +131,7 @@ class DenseGradientNodes:
         rows, tensor_index = self._ranges[task.index]
         assert self._products and tensor_index is not None
         tensor, shared = self._tensors[tensor_index], self._sums.dense_sums
-        matrix_rows, width = get_matrix_rows(tensor, rows), tensor.shape[1]
+        matrix_rows, width = get_matrix_rows(tensor, rows), tensor.shape[-1]
         first_index = tensor.row_start * DENSE_ROW_WIDTH + matrix_rows.start * width
         first_row, index = divmod(first_index, DENSE_ROW_WIDTH)
         sums = task.context.get_zero_sums(count_rows(index + len(matrix_rows) * width))

@@ -8,8 +8,7 @@ from numpy.typing import NDArray
 from torch import Tensor, fx
 from torch.utils._python_dispatch import _disable_current_modes
 
-from shardembed.models.compilation.graph_editing import is_random_node
-from shardembed.models.compilation.subgraphs.operators import get_shape
+from shardembed.models.compilation.graph_editing import get_shape, is_random_node
 
 MAX_VALUE_COUNT = 2**22
 

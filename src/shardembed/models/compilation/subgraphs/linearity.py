@@ -8,7 +8,8 @@ from collections.abc import Collection
 import torch
 from torch import fx
 
-from shardembed.models.compilation.subgraphs.operators import COPIES, SUMS, is_zero
+from shardembed.models.compilation.graph_editing import COPIES, is_zero
+from shardembed.models.compilation.subgraphs.operators import SUMS
 from shardembed.models.compilation.subgraphs.propagation import Member, Members, is_local
 
 

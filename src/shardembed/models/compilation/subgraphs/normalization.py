@@ -6,13 +6,14 @@ from typing import Any
 import torch
 from torch import fx
 
-from shardembed.models.compilation.graph_editing import add_call, get_value
-from shardembed.models.compilation.subgraphs.operators import (
-    describe_operator,
+from shardembed.models.compilation.graph_editing import (
+    add_call,
     get_argument,
     get_shape,
+    get_value,
     is_zero,
 )
+from shardembed.models.compilation.subgraphs.operators import describe_operator
 
 aten, prims = torch.ops.aten, torch.ops.prims
 SPLITS = (aten.split.Tensor, aten.split_with_sizes.default, aten.unbind.int)

@@ -4,12 +4,18 @@ import functools
 from typing import Any, Literal, NamedTuple
 
 import torch
-from torch import Tensor, fx
+from torch import fx
 from torch.utils._pytree import tree_leaves
 
 from shardembed.models.compilation.elementwise_rewriting import is_pointwise
-from shardembed.models.compilation.graph_editing import get_value
-from shardembed.models.compilation.product_rewriting import VIEW_OPERATORS
+from shardembed.models.compilation.graph_editing import (
+    COPIES,
+    SQUEEZES,
+    VIEW_OPERATORS,
+    get_argument,
+    get_shape,
+    get_value,
+)
 from shardembed.models.compilation.subgraphs.axes import (
     NO_LABEL,
     Axis,
@@ -27,12 +33,9 @@ from shardembed.models.compilation.subgraphs.axes import (
 from shardembed.models.programs.records import MIN_TOKEN_COUNT
 
 aten = torch.ops.aten
-COPIES = (aten.expand.default, aten.clone.default, aten.alias.default)
-SQUEEZES = (aten.unsqueeze.default, aten.squeeze.dim, aten.squeeze.dims, aten.squeeze.default)
 SUMS = (aten.sum.dim_IntList, aten.sum.default)
 REDUCTIONS = (*SUMS, aten.amax.default, aten.any.dim, aten.any.dims)
 PRODUCTS = (aten.mm.default, aten.addmm.default, aten.bmm.default)
-DTYPES = (torch.float32, torch.float64, torch.bool, torch.int64, torch.int32)
 
 Kind = Literal["pointwise", "permutation", "reshape", "reduction", "product", "windows"]
 Position = tuple[int, int]  # A port and one of its dimensions.
@@ -53,26 +56,6 @@ class Operator(NamedTuple):
     shapes: list[tuple[int, ...]]  # By port.
     links: list[list[Position]]  # Each has positions with one index.
     windows: list[Window]
-
-
-def get_shape(node: fx.Node) -> tuple[int, ...] | None:
-    """Return None unless a subgraph can receive or return the value of `node`."""
-    value = node.meta.get("val")
-    if not isinstance(value, Tensor) or value.dtype not in DTYPES:
-        return None
-    return tuple(value.shape) if all(isinstance(x, int) and x for x in value.shape) else None
-
-
-def is_zero(value: object) -> bool:
-    if isinstance(value, fx.Node):
-        return value.target is aten.full.default and is_zero(value.args[1])
-    return value == 0
-
-
-def get_argument(node: fx.Node, index: int, default: Any) -> Any:
-    name = node.target._schema.arguments[index].name  # type: ignore[union-attr]
-    value = node.args[index] if index < len(node.args) else node.kwargs.get(name)
-    return default if value is None else value
 
 
 def list_reduced_dimensions(node: fx.Node) -> tuple[int, ...]:

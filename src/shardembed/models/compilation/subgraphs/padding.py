@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from torch import fx
 from torch.utils._python_dispatch import _disable_current_modes
 
-from shardembed.models.compilation.graph_editing import get_value
+from shardembed.models.compilation.graph_editing import COPIES, get_argument, get_value
 from shardembed.models.compilation.subgraphs.axes import (
     Axis,
     Labels,
@@ -23,12 +23,7 @@ from shardembed.models.compilation.subgraphs.axes import (
     list_all_factors,
 )
 from shardembed.models.compilation.subgraphs.constants import ConstantEvaluator
-from shardembed.models.compilation.subgraphs.operators import (
-    COPIES,
-    SUMS,
-    get_argument,
-    list_reduced_dimensions,
-)
+from shardembed.models.compilation.subgraphs.operators import SUMS, list_reduced_dimensions
 from shardembed.models.compilation.subgraphs.propagation import Member, Members, is_local
 from shardembed.models.programs.records import MIN_TOKEN_COUNT
 

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import torch
 from torch import Tensor, fx
 
-from shardembed.models.compilation.graph_editing import get_value
+from shardembed.models.compilation.graph_editing import get_shape, get_value
 from shardembed.models.compilation.subgraphs.axes import (
     NO_LABEL,
     Axis,
@@ -25,7 +25,7 @@ from shardembed.models.compilation.subgraphs.extraction import (
 )
 from shardembed.models.compilation.subgraphs.linearity import find_linear_nodes
 from shardembed.models.compilation.subgraphs.normalization import normalize_operators
-from shardembed.models.compilation.subgraphs.operators import describe_operator, get_shape
+from shardembed.models.compilation.subgraphs.operators import describe_operator
 from shardembed.models.compilation.subgraphs.padding import PaddingAnalysis
 from shardembed.models.compilation.subgraphs.partition import Partition, is_result, partition_graph
 from shardembed.models.compilation.subgraphs.propagation import (

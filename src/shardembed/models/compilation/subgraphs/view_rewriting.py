@@ -7,13 +7,14 @@ from typing import Any, NamedTuple
 import torch
 from torch import fx
 
-from shardembed.models.compilation.graph_editing import add_call, get_value
-from shardembed.models.compilation.subgraphs.operators import (
+from shardembed.models.compilation.graph_editing import (
     COPIES,
-    describe_operator,
+    add_call,
     get_argument,
     get_shape,
+    get_value,
 )
+from shardembed.models.compilation.subgraphs.operators import describe_operator
 
 aten = torch.ops.aten
 # A size, and its stride if the source were contiguous.
