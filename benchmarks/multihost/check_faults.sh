@@ -69,6 +69,11 @@ inject_faults dynamic-tables --first-seed 56 --job-count 7 --fault-count 10 --fe
     --feature=dynamic_tables
 inject_faults compiled --first-seed 7020 --job-count 4 --fault-count 10 --features \
     --feature={compiled_model,block16,repeated_bags,delta_input}
+inject_faults clients --first-seed 7030 --job-count 1 --host-count 9 --worker-count 1 \
+    --feature={compiled_model,block16,dynamic_tables,delta_input,repeated_bags,status_client} \
+    --scenario={destroy_rack,kill_worker_in_key_task,stop_during_fault,kill_coordinator} \
+    --scenario={partition_rack,export_during_fault,revoke_half_with_notice} \
+    --scenario={lose_power_on_all_hosts,pause_member,destroy_racks_in_turn}
 inject_faults nan --first-seed 7005 --job-count 2 --host-count 4 --no-export \
     --feature={compiled_model,block16,repeated_bags,dynamic_tables} \
     --scenario=write_nan{,_and_kill_worker,_and_terminate_agent} --scenario=fail_in_final_evaluation
@@ -91,4 +96,4 @@ inject_faults killed-workers --first-seed 49 --job-count 7 --host-count 4 --no-e
     --scenario=kill_workers_rapidly{,,}
 wait
 cat "$directory/results.txt"
-[[ $(grep -c ': passed' "$directory/results.txt") == 25 ]]
+[[ $(grep -c ': passed' "$directory/results.txt") == 26 ]]

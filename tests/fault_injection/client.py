@@ -1,4 +1,4 @@
-"""Records what `shardembed status` returns to a client while the faults are injected."""
+"""Runs a client's commands while the faults are injected, and records them with their replies."""
 
 import contextlib
 import json
@@ -6,35 +6,51 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 POLL_SECONDS = 3
+
+
+def append_client_event(testbed, event):
+    (directory := testbed.directory / "client").mkdir(exist_ok=True)
+    with (directory / "events.jsonl").open("ab", buffering=0) as file:
+        file.write(f"{json.dumps(event | {'time': time.time()})}\n".encode())
+
+
+def run_recorded_command(testbed, *arguments, prefix=()):
+    """Run `shardembed` with `arguments`, and append a `command_run` event to the record."""
+    event = {"event": "command_run", "start_time": time.time(), "arguments": [*map(str, arguments)]}
+    command = [*prefix, sys.executable, "-m", "shardembed", *event["arguments"]]
+    result = subprocess.run(command, capture_output=True, text=True)
+    reply = {"exit_status": result.returncode, "output": result.stdout, "error": result.stderr}
+    append_client_event(testbed, event | reply)
+    return result
 
 
 def run_client_command(testbed, *arguments):
     """Run a command that takes `--etcd`, in the network namespace of the first etcd member."""
     urls = ",".join(member.url for member in testbed.etcd_members)
-    prefix = [*testbed.etcd_members[0].network_prefix, sys.executable, "-m", "shardembed"]
-    command = [*prefix, *map(str, arguments), "--etcd", urls, "--job-id", "fault-injection"]
-    return subprocess.run(command, capture_output=True, text=True)
+    arguments += ("--etcd", urls, "--job-id", "fault-injection")
+    return run_recorded_command(testbed, *arguments, prefix=testbed.etcd_members[0].network_prefix)
 
 
 @contextlib.contextmanager
-def record_statuses(testbed):
-    """Append `status_read` events to the record, until the context ends."""
-    (directory := testbed.directory / "client").mkdir()
+def repeat_in_thread(function, interval_seconds):
+    """Call `function` until the context ends, and then raise its error, if any."""
     is_ended = threading.Event()
 
-    def poll_status():
-        while not is_ended.wait(POLL_SECONDS):
-            start_time, result = time.time(), run_client_command(testbed, "status", "--json")
-            event = {"event": "status_read", "start_time": start_time, "time": time.time()}
-            event |= {"status": json.loads(result.stdout or "{}"), "error": result.stderr}
-            with (directory / "events.jsonl").open("a") as file:
-                print(json.dumps(event), file=file)
+    def repeat_call():
+        while not is_ended.wait(interval_seconds):
+            function()
 
-    (thread := threading.Thread(target=poll_status)).start()
-    try:
-        yield
-    finally:
-        is_ended.set()
-        thread.join()
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(repeat_call)
+        try:
+            yield
+        finally:
+            is_ended.set()
+    future.result()
+
+
+def record_statuses(testbed):
+    return repeat_in_thread(lambda: run_client_command(testbed, "status", "--json"), POLL_SECONDS)

@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import functools
 import json
 import random
 import shutil
@@ -12,7 +13,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tests.fault_injection import storage
-from tests.fault_injection.client import record_statuses
+from tests.fault_injection.client import record_statuses, repeat_in_thread
 from tests.fault_injection.command_scenarios import CommandScenarios
 from tests.fault_injection.disks import enter_private_mount_namespace
 from tests.fault_injection.handler import FEATURES_VARIABLE
@@ -26,6 +27,7 @@ from tests.fault_injection.workload import (
     draw_job_options,
     list_overrides,
     repeat_bags,
+    rewrite_delta_table,
     write_delta_table,
     write_fault_job,
 )
@@ -34,6 +36,7 @@ from tests.support.jobs import format_toml_value
 from tests.support.s3 import start_s3
 
 PROGRESS_TIMEOUT_SECONDS = 20
+REWRITE_INTERVAL_SECONDS = 15
 EXPORT_POINTS = ("cluster.command:Evaluate", "export.write", "export.fsync")
 
 
@@ -148,6 +151,7 @@ def run_and_check_job(settings):
         create_testbed(directory, settings.host_count, arguments, environment) as testbed,
         storage.start_proxies(testbed.hosts if settings.uses_s3 else []) as proxies,
         record_statuses(testbed) if has_client else contextlib.nullcontext(),
+        contextlib.ExitStack() as stack,
     ):
         scenarios = CommandScenarios(testbed, random.Random(settings.seed), proxies)
         try:
@@ -155,12 +159,15 @@ def run_and_check_job(settings):
                 testbed.start_agents(testbed.hosts)
                 testbed.wait_for_members(testbed.hosts)
                 if delta_writer:  # Every recovery must keep the snapshot of the job's start.
-                    delta_writer.append_rows(delta_writer.read_rows().slice(0, 777))
-                    delta_writer.compact_files()
+                    rewrite_table = functools.partial(rewrite_delta_table, delta_writer)
+                    rewrite_table()
+                    stack.enter_context(repeat_in_thread(rewrite_table, REWRITE_INTERVAL_SECONDS))
                 scenarios.run_without_faults(settings.fault_free_seconds)
             run_scenarios(scenarios, settings)
             if settings.ends_with_export:
                 finish_job(scenarios)
+                if has_client:
+                    scenarios.require_reference_scores(output, testbed.record.get_committed_step())
         except ViolationError as error:
             violations.append(error.args[0])
         except Exception:

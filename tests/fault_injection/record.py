@@ -14,6 +14,7 @@ SUMMARY_KEYS = (
     "train_loss",
     "eval_auc",
     "eval_sample_count",
+    "dynamic_tables",
 )
 
 
@@ -53,10 +54,13 @@ class Record:
         return max((event["step"] for event in self._events["step_committed"]), default=-1)
 
     def list_status_commits(self):
-        """Return the `status_read` events that report a commit, with its `step`."""
+        """Return the runs of `status --json` that report a commit, with `status` and `step`."""
         events = [
-            e | {"step": e["status"].get("committed_step")} for e in self._events["status_read"]
+            event | {"status": json.loads(event["output"] or "{}")}
+            for event in self.list_events("command_run")
+            if event["arguments"][0] == "status"
         ]
+        events = [event | {"step": event["status"].get("committed_step")} for event in events]
         return [event for event in events if event["step"] is not None]
 
     def list_generations(self, after=0.0):
@@ -129,17 +133,24 @@ def check_commits(record, reference):
 
 
 def check_statuses(record, reference):
-    generations = record.list_generations()
+    generations, previous_step = record.list_generations(), 0
     for event in record.list_status_commits():
         step, actual = event["step"], event["status"]["model_digest"]
+        if event["status"].get("min_committed_step") is None:  # Otherwise it is a lower bound.
+            if step < previous_step:
+                yield Violation("P1", f"status reported step {previous_step} before {event}")
+            previous_step = step
+        tables = event["status"].get("dynamic_tables")
+        if step and tables and tables != (expected := reference.dynamic_tables[step]):
+            yield Violation("P4", f"status has {tables} at step {step}, not {expected}")
         if step and actual != (digest := reference.states[step][0]):
             yield Violation("P4", f"status has the digest {actual} at step {step}, not {digest}")
         for first, *_ in generations:
             if first["time"] > event["time"] and first["step"] < step:
                 yield Violation("P1", f"status reported step {step} before {first}")
-    for event in record.list_events("status_read"):
+    for event in record.list_events("command_run"):
         if "Traceback" in event["error"]:
-            yield Violation("clear errors", f"status printed {event['error']}")
+            yield Violation("clear errors", f"{event['arguments']} printed {event['error']}")
 
 
 def check_evaluations(record, reference):
@@ -174,8 +185,8 @@ def check_generations(record):
 def check_summaries(record, reference):
     for event in record.list_events("job_finished"):
         for key in SUMMARY_KEYS:
-            if (value := event["summary"][key]) != reference.summary[key]:
-                message = f"{key} is {value} on {event['host']}, expected {reference.summary[key]}"
+            if (value := event["summary"].get(key)) != (expected := reference.summary.get(key)):
+                message = f"{key} is {value} on {event['host']}, expected {expected}"
                 yield Violation("P2" if "sample" in key else "P4", message)
 
 

@@ -8,7 +8,8 @@ from tests.fault_injection.record import SUMMARY_KEYS, Record, check_progress_ti
 from tests.fault_injection.workload import Reference
 
 SUMMARY = dict.fromkeys(SUMMARY_KEYS, 1)
-REFERENCE = Reference({4: ("aa", 40), 8: ("bb", 80)}, SUMMARY)
+TABLES = {"user": {"key_count": 1}}
+REFERENCE = Reference({4: ("aa", 40), 8: ("bb", 80)}, SUMMARY, dynamic_tables={4: TABLES})
 # The host that reports each event of `create_events`.
 HOST_NAMES = "aaababa"
 
@@ -128,14 +129,26 @@ def test_progress_timeout_is_a_violation_outside_of_injected_hangs(
     assert [violation.promise for violation in violations] == ["detection"] * violation_count
 
 
+def create_status_event(step, digest, **fields):
+    output = json.dumps({"committed_step": step, "model_digest": digest} | fields)
+    return {"event": "command_run", "arguments": ["status"], "output": output, "error": ""}
+
+
 @pytest.mark.parametrize(
-    ("step", "digest", "expected_promises"),
-    [(4, "aa", set()), (4, "bb", {"P4"}), (8, "bb", {"P1"})],
+    ("status_events", "expected_promises"),
+    [
+        ([create_status_event(4, "aa", dynamic_tables=TABLES)], set()),
+        ([create_status_event(4, "bb")], {"P4"}),
+        ([create_status_event(8, "bb")], {"P1"}),
+        ([create_status_event(4, "aa", dynamic_tables={"user": {"key_count": 2}})], {"P4"}),
+        ([create_status_event(4, "aa"), create_status_event(0, "")], {"P1"}),
+        ([create_status_event(4, "aa"), create_status_event(0, "", min_committed_step=0)], set()),
+    ],
 )
 def test_status_must_report_a_commit_that_is_never_undone(
-    tmp_path, step, digest, expected_promises
+    tmp_path, status_events, expected_promises
 ):
-    status = {"committed_step": step, "model_digest": digest}
     events = create_events()[:4]
-    events.insert(2, {"event": "status_read", "status": status, "error": ""})
-    assert list_violated_promises(tmp_path, "aacab", events) == expected_promises
+    events[2:2] = status_events
+    host_names = f"aa{'c' * len(status_events)}ab"
+    assert list_violated_promises(tmp_path, host_names, events) == expected_promises

@@ -87,6 +87,8 @@ class Reference(NamedTuple):
     summary: dict
     # The metrics of an `evaluated` event by step.
     evaluations: dict[int, dict] = {}  # noqa: RUF012
+    # The `dynamic_tables` of `status` by step.
+    dynamic_tables: dict[int, dict] = {}  # noqa: RUF012
 
 
 def draw_feature_names(seed):
@@ -155,6 +157,11 @@ def write_delta_table(directory):
     return writer
 
 
+def rewrite_delta_table(writer):
+    writer.append_rows(writer.read_rows().slice(0, 777))
+    writer.compact_files()
+
+
 def count_samples(job, epoch_sample_count, step):
     """Return the samples of the first `step` steps, without using the product's schedule."""
     batch_size = job.training.batch_size
@@ -172,13 +179,14 @@ def compute_reference(job_path, steps, overrides=(), evaluated_steps=()):
     training = msgspec.structs.replace(job.training, max_steps=max(steps, default=0))
     job = msgspec.structs.replace(job, training=training)
     epoch_sample_count = list_dataset(job, "train").sample_count
-    states, evaluations = {}, {}
+    states, evaluations, dynamic_tables = {}, {}, {}
 
     def record_state(trainer):
         if (step := trainer.progress.step) in steps:
             states[step] = (trainer.get_digest(), count_samples(job, epoch_sample_count, step))
+            dynamic_tables[step] = msgspec.to_builtins(trainer.summarize_tables())
         if step in evaluated_steps:
             result = trainer.evaluate(iterate_batches(job, list_dataset(job, "eval"), "eval"))
             evaluations[step] = msgspec.to_builtins(result.labels)
 
-    return Reference(states, run_reference(job, None, record_state), evaluations)
+    return Reference(states, run_reference(job, None, record_state), evaluations, dynamic_tables)
