@@ -20,7 +20,7 @@ inject_faults() {
 }
 
 # Otherwise every agent of every job would compile the kernels at the same time.
-"$python" -m tests.support.warm_kernel_cache > "$directory/kernels.log" 2>&1 || exit
+"$python" -m tests.fault_injection.warm_kernel_cache > "$directory/kernels.log" 2>&1 || exit
 
 # The shorter stages run in two sequences, beside the random jobs.
 {

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import subprocess
 import sys
 import threading
@@ -21,7 +22,8 @@ def run_recorded_command(testbed, *arguments, prefix=()):
     """Run `shardembed` with `arguments`, and append a `command_run` event to the record."""
     event = {"event": "command_run", "start_time": time.time(), "arguments": [*map(str, arguments)]}
     command = [*prefix, sys.executable, "-m", "shardembed", *event["arguments"]]
-    result = subprocess.run(command, capture_output=True, text=True)
+    environment = os.environ | {"SHARDEMBED_TOKEN": testbed.token}
+    result = subprocess.run(command, capture_output=True, text=True, env=environment)
     reply = {"exit_status": result.returncode, "output": result.stdout, "error": result.stderr}
     append_client_event(testbed, event | reply)
     return result

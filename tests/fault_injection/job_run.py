@@ -182,6 +182,8 @@ def run_and_check_job(settings):
     violations += check_progress_timeouts(
         record, PROGRESS_TIMEOUT_SECONDS, scenarios.hang_intervals
     )
+    if has_client and not any(e["status"]["coordinator"] for e in record.list_status_commits()):
+        violations.append(Violation("status", "no reply of `status` came from a coordinator"))
     if (export_digest := scenarios.export_digest) not in (None, reference.summary["model_digest"]):
         violations.append(Violation("P4", f"the export has the digest {export_digest}"))
     if not violations:

@@ -200,8 +200,9 @@ class Testbed:
         urls = ",".join(member.url for member in etcd_members)
         self.agent_arguments = [*agent_arguments, "--job-id", "fault-injection", "--etcd", urls]
         python_path = [*filter(None, [os.environ.get("PYTHONPATH")]), str(REPOSITORY_DIRECTORY)]
+        self.token = secrets.token_hex(16)
         self._environment = environment | {
-            "SHARDEMBED_TOKEN": secrets.token_hex(16),
+            "SHARDEMBED_TOKEN": self.token,
             "SHARDEMBED_FAULT_HANDLER": "tests.fault_injection.handler:handle_fault",
             "PYTHONPATH": os.pathsep.join(python_path),
         }
