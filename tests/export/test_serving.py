@@ -5,6 +5,7 @@ import threading
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 import torch
 
@@ -79,6 +80,30 @@ def test_builtin_model_has_the_scores_of_predict(tmp_path, name):
     write_sharded_export(tmp_path / "model", job)
     samples = draw_samples(job, 41, np.random.default_rng(0))
     assert not check_scores(tmp_path, samples).is_batch_size_fixed
+
+
+def test_ftrl_and_other_optimizers_per_table_have_the_scores_of_predict(tmp_path):
+    user, item, tag = DEFAULT_TABLES
+    ftrl = {"name": "ftrl", "lr": 0.5, "l1": 0.02}
+    zeros = {"initializer": "constant", "initializer_scale": 0}
+    tables = [
+        user | {"optimizer": "adam"},
+        item | {"optimizer": ftrl, "dynamic": True},
+        tag | {"optimizer": "sgd"},
+        {"name": "wide", "num_embeddings": 300, "embedding_dim": 1, "optimizer": ftrl, **zeros},
+        {"name": "city", "num_embeddings": 30, "embedding_dim": 8},
+    ]
+    optimizers = {"sparse": {"lr": 0.1}, "dense": {"name": "ftrl", "lr": 0.1, "l1": 1e-4}}
+    job = create_job(tmp_path, tables=tables, model={"name": "mlp"}, optimizer=optimizers)
+    summary = run_reference(job, tmp_path / "model")
+    samples = pq.read_table(tmp_path / "eval")
+    check_scores(tmp_path, samples)
+    check_scores(tmp_path, samples, "int8", 1e-2)
+    served = ServingModel(tmp_path / "float32")
+    assert 0 < served.tables["wide"]["weights"].count_nonzero() < 150  # `l1` keeps the others 0.
+    labels = torch.tensor(samples["label"].to_numpy(), dtype=torch.float32)
+    loss = torch.nn.functional.binary_cross_entropy(served.predict(samples), labels)
+    assert loss.item() == pytest.approx(summary.eval_log_loss, rel=1e-5)
 
 
 def train_user_model(directory, sample_count):
