@@ -6,6 +6,7 @@ import uuid
 from decimal import Decimal
 from unittest import mock
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -21,7 +22,7 @@ from shardembed.export.inference.kept_columns import (
 )
 from shardembed.export.inference.scoring import ScoringRequest, score_files
 from tests.support.exports import run_command, write_sharded_export
-from tests.support.jobs import create_job, write_job
+from tests.support.jobs import create_job, draw_samples, write_job
 
 FORMULAS = ["=1+1", "==1", "+A1", "-1+2", "@SUM(A1)", "\t=1", "\r=1", " =1", "-1\n=2"]
 PLAIN_VALUES = ["-7", "+1.5e3", "a=b", "a\n=b", "größe", "", None]
@@ -255,3 +256,23 @@ def test_inexact_or_invalid_kept_type_is_refused(value, option, message):
     with pytest.raises(ShardembedError, match=message) as refusal:
         cast_columns(table, build_kept_schema([table.schema], parse_kept_types([option])))
     assert refusal.value.exit_status == 2
+
+
+def test_large_row_groups_have_the_same_results_with_and_without_kept_columns(tmp_path):
+    """Only without kept columns does the page decoder read them."""
+    job = create_job(tmp_path, training={"batch_size": 28, "micro_batch_size": 7})
+    write_sharded_export(tmp_path / "model", job)
+    samples = draw_samples(job, 18_000, np.random.default_rng(0))
+    users = [[job.tables[0].num_embeddings] if index % 9 == 0 else [1] for index in range(18_000)]
+    samples = samples.drop_columns("user").append_column("user", pa.array(users))
+    pq.write_table(samples, tmp_path / "input.parquet", row_group_size=9000)
+    request = ScoringRequest(str(tmp_path / "model"), [str(tmp_path / "input.parquet")], True)
+    decoded, kept = (
+        list(score_files(request._replace(kept_columns=names, worker_count=1)))
+        for names in ((), ("user",))
+    )
+    assert [len(each.logits) for each in decoded] == [8192, 808] * 2
+    for first, second in zip(decoded, kept, strict=True):
+        np.testing.assert_array_equal(first.logits, second.logits)
+        np.testing.assert_array_equal(first.labels, second.labels)
+    assert sum(each.unseen_id_count for each in decoded) == 2000

@@ -84,7 +84,7 @@ def test_builtin_model_has_the_scores_of_predict(tmp_path, name):
 
 def test_ftrl_and_other_optimizers_per_table_have_the_scores_of_predict(tmp_path):
     user, item, tag = DEFAULT_TABLES
-    ftrl = {"name": "ftrl", "lr": 0.5, "l1": 0.02}
+    ftrl = {"name": "ftrl", "lr": 0.5, "l1": 5e-4}
     zeros = {"initializer": "constant", "initializer_scale": 0}
     tables = [
         user | {"optimizer": "adam"},
@@ -100,10 +100,11 @@ def test_ftrl_and_other_optimizers_per_table_have_the_scores_of_predict(tmp_path
     check_scores(tmp_path, samples)
     check_scores(tmp_path, samples, "int8", 1e-2)
     served = ServingModel(tmp_path / "float32")
-    assert 0 < served.tables["wide"]["weights"].count_nonzero() < 150  # `l1` keeps the others 0.
+    ids = pq.read_table(tmp_path / "train")["wide"].combine_chunks().values.to_pylist()
+    assert 0 < served.tables["wide"]["weights"].count_nonzero() < len(set(ids))  # Because of `l1`.
     labels = torch.tensor(samples["label"].to_numpy(), dtype=torch.float32)
     loss = torch.nn.functional.binary_cross_entropy(served.predict(samples), labels)
-    assert loss.item() == pytest.approx(summary.eval_log_loss, rel=1e-5)
+    assert loss.item() == pytest.approx(summary["eval_log_loss"], rel=1e-5)
 
 
 def train_user_model(directory, sample_count):

@@ -115,3 +115,17 @@ def test_gradients_and_their_sums_are_lossless_in_the_fewest_bits(width, addend_
         output, byte_count = exchange_rows(gradients, encoding, addend_count, 2)
         np.testing.assert_array_equal(output[0], np.float32(integers.sum(axis=0) * 2.0**-30))
         assert byte_count == 2 * (2 + width * ((addend_count * limit).bit_length() + 1) // 8)
+
+
+@pytest.mark.parametrize("width", [5, 128, 144, 256])
+def test_unrounded_bags_are_summed_in_input_order(width):
+    rng = np.random.default_rng(width)
+    rows = np.ldexp(rng.standard_normal((90, width)), rng.integers(-30, 30, (90, width)))
+    rows, offsets = rows.astype(np.float32), np.array([0, 1, 1, 40, 90], np.int32)
+    addresses = rows.ctypes.data + rows.strides[0] * np.arange(len(rows))
+    features = FeatureArrays(np.array([0]), np.array([width]), np.array([False]))
+    output = np.empty((3, width), np.float32)
+    pool_rows(addresses, offsets, 4, features, output.ravel(), targets := addresses.copy())
+    expected = [bag.cumsum(axis=0, dtype=np.float64)[-1] for bag in np.split(rows, [1, 40])]
+    np.testing.assert_array_equal(output, np.float32(expected))
+    assert np.array_equal(targets - output.ctypes.data, np.repeat([0, 4, 8], [1, 39, 50]) * width)

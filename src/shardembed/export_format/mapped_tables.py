@@ -93,6 +93,8 @@ def locate_rows(
 @kernel
 def gather_rows(addresses: NDArray[np.int64], output: NDArray[np.uint32]) -> None:
     for index in range(len(addresses)):
+        upcoming = min(index + PREFETCH_ROW_COUNT, len(addresses) - 1)
+        prefetch_range(addresses[upcoming], output.shape[1] * VALUE_BYTES)
         copy_values(view_memory(addresses[index], output.shape[1], np.uint32), output[index])
 
 
@@ -148,11 +150,13 @@ class MappedTables:
         self._scratch_buffer, self._vector_buffer = ReusableBuffer(), ReusableBuffer()
 
     def copy_rows(self, table_index: int, rows: NDArray[np.int64]) -> NDArray[np.float32]:
-        """Return the stored bits of valid `rows` of a table that is not split by columns."""
+        """Return the stored bits of valid `rows`. Thread-safe."""
         tables, id_offsets = np.array([table_index]), np.array([0, len(rows)])
-        addresses = locate_rows(self.addresses, tables, id_offsets, rows, np.empty(0, np.float32))
         output = np.empty((len(rows), self.addresses.widths[table_index]), np.float32)
-        gather_rows(addresses, output.view(np.uint32))
+        addresses = locate_rows(self.addresses, tables, id_offsets, rows, output.reshape(-1))
+        first_group, last_group = self.addresses.group_offsets[table_index : table_index + 2]
+        if last_group - first_group == 1:  # Otherwise `output` has the assembled rows.
+            gather_rows(addresses, output.view(np.uint32))
         return output
 
     def pool_bags(

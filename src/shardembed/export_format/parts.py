@@ -2,11 +2,13 @@
 
 import contextlib
 import json
+import math
 import struct
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import DTypeLike
 
 from shardembed.config.tables import TableLayout
 from shardembed.export_format.directory import ExportDirectory, OutputFile
@@ -74,24 +76,33 @@ def divide_sources(
     return parts
 
 
-class TensorStream:
-    """A safetensors file of float32 matrices, written block by block in the order of `shapes`.
+def encode_header(
+    tensors: Mapping[str, tuple[DTypeLike, tuple[int, ...]]], alignment: int
+) -> bytes:
+    """Return the beginning of a safetensors file, which the values of `tensors` follow in order.
 
-    The safetensors library serializes only tensors that are completely in memory.
+    The safetensors library needs all tensors in memory, and copies each twice with the GIL held.
     """
+    entries, offset = {}, 0
+    for name, (value_type, shape) in tensors.items():
+        dtype = np.dtype(value_type)
+        stop = offset + math.prod(shape) * dtype.itemsize
+        type_name = f"{dtype.kind.upper()}{8 * dtype.itemsize}"
+        entries[name] = {"dtype": type_name, "shape": shape, "data_offsets": [offset, stop]}
+        offset = stop
+    text = json.dumps(entries, separators=(",", ":")).encode()
+    text += b" " * (-(8 + len(text)) % alignment)
+    return struct.pack("<Q", len(text)) + text
+
+
+class TensorStream:
+    """A safetensors file of float32 matrices, written block by block in the order of `shapes`."""
 
     def __init__(self, file: OutputFile, shapes: dict[str, tuple[int, int]]) -> None:
-        entries, offset = {}, 0
-        for name, (row_count, width) in shapes.items():
-            stop = offset + row_count * width * VALUE_BYTES
-            shape, offsets = [row_count, width], [offset, stop]
-            entries[name] = {"dtype": "F32", "shape": shape, "data_offsets": offsets}
-            offset = stop
-        text = json.dumps(entries, separators=(",", ":")).encode()
-        text += b" " * (-(8 + len(text)) % TENSOR_ALIGNMENT_BYTES)
-        header = struct.pack("<Q", len(text)) + text
-        file.write(header)
-        self.info = FileInfo(file.name, len(header) + offset, len(header), compute_checksum(header))
+        tensors = {name: (np.float32, shape) for name, shape in shapes.items()}
+        file.write(header := encode_header(tensors, TENSOR_ALIGNMENT_BYTES))
+        byte_count = len(header) + VALUE_BYTES * sum(map(math.prod, shapes.values()))
+        self.info = FileInfo(file.name, byte_count, len(header), compute_checksum(header))
         self._file = file
         self._tensor_offset = file.byte_count
         self._checksums: list[str] = []

@@ -33,7 +33,7 @@ from shardembed.export_format.reader import create_table_readers
 from shardembed.filesystems.file_operations import download_file
 from shardembed.models.user_modules.sources import verify_sources
 from shardembed.models.vectors import index_engine_vectors
-from shardembed.numerics.gradients import FeatureArrays, build_feature_arrays
+from shardembed.numerics.gradients import build_feature_arrays
 from shardembed.numerics.key_directory.buckets import list_keys
 from shardembed.system.threads import map_lazily
 
@@ -65,8 +65,8 @@ class ExportedModel:
         self.summary = index.summary
         self.label_names = index.job.data.label_names
         *table_readers, dense_reader = create_table_readers(directory, index.tables, index.parts)
-        self._tables = MappedTables(directory, table_readers, uses_readahead)
-        self.mapped_keys = MappedKeys(self.job, self._tables)
+        self.mapped_tables = MappedTables(directory, table_readers, uses_readahead)
+        self.mapped_keys = MappedKeys(self.job, self.mapped_tables)
         self._table_indices = {table.name: number for number, table in enumerate(self.job.tables)}
         self._features = build_feature_arrays(self.job)
         self._dense_layout, self._uses_code = index.dense_layout, uses_code
@@ -131,17 +131,12 @@ class ExportedModel:
         if table.dynamic and hash_ids:
             row_ids = self.mapped_keys.find_rows(table_index, row_ids)
             row_ids, output_indices = row_ids[row_ids >= 0], output_indices[row_ids >= 0]
-        width = table.embedding_dim
-        features = FeatureArrays(np.array([table_index]), np.array([width]), np.array([True]))
-        output = np.zeros((id_count, width), np.float32)
-        with self._lock:
-            for start in range(0, len(row_ids), CHUNK_ROW_COUNT):
-                chunk = row_ids[start : start + CHUNK_ROW_COUNT]
-                values = self._tables.pool_bags(
-                    features, np.array([0, len(chunk)], np.int32), chunk
-                )
-                indices = output_indices[start : start + len(chunk)]
-                output[indices] = values[: len(chunk) * width].reshape(-1, width)
+        output = np.zeros((id_count, table.embedding_dim), np.float32)
+        for start in range(0, len(row_ids), CHUNK_ROW_COUNT):
+            chunk = slice(start, start + CHUNK_ROW_COUNT)
+            output[output_indices[chunk]] = self.mapped_tables.copy_rows(
+                table_index, row_ids[chunk]
+            )
         return output
 
     def list_keys(self, table_name: str) -> NDArray[np.int64]:
@@ -239,7 +234,7 @@ class ExportedModel:
             try:
                 for start in range(0, batch.sample_count, size):
                     part = slice_batch(batch, start, start + size)
-                    vectors = self._tables.pool_bags(self._features, part.offsets, part.ids)
+                    vectors = self.mapped_tables.pool_bags(self._features, part.offsets, part.ids)
                     value_count = index_engine_vectors(runner.spec, part).value_starts[-1]
                     logits[start : start + size] = predict(part, vectors[:value_count])
             finally:

@@ -25,12 +25,15 @@ from shardembed.config.job import FORMAT_KEYS, EvaluationConfig, Job
 from shardembed.config.loader import apply_override, expand_column_names, parse_input_arguments
 from shardembed.config.table_source import InputSource, TableSource
 from shardembed.config.validation import validate_data
+from shardembed.data.batch import SampleBatch, slice_batch
 from shardembed.data.decoding.decode import RawRows, check_columns
 from shardembed.data.decoding.ids import log_unseen_ids
+from shardembed.data.formats.columnar import MAX_BATCH_ROW_COUNT
 from shardembed.data.input_files.files import InputFile, translate_read_errors
 from shardembed.data.listing import Listing, get_patterns, list_dataset, list_files, sort_listing
 from shardembed.data.reading.extents import InputReader, build_extents
 from shardembed.data.reading.groups import GroupReader
+from shardembed.data.sources import locate_file
 from shardembed.data.warehouse.tables import pin_source
 from shardembed.errors import InvalidInputError, InvalidJobError, ShardembedError
 from shardembed.export.inference.kept_columns import (
@@ -128,12 +131,8 @@ class Scorer:
         return select_columns(rows, self._kept_names).schema
 
     def score_rows(self, task: ScoringTask) -> list[ScoredRows]:
-        results = []
-        for rows in self._reader.read_raw_rows(*task):
-            kept_columns = select_columns(rows, self._kept_names)
-            decoder = self._reader.decoder
-            decoder.unseen_id_count = self.model.missing_key_count = 0
-            batch = decoder.decode(rows)
+        results, decoder = [], self._reader.decoder
+        for batch, kept_columns in self._read_batches(task):
             logits = self.model.predict_logits(batch)[:, self._label_indices]
             results.append(
                 ScoredRows(
@@ -146,7 +145,22 @@ class Scorer:
                     decoder.unseen_id_count + self.model.missing_key_count,
                 )
             )
+            decoder.unseen_id_count = self.model.missing_key_count = 0
         return results
+
+    def _read_batches(self, task: ScoringTask) -> Iterator[tuple[SampleBatch, pa.Table]]:
+        """Yield the samples and their kept columns, which the faster page decoder cannot return."""
+        reader, file = self._reader, task.file
+        location = locate_file(reader.job, reader.patterns[file.pattern_index], file.name)
+        if self._kept_names or location.format != "parquet":
+            for rows in reader.read_raw_rows(*task):
+                kept_columns = select_columns(rows, self._kept_names)
+                yield reader.decoder.decode(rows), kept_columns
+            return
+        for batch in reader.read_batches(*task):
+            # The same batches as Arrow's, since a score may depend on its micro-batch.
+            for start in range(0, batch.sample_count, MAX_BATCH_ROW_COUNT):
+                yield slice_batch(batch, start, start + MAX_BATCH_ROW_COUNT), pa.table({})
 
 
 def select_columns(rows: RawRows, names: list[str]) -> pa.Table:
@@ -278,7 +292,7 @@ def create_tasks(listing: Listing, worker_count: int) -> Iterator[ScoringTask]:
 
 def start_fork_server() -> str:
     """Return the start method of the workers. The server imports PyTorch once for all of them."""
-    multiprocessing.set_forkserver_preload([__name__, "shardembed.models.execution.runner"])
+    multiprocessing.set_forkserver_preload([__name__, "shardembed.export.inference.dense_models"])
     try:
         multiprocessing.forkserver.ensure_running()
     except OSError:  # Its socket needs a writable temporary directory with a short path.

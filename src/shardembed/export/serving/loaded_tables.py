@@ -1,17 +1,23 @@
 """The tables of a serving export in a server's memory."""
 
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
-import safetensors.torch
+import safetensors.numpy
 import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
 from shardembed.data.batch import SampleBatch, remove_missing_rows
-from shardembed.export.serving.index import ServingIndex, ServingTable, read_verified_file
+from shardembed.export.serving.index import (
+    ServingIndex,
+    ServingTable,
+    TableFile,
+    read_verified_file,
+)
 from shardembed.export.serving.loaded_keys import find_loaded_rows
-from shardembed.jit.addresses import view_memory
+from shardembed.jit.addresses import allocate_aligned, view_memory
 from shardembed.jit.compilation import kernel
 from shardembed.models.vectors import ReusableBuffer
 from shardembed.numerics.gradients import build_feature_arrays
@@ -20,6 +26,7 @@ from shardembed.numerics.pooling import pool_rows
 
 # By bit pattern, since Numba has no float16 on a CPU.
 FLOAT16_VALUES = np.arange(2**16, dtype=np.uint16).view(np.float16).astype(np.float32)
+LOAD_THREAD_COUNT = 4
 
 Tensors = dict[str, Tensor]
 
@@ -59,14 +66,60 @@ def locate_rows(
     return addresses
 
 
+def allocate_weights(shape: tuple[int, int], dtype: np.dtype) -> Tensor:
+    """NumPy asks for huge pages, which are faster to fill and to look up. PyTorch does not."""
+    memory = allocate_aligned(shape[0] * shape[1] * dtype.itemsize)
+    return torch.from_numpy(memory.view(dtype).reshape(shape))
+
+
+def create_tensors(
+    directory: Path, index: ServingIndex, table: ServingTable, base: "LoadedTables | None"
+) -> Tensors:
+    """Return those of `base`, or new ones that begin with its rows."""
+    shape = (table.num_embeddings, table.embedding_dim)
+    tensors = previous = base.tensors.get(table.name, {}) if base and table.base_row_count else {}
+    base_shape = (table.base_row_count, table.embedding_dim)
+    has_base = previous and previous["weights"].shape == base_shape
+    if table.base_row_count and not (has_base and ("keys" in previous) == table.dynamic):
+        raise ValueError(
+            f"{directory} updates a table {table.name!r} of the shape {base_shape}, which the "
+            "loaded model does not have"
+        )
+    if table.base_row_count != table.num_embeddings:
+        tensors = {"weights": allocate_weights(shape, np.dtype(index.dtype))}
+        if index.dtype == "int8":
+            tensors["scales"] = torch.empty(table.num_embeddings, 1, dtype=torch.float32)
+        if table.dynamic:
+            tensors["keys"] = torch.empty(table.num_embeddings, 1, dtype=torch.int64)
+            tensors["tags"] = torch.empty(table.num_embeddings, 1, dtype=torch.uint8)
+        for name, values in previous.items():
+            tensors[name][: table.base_row_count] = values
+    return tensors
+
+
 class LoadedTables:
     """A table that keeps its shape shares the memory of `base`, until `write_changed_rows`."""
 
     def __init__(self, directory: Path, index: ServingIndex, base: "LoadedTables | None") -> None:
-        self._changed_rows: list[tuple[Tensor, Tensor | slice, Tensor]] = []
+        self._changed_rows: list[tuple[NDArray, NDArray | slice, NDArray]] = []
         self.tensors = {
-            table.name: self._load_table(directory, index, table, base) for table in index.tables
+            table.name: create_tensors(directory, index, table, base) for table in index.tables
         }
+
+        def load_file(table: ServingTable, file: TableFile) -> None:
+            stored = safetensors.numpy.load(read_verified_file(directory, file.name, index))
+            rows = stored.pop("row_ids", slice(file.row_start, file.row_stop))
+            for name, values in stored.items():
+                array = self.tensors[table.name][name].numpy()
+                if table.base_row_count == table.num_embeddings:
+                    self._changed_rows.append((array, rows, values))
+                else:
+                    array[rows] = values
+
+        files = [(table, file) for table in index.tables for file in table.files]
+        # An update leaves the other cores to the requests.
+        with ThreadPoolExecutor(1 if base else LOAD_THREAD_COUNT) as executor:
+            list(executor.map(lambda item: load_file(*item), files))
         self._features = build_feature_arrays(index.job)
         self._is_float32 = index.dtype == "float32"
         descriptions = [
@@ -95,8 +148,8 @@ class LoadedTables:
     def write_changed_rows(self) -> None:
         """Apply the update. This invalidates `base`."""
         while self._changed_rows:
-            tensor, rows, values = self._changed_rows.pop()
-            tensor[rows] = values
+            array, rows, values = self._changed_rows.pop()
+            array[rows] = values
 
     def pool_bags(
         self, batch: SampleBatch, vectors: NDArray[np.float32], buffer: ReusableBuffer
@@ -107,36 +160,3 @@ class LoadedTables:
         addresses = locate_rows(self._descriptions, id_offsets, batch.ids, FLOAT16_VALUES, rows)
         unused = np.empty_like(addresses)
         pool_rows(addresses, batch.offsets, batch.sample_count, self._features, vectors, unused)
-
-    def _load_table(
-        self, directory: Path, index: ServingIndex, table: ServingTable, base: "LoadedTables | None"
-    ) -> Tensors:
-        shape = (table.num_embeddings, table.embedding_dim)
-        tensors = previous = (
-            base.tensors.get(table.name, {}) if base and table.base_row_count else {}
-        )
-        base_shape = (table.base_row_count, table.embedding_dim)
-        has_base = previous and previous["weights"].shape == base_shape
-        if table.base_row_count and not (has_base and ("keys" in previous) == table.dynamic):
-            raise ValueError(
-                f"{directory} updates a table {table.name!r} of the shape {base_shape}, which the "
-                "loaded model does not have"
-            )
-        if table.base_row_count != table.num_embeddings:
-            tensors = {"weights": torch.empty(shape, dtype=getattr(torch, index.dtype))}
-            if index.dtype == "int8":
-                tensors["scales"] = torch.empty(table.num_embeddings, 1, dtype=torch.float32)
-            if table.dynamic:
-                tensors["keys"] = torch.empty(table.num_embeddings, 1, dtype=torch.int64)
-                tensors["tags"] = torch.empty(table.num_embeddings, 1, dtype=torch.uint8)
-            for name, values in previous.items():
-                tensors[name][: table.base_row_count] = values
-        for file in table.files:
-            stored = safetensors.torch.load(read_verified_file(directory, file.name, index))
-            rows = stored.pop("row_ids", slice(file.row_start, file.row_stop))
-            for name, values in stored.items():
-                if tensors is previous:
-                    self._changed_rows.append((tensors[name], rows, values))
-                else:
-                    tensors[name][rows] = values
-        return tensors

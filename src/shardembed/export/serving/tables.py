@@ -32,6 +32,7 @@ class TrainedTables:
         self.shapes = {
             t.name: TableShape(t.row_count, t.embedding_dim, t.dynamic) for t in model.job.tables
         }
+        self._indices = {name: index for index, name in enumerate(self.shapes)}
 
     def read_tensors(self, name: str, start: int, stop: int) -> Tensors:
         tensors = self._read_weights(name, start, stop)
@@ -43,7 +44,7 @@ class TrainedTables:
 
     def _read_keys(self, name: str, start: int, stop: int) -> Tensors:
         first_bucket, first_way = divmod(start, WAY_COUNT)
-        bounds = (list(self.shapes).index(name), first_bucket, -(-stop // WAY_COUNT))
+        bounds = (self._indices[name], first_bucket, -(-stop // WAY_COUNT))
         rows, stored_keys, _ = list_keys(buckets := self._model.mapped_keys.read_buckets(*bounds))
         keys, tags = (
             np.zeros((len(buckets) * WAY_COUNT, 1), each) for each in (np.int64, np.uint8)
@@ -53,7 +54,7 @@ class TrainedTables:
         return {"keys": keys[selection], "tags": tags[selection]}
 
     def _read_weights(self, name: str, start: int, stop: int) -> Tensors:
-        rows = self._model.read_rows(name, np.arange(start, stop), hash_ids=False)
+        rows = self._model.mapped_tables.copy_rows(self._indices[name], np.arange(start, stop))
         if self._dtype == "float32":
             return {"weights": rows}
         magnitudes = np.abs(rows).max(axis=1, keepdims=True)

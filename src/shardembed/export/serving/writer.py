@@ -4,7 +4,7 @@ import os
 import re
 import zlib
 
-import safetensors.numpy
+import numpy as np
 
 from shardembed.config.job import DataConfig, Job, TableConfig
 from shardembed.data.decoding.ids import compute_padding_key, has_current_notations
@@ -27,12 +27,19 @@ from shardembed.export.serving.index import (
 )
 from shardembed.export.serving.program import export_program
 from shardembed.export.serving.runtime import LOADER_FILE_NAME, build_runtime_files
-from shardembed.export.serving.tables import ServedTables, TrainedTables, select_changed_rows
+from shardembed.export.serving.tables import (
+    ServedTables,
+    Tensors,
+    TrainedTables,
+    select_changed_rows,
+)
 from shardembed.export_format.directory import ExportDirectory
+from shardembed.export_format.parts import encode_header
 from shardembed.system.threads import map_lazily
 
 # Bounds the memory of each thread. It is part of the format: a base has the same ranges of rows.
 FILE_VALUE_COUNT = 2**22
+MAX_VALUE_BYTES = 8
 PENDING_INDEX_NAME = f"{INDEX_FILE_NAME}.pending"
 TABLE_FILE_PATTERN = re.compile(r"table-\d+-\d+\.safetensors")
 
@@ -154,6 +161,19 @@ def describe_table(table: TableConfig, data: DataConfig, base: Base | None) -> S
     )
 
 
+def write_tensors(directory: ExportDirectory, name: str, tensors: Tensors) -> int:
+    """Return the checksum of the file. The widest type comes first, so that all are aligned."""
+    tensors = dict(sorted(tensors.items(), key=lambda item: -item[1].itemsize))
+    layout = {key: (values.dtype, values.shape) for key, values in tensors.items()}
+    checksum = zlib.crc32(header := encode_header(layout, MAX_VALUE_BYTES))
+    with directory.create_file(name) as file:
+        file.write(header)
+        for values in tensors.values():
+            file.write(content := values.ravel().view(np.uint8).data)
+            checksum = zlib.crc32(content, checksum)
+    return checksum
+
+
 def write_tables(
     directory: ExportDirectory, index: ServingIndex, source: TrainedTables, base: Base | None
 ) -> None:
@@ -168,9 +188,7 @@ def write_tables(
             tensors = select_changed_rows(tensors, stored, start)
         name = f"table-{table_index:04d}-{start:013d}.safetensors"
         if row_count := len(tensors["weights"]):
-            content = safetensors.numpy.save(tensors)
-            directory.write_file(name, content)
-            index.checksums[name] = zlib.crc32(content)
+            index.checksums[name] = write_tensors(directory, name, tensors)
         return TableFile(name, start, stop, row_count)
 
     tasks = [
