@@ -1,6 +1,7 @@
 """Splits the training time that a fault costs into its causes, from the hosts' event logs."""
 
 import itertools
+import math
 import statistics
 from typing import NamedTuple
 
@@ -95,18 +96,29 @@ def compute_fault_cost(record, window, rates):
     return name, parts
 
 
+def measure_first_commit(record, window):
+    """Return the seconds from the start of the last generation until it has committed a step."""
+    start = [window.start, *window.list_events(record, "training_started")][-1]
+    commits = record.list_events("step_committed", start["time"])
+    times = (event["time"] for event in commits if event["step"] > start["step"])
+    return next(times, math.inf) - start["time"]
+
+
 def format_costs(record, windows):
     """Yield the mean parts for each kind of fault, each fault's total, and the rate kept."""
     rates, costs = compute_quiet_rates(record, windows), {}
+    commit_delays = {}
     fault_windows = [window for window in windows if window.kind != "quiet"]
     for window in fault_windows:
         name, parts = compute_fault_cost(record, window, rates)
         costs.setdefault(name, []).append(parts)
+        commit_delays.setdefault(name, []).append(measure_first_commit(record, window))
     yield "quiet steps/s: " + ", ".join(f"{rates[n]:.2f} on {n} hosts" for n in sorted(rates))
     for name, faults in costs.items():
         means = (f"{key} {statistics.mean(each[key] for each in faults):.1f}" for key in faults[0])
         totals = " ".join(f"{parts['lost']:.1f}" for parts in faults)
         yield f"{name}: {', '.join(means)} s ({totals})"
+        yield f"  first commit after {' '.join(f'{each:.1f}' for each in commit_delays[name])} s"
     if seconds := sum(window.seconds for window in fault_windows):
         lost_seconds = sum(parts["lost"] for faults in costs.values() for parts in faults)
         interval = seconds / len(fault_windows)

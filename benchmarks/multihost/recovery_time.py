@@ -41,6 +41,8 @@ FAULT_KINDS = {
 }
 # A commit with this many samples has all rows of trained_workload.py.
 WARM_UP_SAMPLE_COUNT = 2**16
+# The commits after that one are not yet periodic.
+WARM_UP_SECONDS = 20
 # From the loss of a host until an empty machine replaces the spare.
 REPLACEMENT_SECONDS = 30
 
@@ -105,6 +107,7 @@ class Cluster:
             return any(event["sample_count"] >= WARM_UP_SAMPLE_COUNT for event in commits)
 
         self.testbed.wait_until(has_all_rows, "a commit of all rows")
+        self.testbed.sleep(WARM_UP_SECONDS)
         start = self.wait_for_progress()
         for kind in kinds:
             if time.time() + interval_seconds > deadline:

@@ -34,6 +34,10 @@ def test_parts_of_a_lost_host(tmp_path, host_count, step_seconds):
     ]
     events = [*list_restart_events(1, 0, 4, 0.5), *quiet, *later]
     events += list_restart_events(64, 100, host_count, step_seconds)
+    events += [
+        {"event": "step_committed", "time": time, "step": step}
+        for time, step in [(68, 100), (75, 104)]
+    ]
     (tmp_path / "host").mkdir()
     (tmp_path / "host/events.jsonl").write_text("".join(f"{json.dumps(e)}\n" for e in events))
     record, window = Record(tmp_path), Window("destroy", quiet[-1], later[-1])
@@ -42,6 +46,7 @@ def test_parts_of_a_lost_host(tmp_path, host_count, step_seconds):
     assert parts == pytest.approx(expected)
     lines = list(format_costs(record, [Window("quiet", quiet[0], quiet[-1]), window]))
     assert lines[1].endswith("other 2.0, lost 19.0 s (19.0)")
+    assert lines[2] == "  first commit after 8.0 s"
 
 
 def test_incremental_digests_equal_those_of_all_rows(tmp_path):
