@@ -1,5 +1,6 @@
 """The interface of a location of commit files, and the trailer that makes a file self-verifying."""
 
+import contextlib
 import struct
 from collections.abc import Callable
 from typing import Protocol
@@ -10,6 +11,7 @@ from numpy.typing import NDArray
 
 from shardembed.checkpoint.errors import CorruptFileError
 from shardembed.errors import PeerError
+from shardembed.system.threads import map_ahead
 
 Bytes = bytes | memoryview
 ByteArray = NDArray[np.uint8]
@@ -94,17 +96,25 @@ def publish_payload(store: ManagedFileStore, name: str, payload: bytes) -> None:
 
 
 def verify_file(
-    store: FileStore, name: str, size: int, consume: Callable[[memoryview], object]
+    store: FileStore,
+    name: str,
+    size: int,
+    consume: Callable[[memoryview], object],
+    read_ahead_count: int = 0,
 ) -> bytes:
     """Pass a file's payload to `consume` in blocks. Return its trailer, which must match it."""
     byte_count = size - TRAILER.size
     if byte_count < 0:
         raise CorruptFileError(f"{name} is truncated to {size} bytes")
-    hasher = xxhash.xxh3_64()
-    for offset in range(0, byte_count, BLOCK_BYTES):
-        block = store.read_range(name, offset, min(BLOCK_BYTES, byte_count - offset))
-        hasher.update(block)
-        consume(block)
+
+    def read_block(offset: int) -> memoryview:
+        return store.read_range(name, offset, min(BLOCK_BYTES, byte_count - offset))
+
+    hasher, offsets = xxhash.xxh3_64(), range(0, byte_count, BLOCK_BYTES)
+    with contextlib.closing(map_ahead(read_block, offsets, read_ahead_count)) as blocks:
+        for block in blocks:
+            hasher.update(block)
+            consume(block)
     expected = build_trailer(name, byte_count, hasher.intdigest())
     if store.read_range(name, byte_count, TRAILER.size) != expected:
         raise CorruptFileError(f"{name} does not match the checksum in its trailer")

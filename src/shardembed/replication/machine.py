@@ -234,13 +234,14 @@ def advance_commit_repair(state: ReplicationState, repair: RepairRequested, now:
 
 
 def is_repairing_early(record: HostRecord, goal: Goal) -> bool:
-    """A new request would cancel these copies, which began during the wait and finish together."""
+    """A new request would cancel these copies and rebuilds, and discard their unfinished pieces."""
     running = record.running
     if not (running and goal.repair and running.goal.kind == "repaired") or running.goal.repair:
         return False
     names = {name for name, _ in list_piece_keys(goal.repair.files)}
+    rebuilt = (each.build_copy("") for each in running.request.rebuilds)
     return set(running.goal.addresses) == set(goal.addresses) and any(
-        copy.name in names for copy in running.request.copies
+        copy.name in names for copy in (*running.request.copies, *rebuilt)
     )
 
 

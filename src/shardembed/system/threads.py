@@ -80,6 +80,23 @@ def map_bounded(
             future.cancel()
 
 
+def map_ahead(
+    function: Callable[[Item], Result], items: Iterable[Item], pending_count: int
+) -> Generator[Result, None, None]:
+    """Like `map`, while threads compute the next `pending_count` results.
+
+    Closing the generator abandons the running calls, which may be waiting for a silent host.
+    """
+    if not pending_count:
+        yield from map(function, items)
+        return
+    executor = ThreadPoolExecutor(pending_count)
+    try:
+        yield from map_bounded(executor, function, items, pending_count + 1)
+    finally:
+        executor.shutdown(wait=False)
+
+
 def map_lazily(
     function: Callable[[Item], Result], items: Iterable[Item]
 ) -> Generator[Result, None, None]:

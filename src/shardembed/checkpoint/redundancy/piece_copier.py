@@ -31,7 +31,9 @@ COPY_METHOD = "checkpoint.copy"
 INVENTORY_METHOD = "checkpoint.inventory"
 # A piece is read, verified and written block by block, so it takes several to fill a link.
 THREAD_COUNT = 8
-# Each thread holds two large blocks.
+# The further reads of a piece that has a large part of a request's bytes.
+MAX_READ_AHEAD_COUNT = 3
+# Each thread holds three large blocks.
 REBUILD_THREAD_COUNT = 2
 # A source that does not answer must fail its read first, so that the result names it.
 STALL_SECONDS = READ_TIMEOUT_SECONDS + 5.0
@@ -80,6 +82,13 @@ class CopyRequest(Struct, frozen=True):
     # The copies that have an untried substitute, and the time after which the others have one too.
     replaceable_names: frozenset[str] = frozenset()
     retry_seconds: float = math.inf
+
+    def choose_read_ahead_count(self, copy: PieceCopy) -> int:
+        """`RateMonitor` assumes that an urgent copy has one block in flight."""
+        if self.expected_bytes_per_second or copy.size <= MAX_READ_AHEAD_COUNT * BLOCK_BYTES:
+            return 0
+        total_bytes = sum(each.size for each in self.copies)
+        return min(THREAD_COUNT * copy.size // total_bytes, MAX_READ_AHEAD_COUNT)
 
 
 class CopyResult(Struct, frozen=True):
@@ -274,6 +283,7 @@ class PieceCopier:
                     cancellation,
                     RESUME_TIMEOUT_SECONDS if request.expected_bytes_per_second else 0,
                     self._record_activity,
+                    request.choose_read_ahead_count(copy),
                 )
             return self._downloads[copy]
 

@@ -26,11 +26,12 @@ class PieceDownload:
         cancellation: Cancellation,
         resume_timeout: float,
         report_activity: Callable[[], object],
+        read_ahead_count: int,
     ) -> None:
         self.byte_count = 0
         self._name, self._size, self._source = name, size, source
         self._cancellation, self._resume_timeout = cancellation, resume_timeout
-        self._report_activity = report_activity
+        self._report_activity, self._read_ahead_count = report_activity, read_ahead_count
         self._condition, self._has_expired = threading.Condition(), False
         self.result = start_thread("piece-download", self._copy_piece, directory)
 
@@ -68,7 +69,8 @@ class PieceDownload:
             self.byte_count += len(block)
             self._report_activity()
 
+        piece = self._source, self._name, self._size
         try:
-            append_block(verify_file(self._source, self._name, self._size, append_block))
+            append_block(verify_file(*piece, append_block, self._read_ahead_count))
         except OSError as error:
             raise CorruptFileError(str(error)) from error

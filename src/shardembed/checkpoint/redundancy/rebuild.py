@@ -1,5 +1,6 @@
 """Computes a lost piece from the other pieces of its file."""
 
+import contextlib
 from collections.abc import Callable
 
 import numpy as np
@@ -15,6 +16,10 @@ from shardembed.checkpoint.redundancy.remote import FAST_READ_TIMEOUT_SECONDS
 from shardembed.checkpoint.redundancy.stripes import encode_block, get_piece_size
 from shardembed.checkpoint.redundancy.tolerance import is_readable
 from shardembed.checkpoint.redundancy.writer import get_block_bytes
+from shardembed.system.threads import map_ahead
+
+# Blocks that are read and decoded while the previous one is written.
+READ_AHEAD_COUNT = 1
 
 
 def rebuild_piece(
@@ -35,19 +40,25 @@ def rebuild_piece(
 
     def write_piece(source: StoredFile, output: FileWriter) -> None:
         block_bytes = get_block_bytes(file.data_stripe_count)
-        file_hasher, piece_hasher, byte_count = xxhash.xxh3_64(), xxhash.xxh3_64(), 0
-        for offset in range(0, file.byte_count, block_bytes):
+
+        def read_block(offset: int) -> memoryview:
             count = min(block_bytes, file.byte_count - offset)
-            part = reader.read_valid_range(source, offset, count, lambda content: True)
-            file_hasher.update(part)
-            if piece_index:
-                block = np.frombuffer(part, np.uint8)
-                stripes = encode_block(block, file.data_stripe_count, len(file.pieces) - 1)
-                part = stripes[piece_index - 1].data
-            piece_hasher.update(part)
-            output.append(part)
-            byte_count += len(part)
-            report_progress()
+            return reader.read_valid_range(source, offset, count, lambda content: True)
+
+        file_hasher, byte_count = xxhash.xxh3_64(), 0
+        piece_hasher = xxhash.xxh3_64() if piece_index else file_hasher
+        offsets = range(0, file.byte_count, block_bytes)
+        with contextlib.closing(map_ahead(read_block, offsets, READ_AHEAD_COUNT)) as blocks:
+            for part in blocks:
+                file_hasher.update(part)
+                if piece_index:
+                    block = np.frombuffer(part, np.uint8)
+                    stripes = encode_block(block, file.data_stripe_count, len(file.pieces) - 1)
+                    part = stripes[piece_index - 1].data
+                    piece_hasher.update(part)
+                output.append(part)
+                byte_count += len(part)
+                report_progress()
         if file_hasher.intdigest() != file.checksum:
             raise CorruptFileError(f"{file.name} does not match the checksum in the manifest")
         output.append(build_trailer(name, byte_count, piece_hasher.intdigest()))

@@ -82,7 +82,7 @@ def assemble_range(
     piece_indices, start, stop = locate_range(file, offset, byte_count)
     rows_start = start - start % unit_bytes
     rows_stop = min(stop + -stop % unit_bytes, -(-file.byte_count // count))
-    data_stripes = np.empty((count, rows_stop - rows_start), np.uint8)
+    data_stripes = acquire_buffer(count * (rows_stop - rows_start)).reshape(count, -1)
     output = data_stripes[:, start - rows_start : stop - rows_start]
     stripes = {piece_index - 1: part for piece_index, part in parts.items()}
     if parts.keys() == set(piece_indices):
@@ -93,7 +93,7 @@ def assemble_range(
     else:
         decode_stripes(stripes, len(file.pieces) - 1 - count, output)
     split = data_stripes.shape[1] // unit_bytes * unit_bytes
-    content = np.empty(data_stripes.size, np.uint8)
+    content = acquire_buffer(data_stripes.size)
     rows = content[: count * split].reshape(-1, count, unit_bytes)
     rows[:] = data_stripes[:, :split].reshape(count, -1, unit_bytes).swapaxes(0, 1)
     content[count * split :] = data_stripes[:, split:].ravel()
