@@ -57,6 +57,35 @@ class LastCausalToken(Encoder):
         return tokens[torch.arange(len(item)), mask.sum(1) - 1]
 
 
+class RotaryDecoder(Encoder):
+    """It has the idioms of public decoders that the analysis must rewrite."""
+
+    def __init__(self, spec):
+        super().__init__(spec)
+        self.table, self.gate = nn.Embedding(LENGTH, WIDTH, 3), nn.Linear(WIDTH, 2 * WIDTH)
+        self.register_buffer("causal_mask", torch.ones(1, LENGTH, LENGTH).tril())
+
+    def rotate_pairs(self, heads):
+        angles = torch.arange(LENGTH, dtype=heads.dtype)[:, None] / torch.tensor([2, 8])
+        even, odd, cosines, sines = heads[..., ::2], heads[..., 1::2], angles.cos(), angles.sin()
+        pairs = [even * cosines - odd * sines, even * sines + odd * cosines]
+        return torch.stack(pairs, -1).flatten(-2)
+
+    def encode_history(self, history, mask, item):
+        mask = mask.clone()
+        mask[:, 0] = True
+        tokens = history + self.table(torch.arange(LENGTH).repeat(len(item), 1))
+        tokens = tokens / (tokens.std(-1, keepdim=True) + 1)
+        query, key, value = (
+            self.projection(tokens).view(*mask.shape, 3, 2, -1).permute(2, 0, 3, 1, 4)
+        )
+        scores = self.rotate_pairs(query) @ self.rotate_pairs(key).mT
+        weights = scores.masked_fill(self.causal_mask == 0, -math.inf).softmax(-1)
+        tokens = functional.glu(self.gate((weights @ value).transpose(1, 2).flatten(2)))
+        tokens[~mask] = 0
+        return tokens.sum(1) / LENGTH
+
+
 class AdditiveMask(Encoder):
     """It has a leading token, and builds its mask from the lengths."""
 

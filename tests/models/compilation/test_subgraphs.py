@@ -99,6 +99,19 @@ def test_updates_equal_those_of_float64(
     assert choices == {True, not is_repeated}
 
 
+def test_mask_in_a_buffer_skips_padding_unless_it_has_changed(tmp_path):
+    job = create_sequence_job(tmp_path, "RotaryDecoder")
+    trainer = check_float64_updates(job, sequence_models.RotaryDecoder(None), None, LENGTH)
+    runner, calls = trainer.runner, []
+    (subgraph,) = runner.program._program.subgraphs
+    assert subgraph.is_trimmed and subgraph.merges_samples
+    (mask,) = (each for each in runner.layout.tensors if each.name == "causal_mask")
+    mask.get_stored_values(trainer.dense_values)[5] = 1
+    runner.module.register_forward_pre_hook(lambda *_: calls.append("eager"))
+    runner.train_micro_batch(*create_example(runner), 0, 0)
+    assert calls == ["eager"]
+
+
 def test_attention_over_a_long_sequence_skips_its_padding(tmp_path):
     job = create_sequence_job(tmp_path, "LeadingCandidate", max_length=257)
     trainer = check_float64_updates(job, sequence_models.LeadingCandidate(None), None, 257)

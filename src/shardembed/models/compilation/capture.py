@@ -16,6 +16,7 @@ from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_leaves, tree_map_only
 
 from shardembed.models.checks.determinism import SyntheticInput
+from shardembed.models.compilation.causal_masks import find_causal_masks
 from shardembed.models.compilation.subgraphs.selection import SequenceInput
 from shardembed.models.embedding_batch import EmbeddingBatch
 from shardembed.models.execution.packed_sequences import PaddedRecurrenceMode
@@ -286,7 +287,7 @@ def capture_training(
     with BranchRecorder() as branches:
         compute_loss(runner, samples, CapturedEmbeddings(spec, batch.sample_count, record_call))
     runner.state.load_copies()
-    tensors = runner.state.tensors
+    tensors, masks = runner.state.tensors, find_causal_masks(runner)
     shapes, hints = list_shapes(spec, results)
     fake_mode, sizes = create_symbolic_sizes(hints)
     examples = [*tensors, *samples, *tree_leaves(list(results.values()))]
@@ -308,6 +309,7 @@ def capture_training(
             leaf._is_param = isinstance(tensor, nn.Parameter)  # The forward pass may tie it.
             for hook in (tensor._backward_hooks or {}).values():
                 leaf.register_hook(hook)
+        substitutes |= {id(tensors[index]): mask.clone() for index, mask in masks.items()}
         traced = tree_map_only(Tensor, lambda _: next(inputs), results)
         embeddings = CapturedEmbeddings(spec, batch.sample_count, traced.__getitem__)
         substitute_tensors(runner.module, substitutes)
@@ -324,7 +326,10 @@ def capture_training(
             if layout.buffer_row_start <= entry.row_start < layout.constant_row_start
             if not leaf.requires_grad
         ]
-        return [loss.detach(), mode.has_same_branches, *gradients, *changes]
+        is_valid = mode.has_same_branches
+        for index, mask in masks.items():
+            is_valid = is_valid & (leaves[index] == mask).all()
+        return [loss.detach(), is_valid, *gradients, *changes]
 
     backends = [SDPBackend.MATH, *[SDPBackend.FLASH_ATTENTION] * fuses_attention]
     with torch.enable_grad(), sdpa_kernel(backends):

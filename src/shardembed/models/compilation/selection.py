@@ -27,6 +27,7 @@ from shardembed.models.checks.determinism import (
 )
 from shardembed.models.checks.synthetic_lengths import apply_length_pattern
 from shardembed.models.compilation.cache import load_entry
+from shardembed.models.compilation.causal_masks import find_causal_masks
 from shardembed.models.compilation.native_build import (
     check_host,
     get_instruction_set,
@@ -124,6 +125,7 @@ def compute_key(runner: DenseRunner, layout: DenseLayout, example: SyntheticInpu
         replace(job.model, execution="auto", precision="float32"),
         (layout.tensors, layout.buffer_row_start, layout.code and layout.code.sources),
         graph_hash,
+        [(index, hash_array(mask.numpy())) for index, mask in find_causal_masks(runner).items()],
         spec.sequence_groups,
         (features, spec.label_names, spec.length_pattern, example.batch.dense.shape),
         (str(torch.__version__), torch.version.git_version, get_instruction_set(), sys.version),

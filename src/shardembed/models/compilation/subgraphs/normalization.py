@@ -24,6 +24,14 @@ def is_arange(node: Any, length: int) -> bool:
     return is_iota and (node.kwargs["start"], node.kwargs["step"]) == (0, 1)
 
 
+def is_masked_assignment(node: Any) -> bool:
+    """Return whether it is `source[mask] = number`."""
+    keys, value = node.args[1:3]
+    is_mask = len(keys) == 1 and get_value(keys[0]).dtype == torch.bool
+    is_number = get_value(value).dim() == 0 and get_value(value).dtype == get_value(node).dtype
+    return is_mask and is_number and not get_argument(node, 3, False)
+
+
 class Normalizer:
     """Each method returns the replacement of a node, if any."""
 
@@ -46,10 +54,26 @@ class Normalizer:
                 return self._call(
                     aten.slice_scatter.default, base, part, dimension, start, start + 1
                 )
+            case aten.slice.Tensor | aten.slice_scatter.default:
+                return self._rewrite_step(node)
+            case aten.view.default | aten.reshape.default if (
+                node.args[0].target is aten.cat.default
+            ):
+                return self._stack_parts(node, node.args[0])
+            case aten.copy.default if get_value(node).dtype == get_value(node.args[1]).dtype:
+                return self._call(aten.expand.default, node.args[1], get_shape(node))
             case aten.add.Tensor if not node.kwargs:
                 return self._concatenate_addends(node)
             case aten.mean.dim if not node.kwargs:
                 return self._compute_mean(node.args[0], node.args[1], get_argument(node, 2, False))
+            case aten.var.correction:
+                return self._call(
+                    aten.reshape.default, self._compute_variance(node), get_shape(node)
+                )
+            case aten.glu.default:
+                return self._compute_glu(node.args[0], get_argument(node, 1, -1))
+            case aten.index_put.default if is_masked_assignment(node):
+                return self._assign_masked(node.args[0], node.args[1][0], node.args[2])
             case aten.repeat.default:
                 pairs = zip(get_value(node.args[0]).shape[::-1], node.args[1][::-1], strict=False)
                 if all(1 in pair for pair in pairs):
@@ -73,6 +97,35 @@ class Normalizer:
         part = self._call(aten.slice.Tensor, source, dimension, start, start + 1)
         return self._call(aten.squeeze.dim, part, dimension)
 
+    def _rewrite_step(self, node: Any) -> fx.Node | None:
+        """Give the step of `x[..., 1::2]` a dimension of its own."""
+        is_scatter, shape = node.target is aten.slice_scatter.default, get_value(node.args[0]).shape
+        dimension, *bounds = (get_argument(node, is_scatter + x, None) for x in range(1, 5))
+        dimension = (dimension or 0) % len(shape)
+        indices = range(shape[dimension])[slice(*bounds)]
+        if indices.step == 1 or len(indices) * indices.step != shape[dimension]:
+            return None
+        sizes = [*shape[:dimension], len(indices), indices.step, *shape[dimension + 1 :]]
+        if is_zero(node.args[0]):
+            operands = [self._create_full(sizes, 0, node)]
+        else:
+            operands = [self._call(aten.reshape.default, node.args[0], sizes)]
+        if is_scatter:
+            operands.append(self._call(aten.unsqueeze.default, node.args[1], dimension + 1))
+        result = self._call(node.target, *operands, dimension + 1, indices[0], indices[0] + 1)
+        return self._call(aten.reshape.default, result, get_shape(node))
+
+    def _stack_parts(self, node: fx.Node, concatenation: Any) -> fx.Node | None:
+        """Restore a `stack`, as in the gradient of `unbind`, whose parts keep their axes."""
+        parts, shape = concatenation.args[0], tuple(get_value(concatenation.args[0][0]).shape)
+        dimension = get_argument(concatenation, 1, 0) % get_value(concatenation).dim()
+        if get_shape(node) != (*shape[:dimension], len(parts), *shape[dimension:]):
+            return None
+        if any(get_shape(part) != shape for part in parts):
+            return None
+        parts = [self._call(aten.unsqueeze.default, part, dimension) for part in parts]
+        return self._call(aten.cat.default, parts, dimension)
+
     def _compute_mean(
         self, source: fx.Node, dimensions: Any, keeps: bool, loss: int = 0
     ) -> fx.Node:
@@ -94,14 +147,32 @@ class Normalizer:
             return self._call(aten.slice.Tensor, source, dimension, start, start + sizes[index])
         if not get_argument(parent, 3, False):
             return None
-        dimensions = get_argument(parent, 1, None)
-        if "mean" not in parent.meta:
-            parent.meta["mean"] = self._compute_mean(source, dimensions, True)
-        if index == 1:
-            return parent.meta["mean"]
-        deviations = self._call(aten.sub.Tensor, source, parent.meta["mean"])
+        return self._get_variance_mean(parent) if index == 1 else self._compute_variance(parent)
+
+    def _get_variance_mean(self, node: Any) -> fx.Node:
+        if "mean" not in node.meta:
+            node.meta["mean"] = self._compute_mean(node.args[0], get_argument(node, 1, None), True)
+        return node.meta["mean"]
+
+    def _compute_variance(self, node: Any) -> fx.Node:
+        """Keep the dimensions that `var` or `var_mean` reduces."""
+        deviations = self._call(aten.sub.Tensor, node.args[0], self._get_variance_mean(node))
         squares = self._call(aten.mul.Tensor, deviations, deviations)
-        return self._compute_mean(squares, dimensions, True, get_argument(parent, 2, 1))
+        return self._compute_mean(
+            squares, get_argument(node, 1, None), True, get_argument(node, 2, 1)
+        )
+
+    def _compute_glu(self, source: fx.Node, dimension: int) -> fx.Node:
+        size = get_value(source).shape[dimension] // 2
+        values, gates = (
+            self._call(aten.slice.Tensor, source, dimension, x, x + size) for x in (0, size)
+        )
+        return self._call(aten.mul.Tensor, values, self._call(aten.sigmoid.default, gates))
+
+    def _assign_masked(self, source: fx.Node, mask: fx.Node, value: fx.Node) -> fx.Node:
+        while get_value(mask).dim() < get_value(source).dim():
+            mask = self._call(aten.unsqueeze.default, mask, -1)
+        return self._call(aten.where.self, mask, value, source)
 
     def _concatenate_padding(self, source: fx.Node, counts: list[int], value: float = 0) -> fx.Node:
         for index, count in enumerate(counts):

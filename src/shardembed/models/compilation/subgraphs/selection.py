@@ -28,6 +28,7 @@ from shardembed.models.compilation.subgraphs.normalization import normalize_oper
 from shardembed.models.compilation.subgraphs.operators import describe_operator
 from shardembed.models.compilation.subgraphs.padding import PaddingAnalysis
 from shardembed.models.compilation.subgraphs.partition import Partition, is_result, partition_graph
+from shardembed.models.compilation.subgraphs.position_lookups import rewrite_position_lookups
 from shardembed.models.compilation.subgraphs.propagation import (
     Members,
     Operators,
@@ -198,6 +199,7 @@ def extract_subgraphs(
     if sample_count < 2 or any("as_strided" in str(node.target) for node in graph.nodes):
         return graph, []
     main, extractions = copy.deepcopy(graph), list[Extraction]()
+    rewrite_position_lookups(main, ConstantEvaluator(main, constants))
     normalize_operators(main)
     rewrite_views(main)
 
