@@ -1,4 +1,4 @@
-"""Measure the coordinator's time and bytes per commit, adoption, recovery and repair.
+"""Measure the coordinator's time and bytes per commit, adoption, decommission, recovery and repair.
 
     python -m benchmarks.micro.coordinator_work --hosts 64 500 1000 --segments 8
 
@@ -42,6 +42,7 @@ from shardembed.planner.search import create_plan
 from shardembed.redundancy.groups import assign_groups
 from shardembed.redundancy.regrouping import update_groups
 from shardembed.replication import commands, events
+from shardembed.replication.decommission import is_host_removable
 from shardembed.replication.machine import apply_events
 from shardembed.replication.state import ReplicationState
 from shardembed.transport.call_tree import TreeRouter
@@ -115,7 +116,7 @@ class SyntheticCluster:
         start_time, cpu_seconds = time.monotonic(), time.process_time()
         yield
         print(
-            f"{len(self.addresses):5} hosts, {label:<9}",
+            f"{len(self.addresses):5} hosts, {label:<12}",
             f"{time.process_time() - cpu_seconds:6.2f} s of CPU,",
             f"{time.monotonic() - start_time:6.2f} s, {self._client.call_count:5} calls,",
             f"{self._client.sent_bytes / 1e6:7.2f} MB in calls,",
@@ -176,14 +177,37 @@ class SyntheticCluster:
             for file in self.coordinator.list_files()[1:]
             if any(piece.is_missing for piece in file.pieces)
         )
-        replies = [events.RepairRequested(1, self.head, files, tuple(self.addresses))]
-        state, longest_seconds, copy_count = ReplicationState(), 0.0, 0
+        request = events.RepairRequested(1, self.head, files, tuple(self.addresses))
+        state, *results = self._run_replication(cluster, request)
+        assert state.repair is None
+        return results
+
+    def decommission_hosts(self):
+        """Like `repair_files`, while every second host leaves. The disks keep their contents."""
+        hosts = tuple(
+            events.HostStatus(address, address, is_leaving=index % 2 == 0)
+            for index, address in enumerate(self.addresses)
+        )
+        disks, self._disks = self._disks, {key: dict(each) for key, each in self._disks.items()}
+        cluster = events.ClusterObserved(hosts, self.head)
+        state, *results = self._run_replication(cluster, events.DecommissionRequested())
+        assert is_host_removable(state, self.addresses[0])
+        self._disks = disks
+        return results
+
+    def _run_replication(self, cluster, request):
+        state, replies, longest_seconds, copy_count = ReplicationState(), [request], 0.0, 0
         while replies:
-            start_time = time.monotonic()
+            start_time = time.process_time()
             state, results = apply_events(state, [cluster, *replies], 0.0)
-            longest_seconds, replies = max(longest_seconds, time.monotonic() - start_time), []
+            longest_seconds, replies = max(longest_seconds, time.process_time() - start_time), []
             for command in results:
                 match command:
+                    case commands.FenceGeneration(request_id):
+                        replies.append(events.GenerationFenced(request_id, self.head))
+                    case commands.ReadManifest(head):
+                        files = tuple(self.coordinator.list_files())
+                        replies.append(events.ManifestRead(head, files))
                     case commands.FetchInventory(request_id, address):
                         inventory = self._build_inventory(address)
                         replies.append(events.InventoryReceived(request_id, address, inventory))
@@ -192,8 +216,7 @@ class SyntheticCluster:
                         self._disks[address] |= {copy.name: copy.size for copy in copies}
                         copy_count += len(copies)
                         replies.append(events.CopyFinished(request_id, address, CopyResult()))
-        assert state.repair is None
-        return longest_seconds, copy_count
+        return state, longest_seconds, copy_count
 
     def _choose_plan(self, *previous):
         cluster = build_cluster(len(self.addresses), 1, 2**32, gigabits=1)
@@ -227,6 +250,12 @@ class SyntheticCluster:
         return types.SimpleNamespace(write_file=write_file)
 
 
+def measure_replication(cluster, label, run_machine):
+    with cluster.measure_work(label):
+        seconds, copy_count = run_machine()
+    print(f"      {copy_count} copies, and a longest pass of {seconds:.2f} s of CPU")
+
+
 def measure_cluster(cluster, arguments):
     cluster.create_coordinator(cluster.encode_inventories())
     with cluster.measure_work("launch"):
@@ -242,15 +271,14 @@ def measure_cluster(cluster, arguments):
         cluster.create_coordinator(inventories).adopt_generation(
             cluster.generation, cluster.plan, cluster.addresses, cluster.decode_commits()
         )
+    measure_replication(cluster, "decommission", cluster.decommission_hosts)
     cluster.destroy_hosts(arguments.lost_fraction)
     inventories = cluster.encode_inventories()
     with cluster.measure_work("recovery"):
         cluster.create_coordinator(inventories).begin_generation(
             cluster.generation, cluster.plan, cluster.addresses
         )
-    with cluster.measure_work("repair"):
-        seconds, copy_count = cluster.repair_files()
-    print(f"      {copy_count} copies, and a longest pass of {seconds:.2f} s")
+    measure_replication(cluster, "repair", cluster.repair_files)
 
 
 def main():
