@@ -12,6 +12,7 @@ from shardembed.cluster.common.commit_interval import (
     CommitCost,
     CommitHistory,
     DurationStatistics,
+    choose_sweep_rate,
     estimate_commit_cost,
     estimate_seconds_between_faults,
     merge_histories,
@@ -211,6 +212,15 @@ def test_periodic_commit_is_paced_unless_a_fault_is_recent(
     rates = [pace.send_bytes_per_second for pace in host.paces]
     assert 10**9 / next(filter(math.isfinite, rates), math.inf) == pytest.approx(expected_seconds)
     assert rates[-1] == math.inf  # The last commit.
+
+
+@pytest.mark.parametrize(
+    ("row_bytes", "step_seconds", "expected_seconds"),
+    [(125e6, 0.1, 1), (125e6, 1, 6), (125e6, 10, 8), (1e9, 1, 8), (0, 0, 0)],
+)
+def test_sweep_is_spread_over_several_long_steps(row_bytes, step_seconds, expected_seconds):
+    rate = choose_sweep_rate(CommitHistory(worker_count=1), row_bytes, step_seconds)
+    assert row_bytes / rate == pytest.approx(expected_seconds)
 
 
 def test_stop_request_ends_the_pace(tmp_path, monkeypatch):

@@ -7,10 +7,12 @@ import numpy as np
 import pytest
 from msgspec import structs
 
+from shardembed.cluster.common.clock import ProcessClock
 from shardembed.cluster.common.job_metadata import MemberRecord
 from shardembed.cluster.common.messages import Heartbeat
 from shardembed.cluster.coordinator import decisions
 from shardembed.cluster.coordinator.generation.straggler_monitor import StragglerMonitor
+from shardembed.cluster.coordinator.hosts.agent_registry import AgentRegistry
 from shardembed.cluster.coordinator.observation import (
     AgentView,
     GenerationView,
@@ -162,7 +164,9 @@ def observe_usages(usages, get_step, route="host"):
     return [(each.name, each.resource) for each in tracker.list_stragglers()]
 
 
-def run_monitor(usages, get_step, route="host", restore_seconds=0, step_count=10**6, spares=()):
+def run_monitor(
+    usages, get_step, route="host", restore_seconds=0, step_count=10**6, spares=(), changed_bytes=0
+):
     plan = SimpleNamespace(embedding_tables=[SimpleNamespace(route=route)], excluded_relays=())
     tracker = StragglerTracker()
     straggler_monitor = StragglerMonitor(tracker, SimpleNamespace(append=lambda event: None))
@@ -175,6 +179,7 @@ def run_monitor(usages, get_step, route="host", restore_seconds=0, step_count=10
                 progress=TrainingProgress(step=get_step(second)),
                 usage=usage,
                 times=StepTimes(step_seconds=1.0),
+                unconfirmed_bytes=changed_bytes,
             )
             for name, usage in usages.items()
         ]
@@ -184,6 +189,7 @@ def run_monitor(usages, get_step, route="host", restore_seconds=0, step_count=10
                 start_step=0,
                 estimate=SimpleNamespace(hosts=[estimate] * len(usages), step_seconds=1.0),
                 transfer_seconds=1.0,
+                link_bytes_per_second=40e6,
             ),
             driver=SimpleNamespace(agent_ids=tuple(usages)),
             get_heartbeats=heartbeats.copy,
@@ -199,15 +205,24 @@ def run_monitor(usages, get_step, route="host", restore_seconds=0, step_count=10
 
 
 @pytest.mark.parametrize(
-    ("restore_seconds", "step_count", "is_replaced"),
-    [(1, 70, True), (20, 70, False), (20, 10**6, True), (50, 10**6, False)],
+    ("restore_seconds", "changed_bytes", "step_count", "is_replaced"),
+    [
+        (1, 0, 70, True),
+        (20, 0, 70, False),
+        (20, 0, 10**6, True),
+        (50, 0, 10**6, False),
+        (1, 200e6, 100, False),
+        (1, 200e6, 10**6, True),
+    ],
 )
-def test_a_replacement_must_repay_the_measured_start(restore_seconds, step_count, is_replaced):
+def test_a_replacement_must_repay_the_start_and_the_commit(
+    restore_seconds, changed_bytes, step_count, is_replaced
+):
     usages = dict.fromkeys("abcd", structs.replace(HEALTHY_USAGE, task_fraction=0.2))
     usages["a"] = structs.replace(HEALTHY_USAGE, task_fraction=0.8)  # It costs 0.6 s per step.
     spares = [(structs.replace(HEARTBEAT.member, agent_id="e"), 1.0)]
     tracker = run_monitor(
-        usages, lambda second: second, "host", restore_seconds, step_count, spares
+        usages, lambda second: second, "host", restore_seconds, step_count, spares, changed_bytes
     )
     assert any(each.is_replaceable for each in tracker.penalized.values()) == is_replaced
 
@@ -345,6 +360,20 @@ def test_the_slowest_hosts_become_the_spares_at_a_launch():
     slowdowns = StragglerTracker().estimate_slowdowns(heartbeats)
     agents = tuple(AgentView(name, name, cpu_slowdown=slowdowns[name]) for name in "abcd")
     for host_count, expected in ((3, "bcd"), (2, "bc")):
+        policy = Policy(max_host_count=host_count)
+        assert select_members(Observation("a", agents), policy, agents) == tuple(expected)
+
+
+def test_an_agent_with_a_slow_start_becomes_the_spare_but_is_not_penalized():
+    registry = AgentRegistry(ProcessClock())
+    for member, seconds in zip(MEMBERS, (9.0, 25.0, 8.0, 11.0), strict=True):
+        beat = structs.replace(
+            HEARTBEAT, member=structs.replace(member, disk_id=member.name), start_seconds=seconds
+        )
+        registry.record_heartbeat(beat, 0.0)
+    agents = registry.build_views("abcd", {}, 0.0)
+    assert [agent.cpu_slowdown for agent in agents] == [1.0] * 4
+    for host_count, expected in ((4, "abcd"), (3, "acd"), (2, "ac")):
         policy = Policy(max_host_count=host_count)
         assert select_members(Observation("a", agents), policy, agents) == tuple(expected)
 

@@ -26,7 +26,7 @@ from shardembed.cluster.coordinator.stragglers.straggler_tracker import (
 )
 from shardembed.telemetry.resource_usage import ResourceUsage
 
-PAUSE_SECONDS, CHECK_SECONDS = 14, 2
+PAUSE_SECONDS, CHECK_SECONDS, COMMIT_SECONDS = 14, 2, 60
 # The part of the slowest host's time that its workers spend in tasks.
 TASK_FRACTION = 0.55
 
@@ -43,12 +43,18 @@ class SimulatedCluster:
         self.members, self.policy = list(range(host_count)), Policy(max_host_count=host_count)
         self.tracker, self.change_times, self.time = StragglerTracker(), [], 0
         self.link_slowdowns = np.ones(len(self.records))
+        self.disk_slowdowns = np.ones(len(self.records))
+        self.write_seconds = 0.0  # Of the median disk, in each commit.
+        self.commit_fraction = 0.0  # The part of the steps that waits for commits.
+        self.noise = 0.1
 
     def run_steps(self, slowdowns, seconds):
         """Return the number of steps. One takes a second on hosts with a slowdown of 1."""
         step_count, stop_time = 0.0, self.time + seconds
         while self.time < stop_time:
-            times = slowdowns[self.members] * self.random.lognormal(0, 0.1, len(self.members))
+            times = slowdowns[self.members] * self.random.lognormal(
+                0, self.noise, len(self.members)
+            )
             step_count += CHECK_SECONDS / times.max() * len(times) / self.policy.max_host_count
             self.time += CHECK_SECONDS
             self.record_step(times)
@@ -57,15 +63,28 @@ class SimulatedCluster:
 
     def record_step(self, times):
         rates = 1e8 / self.link_slowdowns[self.members] * self.random.lognormal(0, 0.2, len(times))
+        disk_slowdowns = self.disk_slowdowns[self.members]
+        disk_seconds = self.write_seconds * disk_slowdowns - self.time % COMMIT_SECONDS
+        columns = (
+            TASK_FRACTION * times / times.max(),
+            rates,
+            np.clip(disk_seconds / CHECK_SECONDS, 0, 1),
+            2e8 / disk_slowdowns,
+        )
         loads = [
             HostLoad(
                 ResourceUsage(
-                    fraction, connection_count=8, link_fraction=1, median_bytes_per_second=rate
-                )
+                    task_fraction,
+                    connection_count=8,
+                    link_fraction=1,
+                    median_bytes_per_second=link_rate,
+                    disk_fraction=disk_fraction,
+                    disk_bytes_per_second=disk_rate,
+                    usual_disk_bytes_per_second=disk_rate,
+                ),
+                commit_fraction=self.commit_fraction,
             )
-            for fraction, rate in zip(
-                (TASK_FRACTION * times / times.max()).tolist(), rates.tolist(), strict=True
-            )
+            for task_fraction, link_rate, disk_fraction, disk_rate in np.transpose(columns).tolist()
         ]
         members = [self.records[index] for index in self.members]
         self.tracker.remove_expired(self.time)
@@ -113,6 +132,48 @@ def test_a_healthy_cluster_keeps_its_members(host_count):
     assert not any(each.is_degraded for each in cluster.tracker.penalized.values())
 
 
+def build_cluster_with_disk_spread(host_count, write_seconds):
+    """Disk speeds are log-normal: the slowest of 1,000 has about a fifth of the median's."""
+    cluster = SimulatedCluster(host_count, 5, seed=host_count)
+    cluster.disk_slowdowns = cluster.random.lognormal(0, 0.5, host_count + 5)
+    cluster.write_seconds = write_seconds
+    return cluster
+
+
+@pytest.mark.parametrize("write_seconds", [3, 8])
+@pytest.mark.parametrize("host_count", [4, 16, 256, 1000])
+def test_a_healthy_spread_of_disk_speeds_causes_no_change(host_count, write_seconds):
+    cluster = build_cluster_with_disk_spread(host_count, write_seconds)
+    cluster.run_steps(np.ones(host_count + 5), 4 * COMMIT_SECONDS)
+    assert not cluster.tracker.penalized
+
+
+@pytest.mark.parametrize("host_count", [4, 16, 256, 1000])
+def test_only_the_degraded_disk_of_a_spread_is_replaced(host_count):
+    cluster = build_cluster_with_disk_spread(host_count, 3)
+    cluster.disk_slowdowns[1] = 50
+    cluster.run_steps(np.ones(host_count + 5), 2 * COMMIT_SECONDS)
+    assert (len(cluster.change_times), [*cluster.tracker.penalized]) == (1, ["1"])
+
+
+@pytest.mark.parametrize(("commit_fraction", "expected_ids"), [(0.02, []), (0.5, ["1"])])
+def test_a_slightly_slow_disk_is_replaced_only_if_steps_wait(commit_fraction, expected_ids):
+    cluster = build_cluster_with_disk_spread(16, 8)
+    cluster.disk_slowdowns[1], cluster.commit_fraction = 6, commit_fraction
+    cluster.run_steps(np.ones(21), 4 * COMMIT_SECONDS)
+    assert [*cluster.tracker.penalized] == expected_ids
+
+
+@pytest.mark.parametrize(("noise", "change_count"), [(0.02, 1), (0.3, 0)])
+def test_the_noise_of_the_other_hosts_limits_the_gain(noise, change_count):
+    """With more noise, the slowest of 499 healthy hosts usually takes as long as the slow one."""
+    cluster = SimulatedCluster(500, 1, seed=0)
+    cluster.noise, slowdowns = noise, np.ones(501)
+    slowdowns[0] = 2.6
+    cluster.run_steps(slowdowns, 200)
+    assert len(cluster.change_times) == change_count
+
+
 def test_steady_hosts_of_one_type_get_no_penalty():
     cluster = SimulatedCluster(1000, 5, seed=1)
     cluster.link_slowdowns = cluster.random.lognormal(0, 0.25, 1005)
@@ -122,10 +183,12 @@ def test_steady_hosts_of_one_type_get_no_penalty():
 
 @pytest.mark.parametrize("burst_seconds", [20, 40, 60, 120, 300])
 def test_slowdowns_that_move_between_hosts_cause_few_changes(burst_seconds):
+    """The slow hosts have their own generator, so they do not depend on the times of changes."""
     cluster = SimulatedCluster(40, 20, seed=burst_seconds)
+    random = np.random.default_rng(burst_seconds)
     while cluster.time < 1800:
         slowdowns = np.ones(60)
-        slowdowns[cluster.random.choice(60, 3)] = 3
+        slowdowns[random.choice(60, 3)] = 3
         cluster.run_steps(slowdowns, burst_seconds)
     assert len(cluster.change_times) * PAUSE_SECONDS < 0.06 * cluster.time
 
@@ -162,7 +225,8 @@ def test_a_change_must_repay_its_pause():
     """The host costs 60% of the time."""
     assert decide_reaction("cpu", build_speeds([4], 49), [1], 30.0) == Reaction()
     assert decide_reaction("cpu", build_speeds([4], 51), [1], 30.0) == Reaction([0])
-    assert not decide_reaction("cpu", build_speeds([4], 51), [1], 30.0, 49.0).leaving_indices
+    assert not decide_reaction("cpu", build_speeds([4], 51), [1], 30.0, 99.0).leaving_indices
+    assert decide_reaction("cpu", build_speeds([4], 51), [1], 30.0, 101.0) == Reaction([0])
 
 
 def test_a_host_with_less_evidence_joins_a_change_that_is_due():

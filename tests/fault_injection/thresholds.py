@@ -50,7 +50,7 @@ def enable_paced_commits():
 
     pacing.CommitPacer._wait_after, pacing.MIN_BURST_BYTES = wait_after_fault_point, BURST_BYTES
     commit_scheduler.choose_paced_seconds = lambda *_: PACED_SECONDS
-    commit_scheduler.choose_sweep_rate = lambda _: 1.0
+    commit_scheduler.choose_sweep_rate = lambda *_: 1.0
     commit_scheduler.MAX_PACED_FRACTION = 10.0**6
 
 

@@ -107,6 +107,11 @@ class CommitScheduler:
         """Return the expected time between the previous commit and the next."""
         return self._choose_interval(self._estimate_changed_bytes())
 
+    def get_unconfirmed_bytes(self) -> int:
+        """Return the size of the changed rows, including those of a running commit."""
+        running_bytes = self._changed_bytes if self._rows.is_commit_running else 0
+        return self._rows.get_uncommitted_bytes() + running_bytes
+
     def get_commit_flags(self) -> CommitFlags:
         # One timer suffices, and the timers of other hosts could only shorten the interval.
         is_due = self._host_index == 0 and self._is_commit_due()
@@ -159,7 +164,7 @@ class CommitScheduler:
         future = self._rows.take_local_snapshot(self._build_context(progress))
         is_paced = self._config.local_snapshot_seconds == "auto"
         is_paced = is_paced and not has_recent_fault(self._history, time.time())
-        self._pace = CommitPace(choose_sweep_rate(self._history) if is_paced else math.inf)
+        self._pace = CommitPace(self._choose_sweep_rate() if is_paced else math.inf)
         self._renew_pace()
         future.add_done_callback(log_snapshot)
 
@@ -239,7 +244,11 @@ class CommitScheduler:
         if not (seconds and (row_bytes := self._rows.get_snapshot_bytes())):
             return CommitPace()
         send_rate = row_bytes / seconds
-        return CommitPace(max(choose_sweep_rate(self._history), send_rate), send_rate)
+        return CommitPace(max(self._choose_sweep_rate(), send_rate), send_rate)
+
+    def _choose_sweep_rate(self) -> float:
+        step_seconds = self._recorder.get_recent_times().step_seconds
+        return choose_sweep_rate(self._history, self._rows.get_snapshot_bytes(), step_seconds)
 
     def _renew_pace(self) -> None:
         step_seconds = self._recorder.get_recent_times().step_seconds

@@ -177,6 +177,7 @@ class HeartbeatClient:
             location=self.location_watcher.view,
             fingerprint=prepared.fingerprint if prepared else None,
             description=prepared.description if prepared else None,
+            start_seconds=host.start_seconds,
             cpu_probe_seconds=self._cpu_probe.seconds,
             is_leaving=self.is_leaving,
             leaving_seconds=host.clock.get_time() - self.leave_time if self.leave_time else 0.0,
@@ -219,6 +220,7 @@ class HeartbeatClient:
                 executor.handler.hooks.commit_count > 0 and host.checkpointer.rows.is_commit_running
             ),
             commit_interval_seconds=executor.handler.hooks.get_interval_seconds(),
+            unconfirmed_bytes=executor.handler.hooks.get_unconfirmed_bytes(),
             waiting_for=trainer.get_activity().waiting_for if trainer else "",
             progress=recorder.progress if executor.handler.has_started_training else None,
             has_unfinished_work=executor.handler.has_unfinished_work,

@@ -20,6 +20,9 @@ MAX_PACED_SECONDS = 150.0
 CPU_SECONDS_PER_BYTE = 2e-9
 SWEEP_SECONDS_PER_BYTE = 0.6e-9
 LINK_BYTES_PER_BYTE = 1.25
+# A sweep can take several times SWEEP_SECONDS_PER_BYTE on the slowest of many hosts. So it is
+# spread over this many steps, unless that multiplies its duration by more than MAX_SWEEP_SLOWDOWN.
+MIN_SWEEP_STEP_COUNT, MAX_SWEEP_SLOWDOWN = 6, 8.0
 # A commit without changed rows is assumed to cost as much as these bytes.
 EMPTY_COMMIT_BYTES = 2**24
 # Limits the effect of an unrelated stall during a commit.
@@ -114,9 +117,13 @@ def choose_paced_seconds(history: CommitHistory, changed_bytes: int, now: float)
     return min(cost_seconds / PACED_COST_FRACTION, MAX_PACED_SECONDS)
 
 
-def choose_sweep_rate(history: CommitHistory) -> float:
-    """Return the bytes per second at which a sweep takes half of PACED_COST_FRACTION."""
-    return PACED_COST_FRACTION / 2 * history.worker_count / SWEEP_SECONDS_PER_BYTE
+def choose_sweep_rate(history: CommitHistory, row_bytes: int, step_seconds: float) -> float:
+    """Return the bytes per second for a sweep of `row_bytes`: at most half of the paced cost."""
+    max_rate = PACED_COST_FRACTION / 2 * history.worker_count / SWEEP_SECONDS_PER_BYTE
+    min_seconds = MIN_SWEEP_STEP_COUNT * step_seconds
+    if row_bytes >= max_rate * min_seconds:
+        return max_rate
+    return max(row_bytes / min_seconds, max_rate / MAX_SWEEP_SLOWDOWN)
 
 
 def has_recent_fault(history: CommitHistory, now: float) -> bool:

@@ -3,10 +3,13 @@
 import datetime
 import math
 import secrets
+import time
 from collections.abc import Callable, Mapping
 from concurrent.futures import Future, wait
 from dataclasses import dataclass, replace
 from pathlib import Path
+
+import psutil
 
 from shardembed.calibration.host import describe_host
 from shardembed.checkpoint.early_segments import CommitRequest
@@ -135,6 +138,7 @@ class Host:
         self.deadline_time = parse_deadline(job.training.deadline, datetime.datetime.now())
         self.training_records = TrainingRecords(self.control_rpc, self.timeouts.command_seconds)
         self.prepared: PreparedJob | None = None
+        self.start_seconds = 0.0  # See `Heartbeat`.
         self.preloader = ShardPreloader(
             self.checkpointer, self.control_rpc, events, settings, self.timeouts
         )
@@ -181,6 +185,7 @@ class Host:
         start_prefaulting(
             workers.prefaulted, job, settings, lambda: listing_provider.coordinator != self.member
         )
+        self.start_seconds = time.time() - psutil.Process().create_time()
         return PreparedJob(
             workers=workers,
             listing=listing,

@@ -83,6 +83,7 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     is_disk_fast: bool = False
     # The duration of a fixed computation, as last measured outside a generation. 0 if unknown.
     cpu_probe_seconds: float = 0.0
+    start_seconds: float = 0.0  # From the start of the agent until it could train. 0 before that.
     is_leaving: bool = False
     leaving_seconds: float = 0.0  # Since the signal.
     # False for a leaving agent that exits at once, because the job has nothing on its host.
@@ -103,6 +104,7 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     commit_activity_counter: int = 0
     is_commit_running: bool = False
     commit_interval_seconds: float = 0.0
+    unconfirmed_bytes: int = 0  # Of the rows that have changed since the confirmed commit.
     waiting_for: str = ""
     # None until the generation has begun to train.
     progress: TrainingProgress | None = None

@@ -63,6 +63,7 @@ class AgentView:
     has_other_location: bool = False  # Than the run's `commit.url`.
     straggler: Straggler | None = None  # Set while it is penalized.
     cpu_slowdown: float = 1.0  # See `StragglerTracker.estimate_slowdowns`.
+    start_slowdown: float = 1.0  # See `compute_start_slowdowns`.
     waiting_for: str = ""
     address: str = ""
     disk_blocked_seconds: float = 0.0

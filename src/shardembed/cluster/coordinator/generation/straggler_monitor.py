@@ -8,6 +8,7 @@ from statistics import median_low
 from shardembed.cluster.common.job_metadata import MemberRecord
 from shardembed.cluster.common.messages import Heartbeat
 from shardembed.cluster.coordinator.generation.generation_monitor import GenerationMonitor
+from shardembed.cluster.coordinator.generation.generation_state import GenerationState
 from shardembed.cluster.coordinator.stragglers.straggler_detection import (
     HostLoad,
     measure_slowdowns,
@@ -28,6 +29,8 @@ MAX_EVIDENCE_SECONDS = 1.0
 # A change of members takes this time and a commit. It then takes these steps, or as long as the
 # running generation took from its restore to the end of its first step.
 CHANGE_SECONDS, CHANGE_STEP_COUNT = 5.0, 4
+# The changed rows are committed, loaded by the new member, and copied to restore their redundancy.
+CHANGED_ROW_TRANSFER_COUNT = 3
 MIN_SAMPLE_FACTOR = 0.5  # A step never passes more of a host's micro-batches to others.
 
 
@@ -59,6 +62,7 @@ def build_host_loads(
             worker_count=beat.worker_count,
             core_count=core_count,
             read_fraction=beat.times.read_seconds / (beat.times.step_seconds or 1.0),
+            commit_fraction=beat.times.commit_seconds / (beat.times.step_seconds or 1.0),
             is_committing=beat.is_commit_running,
         )
         loads.append(load)
@@ -119,14 +123,22 @@ class StragglerMonitor:
         members = [beat.member for beat in heartbeats]
         seconds = self._measure_evidence_seconds(now)
         self._report_stragglers(self._tracker.record_measurements(members, measurements, seconds))
-        start_seconds = max(CHANGE_STEP_COUNT * estimate.step_seconds, self._start_seconds)
         step_seconds = max(beat.times.step_seconds for beat in heartbeats)
         conditions = ChangeConditions(
             spares,
-            CHANGE_SECONDS + start_seconds + monitor.state.transfer_seconds,
+            self._predict_pause(monitor.state, heartbeats),
             (planning.get_step_count() - self._step) * step_seconds,
         )
         self._report_stragglers(self._tracker.penalize_hosts(members, conditions, time.time()))
+
+    def _predict_pause(self, state: GenerationState, heartbeats: Sequence[Heartbeat]) -> float:
+        """Return the training time that a change of members would cost now."""
+        assert state.estimate
+        start_seconds = max(CHANGE_STEP_COUNT * state.estimate.step_seconds, self._start_seconds)
+        changed_bytes = median_low(beat.unconfirmed_bytes for beat in heartbeats)
+        commit_seconds = changed_bytes / (state.link_bytes_per_second or math.inf)
+        transfer_seconds = state.transfer_seconds + CHANGED_ROW_TRANSFER_COUNT * commit_seconds
+        return CHANGE_SECONDS + start_seconds + transfer_seconds
 
     def _measure_evidence_seconds(self, now: float) -> float:
         elapsed_seconds = CHECK_INTERVAL_SECONDS

@@ -11,7 +11,10 @@ from shardembed.cluster.common.messages import Heartbeat
 from shardembed.cluster.coordinator.hosts.probes import select_suspected
 from shardembed.cluster.coordinator.observation import AgentView, ProbeResult
 from shardembed.cluster.coordinator.port_probes import PortProbes
-from shardembed.cluster.coordinator.stragglers.straggler_tracker import StragglerTracker
+from shardembed.cluster.coordinator.stragglers.straggler_tracker import (
+    StragglerTracker,
+    compute_start_slowdowns,
+)
 
 MIN_BACKOFF_SECONDS = 1.0
 MAX_BACKOFF_SECONDS = 30.0
@@ -127,6 +130,7 @@ class AgentRegistry:
         contacts = self._contacts.values()
         newest = {c.heartbeat.member.disk_id: c for c in sorted(contacts, key=get_first_time)}
         cpu_slowdowns = self.stragglers.estimate_slowdowns([c.heartbeat for c in contacts])
+        start_slowdowns = compute_start_slowdowns([c.heartbeat for c in contacts])
         views = []
         for contact in contacts:
             heartbeat, member = contact.heartbeat, contact.heartbeat.member
@@ -166,6 +170,7 @@ class AgentRegistry:
                 has_failed_disk=member.agent_id in self.failed_disk_ids,
                 straggler=self.stragglers.penalized.get(member.agent_id),
                 cpu_slowdown=cpu_slowdowns[member.agent_id],
+                start_slowdown=start_slowdowns[member.agent_id],
                 waiting_for=heartbeat.waiting_for,
                 location=heartbeat.location,
                 is_backing_off=bool(

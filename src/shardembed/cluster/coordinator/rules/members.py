@@ -126,7 +126,7 @@ def select_members(
             agent.agent_id not in running_ids,
             agent.has_failed_disk,
             not agent.is_commit_member,
-            agent.cpu_slowdown,
+            max(agent.cpu_slowdown, agent.start_slowdown),
             not agent.has_trained,
         ),
     )

@@ -16,6 +16,8 @@ MAX_SLOWDOWN = 1000.0
 MIN_SLOWDOWNS: dict[Resource, float] = {"cpu": 1.45, "link": 3.0, "disk": 4.0, "input": 4.0}
 # Commits, repairs and loads share the links with the steps, and use some more than others.
 MIN_COMMITTING_LINK_SLOWDOWN = 6.0
+# From this slowdown, a disk delays commits too much even if no step waits for them.
+SEVERE_DISK_SLOWDOWN = 10.0
 # The rate of a resource can be measured only if it is busy for this fraction of the time.
 MIN_LINK_FRACTION, MIN_DISK_FRACTION, MIN_READ_FRACTION = 0.7, 0.8, 0.3
 MAX_LINK_BOUND_TASK_FRACTION = 0.6
@@ -37,6 +39,7 @@ class HostLoad(NamedTuple):
     worker_count: int = 1
     core_count: float = 1.0
     read_fraction: float = 0.0  # The part of recent steps that waited for this host's reader.
+    commit_fraction: float = 0.0  # The same for its commits.
     is_committing: bool = False
     # Of the grid, or an excluded relay. Some peers then exchange only small messages with it.
     is_in_incomplete_row: bool = False
@@ -159,10 +162,18 @@ def compute_reader_slowdowns(hosts: Sequence[HostLoad]) -> dict[int, float]:
     }
 
 
+def compute_busy_fraction(host: HostLoad, resource: Resource, slowdown: float) -> float:
+    """Return the part of the time for which the steps depend on `resource` of `host`."""
+    if resource == "cpu":
+        return min(max(host.usage.task_fraction, host.usage.steal_fraction), 1.0)
+    # A disk writes in the background.
+    return host.commit_fraction if resource == "disk" and slowdown < SEVERE_DISK_SLOWDOWN else 1.0
+
+
 def measure_slowdowns(hosts: Sequence[HostLoad]) -> list[SlowdownMeasurement]:
     """Return the resources that are slower than the median host's. One per host may be suspect."""
     cpu_slowdowns, min_slowdowns = compute_cpu_slowdowns(hosts), MIN_SLOWDOWNS.copy()
-    busy_fractions = [max(host.usage.task_fraction, host.usage.steal_fraction) for host in hosts]
+    busy_fractions = [compute_busy_fraction(host, "cpu", 1.0) for host in hosts]
     delays = list(map(compute_delay_fraction, busy_fractions, cpu_slowdowns.values()))
     # The slowest CPU leaves other slow ones idle. But if none delays the steps, all are idle.
     if max(delays) < MIN_DELAY_FRACTION:
@@ -188,7 +199,7 @@ def measure_slowdowns(hosts: Sequence[HostLoad]) -> list[SlowdownMeasurement]:
             index,
             resource,
             slowdown,
-            min(busy_fractions[index], 1.0) if resource == "cpu" else 1.0,
+            compute_busy_fraction(hosts[index], resource, slowdown),
             suspects.get(index) == resource,
         )
         for resource, values in slowdowns

@@ -5,11 +5,14 @@ import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
+import numpy as np
+
 from shardembed.checkpoint.redundancy.locations import REDUNDANT_HOST_COUNT
 from shardembed.cluster.coordinator.stragglers.straggler_detection import (
     MIN_DELAY_FRACTION,
     compute_delay_fraction,
 )
+from shardembed.planner.review import MIN_PAYOFF_FACTOR
 from shardembed.telemetry.resource_usage import MIN_DEGRADED_SLOWDOWN, Resource, Straggler
 
 # A slow CPU delays every exchange even with little work, which costs about this part of the rate.
@@ -29,6 +32,7 @@ class HostSpeed(NamedTuple):
     # For how long it has been suspect, or 0 if that evidence does not suffice yet.
     slow_seconds: float = 0.0
     is_reported: bool = False  # Then it joins a change that other hosts justify.
+    recent_slowdowns: Sequence[float] = ()  # At the latest checks, which are the same for all.
 
 
 class Reaction(NamedTuple):
@@ -42,24 +46,36 @@ def is_removable(resource: Resource, slowdown: float, host_count: int) -> bool:
     return resource != "cpu" or slowdown >= min_slowdown
 
 
+def compute_limiting_slowdowns(descending: Sequence[HostSpeed]) -> list[float]:
+    """Return the slowdown that sets the steps without the first 0, 1, ... hosts of `descending`.
+
+    Each step waits for the host that is slowest at that time. The mean of that maximum exceeds the
+    maximum of the means, by more the more hosts there are and the more their speeds vary.
+    """
+    recent_slowdowns = np.array([host.recent_slowdowns or [1.0] for host in reversed(descending)])
+    mean_maxima = np.maximum.accumulate(recent_slowdowns).mean(axis=1)[::-1]
+    return list(map(max, mean_maxima.tolist(), (host.slowdown for host in descending)))
+
+
 def predict_gains(
     resource: Resource, descending: Sequence[HostSpeed], spare_slowdowns: Sequence[float]
 ) -> list[float]:
     """Return the part of the step time that the slowest 1, 2, ... hosts save if they all leave.
 
-    A step waits for its slowest host, so the next slowest member or spare limits the gain.
+    The remaining members and the slowest of the spares limit the gain.
     """
     gains, spares, busy_fraction = list[float](), [1.0, *sorted(spare_slowdowns)], 0.0
-    for count, (host, next_host) in enumerate(itertools.pairwise(descending), 1):
+    limits = compute_limiting_slowdowns(descending)
+    for count, host in enumerate(descending[:-1], 1):
         removed_count = max(count - len(spare_slowdowns), 0)
         if removed_count and not is_removable(resource, host.slowdown, len(descending)):
             break
         if not (host.slow_seconds or host.is_reported):
             break
-        next_slowdown = max(next_host.slowdown, spares[count - removed_count], 1.0)
+        next_slowdown = max(limits[count], spares[count - removed_count], 1.0)
         next_slowdown *= len(descending) / (len(descending) - removed_count)
         busy_fraction = max(busy_fraction, host.busy_fraction)
-        gains.append(compute_delay_fraction(busy_fraction, descending[0].slowdown / next_slowdown))
+        gains.append(compute_delay_fraction(busy_fraction, limits[0] / next_slowdown))
     return gains
 
 
@@ -73,13 +89,15 @@ def decide_reaction(
     """The slowest hosts leave together once they have cost as much time as the pause would.
 
     A job thus never spends more on pauses than slow hosts have cost it, however their speeds vary.
+    The gain during `remaining_seconds` must also be MIN_PAYOFF_FACTOR times `pause_seconds`.
     """
     order = sorted(range(len(hosts)), key=lambda index: -hosts[index].slowdown)
     descending = [hosts[index] for index in order]
     degraded_count = sum(host.slowdown >= MIN_DEGRADED_SLOWDOWN for host in hosts)
     gains = predict_gains(resource, descending, spare_slowdowns)[:degraded_count]
     durations = itertools.accumulate((host.slow_seconds for host in descending), min)
-    min_gain = max(MIN_DELAY_FRACTION, pause_seconds / max(remaining_seconds, 1.0))
+    min_saved_seconds = MIN_PAYOFF_FACTOR * pause_seconds
+    min_gain = max(MIN_DELAY_FRACTION, min_saved_seconds / max(remaining_seconds, 1.0))
     lost_times = [
         gain * seconds for gain, seconds in zip(gains, durations, strict=False) if gain >= min_gain
     ]

@@ -1,7 +1,7 @@
 """Turns suspicions that persist into stragglers. See journal/design/stragglers.md."""
 
 import math
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterable, Sequence
 from statistics import median_low
 from typing import NamedTuple
@@ -28,6 +28,8 @@ SCORE_DECREASE_PER_SECOND = 0.25
 # Many hosts must have the action's score at once, so one that has reached it keeps it for a while.
 REPORT_SCORE, ACTION_SCORE, MAX_SCORE = 4.0, 10.0, 11.0
 AVERAGE_SECONDS = 10.0
+# The CPU slowdowns of this many checks show their variation. They fit MIN_CPU_ACTION_SECONDS.
+RECENT_CHECK_COUNT = 20
 # A new plan uses the measured speed of a CPU, so that must not come from a short disturbance.
 MIN_CPU_ACTION_SECONDS = 20.0
 # The links of restarted hosts were up to 5 times slower for 20 s, which cost less than a removal.
@@ -88,6 +90,17 @@ def build_host_speed(resource: Resource, evidence: Evidence) -> HostSpeed:
     return HostSpeed(math.exp(evidence.log_slowdown), is_reported=is_reported)
 
 
+def compute_start_slowdowns(heartbeats: Sequence[Heartbeat]) -> dict[str, float]:
+    """Return each agent's `start_seconds` relative to the median. Most have exactly 1.
+
+    A start shows slow page faults and system calls, which the CPU probe does not. It can also be
+    slow because of an empty cache, so it only decides which agents become members.
+    """
+    median_seconds = median_low([*filter(None, (b.start_seconds for b in heartbeats))] or [1])
+    ratios = {beat.member.agent_id: beat.start_seconds / median_seconds for beat in heartbeats}
+    return {key: each if each >= MIN_SLOWDOWNS["cpu"] else 1.0 for key, each in ratios.items()}
+
+
 class ChangeConditions(NamedTuple):
     """What a change of members would cost, and which hosts it could use."""
 
@@ -107,6 +120,7 @@ class StragglerTracker:
         self.penalized = {each.agent_id: each for each in stragglers if each.expiry_time}
         self._reported: dict[tuple[str, Resource], Straggler] = {}
         self._evidence: dict[tuple[str, Resource], Evidence] = {}
+        self._recent_cpu_slowdowns: deque[dict[str, float]] = deque(maxlen=RECENT_CHECK_COUNT)
         self._penalty_counts = Counter(self.penalized.keys())
         self._change_times: list[float] = []
 
@@ -145,6 +159,8 @@ class StragglerTracker:
     ) -> list[Straggler]:
         """Record `seconds` of training, and return the hosts that are newly reported."""
         measured = {(members[m.host_index].agent_id, m.resource): m for m in measurements}
+        if cpus := {key[0]: m.slowdown for key, m in measured.items() if m.resource == "cpu"}:
+            self._recent_cpu_slowdowns.append(cpus)
         # The evidence of a healthy resource is dropped once its slowdown is below 1%.
         self._evidence = {
             key: evidence
@@ -195,10 +211,7 @@ class StragglerTracker:
         ]
         reaction = decide_reaction(
             resource,
-            [
-                build_host_speed(resource, self._evidence.get((m.agent_id, resource), Evidence()))
-                for m in staying
-            ],
+            [self._build_speed(member.agent_id, resource) for member in staying],
             slowdowns if resource == "cpu" else [1.0] * len(slowdowns),
             conditions.pause_seconds * (1 + len(self._change_times)),
             # The last commit waits for a disk too.
@@ -217,6 +230,12 @@ class StragglerTracker:
             if not previous or straggler.slowdown > MIN_SLOWDOWNS["cpu"] * previous.slowdown:
                 stragglers.append(straggler)
         return [new for each in stragglers for new in self._penalize_host(each, unix_time)]
+
+    def _build_speed(self, agent_id: str, resource: Resource) -> HostSpeed:
+        speed = build_host_speed(resource, self._evidence.get((agent_id, resource), Evidence()))
+        # The rate of a link or disk is unknown while it is not saturated.
+        checks = self._recent_cpu_slowdowns if resource == "cpu" else ()
+        return speed._replace(recent_slowdowns=[each.get(agent_id, 1.0) for each in checks])
 
     def _build_straggler(self, member: MemberRecord, resource: Resource) -> Straggler:
         slowdown = self._evidence[member.agent_id, resource].mean_slowdown
