@@ -47,6 +47,15 @@ machines were destroyed, the next step took 26 s, of which 13 were a spare's pre
 The reference needs 170 GB for these 100 steps. `evicting_reference.py` keeps only the rows that a later step reads, and ran in
 8 minutes within 50 GB.
 
+### 500 machines again
+
+The recorded runs suggested [changes](stragglers.md#the-gain-and-the-pause-on-500-machines) that one machine cannot check, because the slowest of 468
+hosts sets each step and its speed depends on other guests. The questions:
+
+1. Does the policy now leave the members alone in this job, and does spreading a sweep over six steps remove the steps of 2 to 3 s?
+2. If a replacement is forced, how long is its pause with a preload, and with the commit rounds of a join? How do its predicted gain and pause compare with the real ones?
+3. With the final code: the committed rate and the p99 against 0.4.1, alternating, and the time to train again after a tenth of the machines is destroyed.
+
 ## Memory: fixed
 
 The planner took a host's physical memory as its limit, and fills some hosts to the limit because it
