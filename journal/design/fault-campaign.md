@@ -446,7 +446,13 @@ machine: disks were deleted, and partitions cut one job's ports.
 ## 65 and 132 agents on one machine
 
 On `52c2b07`, unchanged agents with one worker each shared 8 cores and a real etcd, while other work ran on the machine.
-Each size ran once. [The manual](../../docs/fault-testing.md#large-clusters-on-one-machine) has the figures.
+Each size ran once. They trained for five minutes without a fault, and no host was removed. Then they lost the coordinator and a tenth
+of the hosts with their disks. The last commit had the reference's digest.
+
+| Agents | From a loss to the next commit | Last step |
+|---|---|---|
+| 65 | 6 to 11 s | 2,168 |
+| 132, one of them a dedicated coordinator | 13 to 16 s | 988 |
 
 - The tenth of the hosts was lost in pairs, each after the next commit, because a commit without `commit.url`
   survives only two lost disks. Their loss at once, with `commit.url`, was not run.
@@ -456,7 +462,21 @@ Each size ran once. [The manual](../../docs/fault-testing.md#large-clusters-on-o
 ## The whole script
 
 `check_faults.sh` first ran to its end on `dddb62f`, with 7 parallel jobs, 1,228 faults, 9,473 commits and no violation.
-[The manual](../../docs/fault-testing.md#results) has the latest figures. The result of an earlier run was lost after 14 of its 16 stages had passed.
+The result of an earlier run was lost after 14 of its 16 stages had passed. Two runs took 27 and 35 minutes on 32 cores that also ran other work.
+
+On revision `957f2a7`, during the fixes of 0.4.1, all 16 stages of `check_faults.sh` passed, with 1,226 faults and 8,168 commits.
+
+On revision `61d5249`, before release 0.4.0, every reported commit had the reference's digest and sample count,
+no generation trained below a reported step, and every job resumed.
+
+| Run | Faults | Commits |
+|---|---|---|
+| One machine: 14 random jobs with `--features`, and the directed, snapshot, repair, join, grid and killed-worker stages | 652 | 3,885 |
+| `train`, with SIGKILL to a worker that is running | 105 | 102 |
+| 11 virtual machines of 1 core, three jobs at a time for 24 minutes: the grid, relocation, spares, `exchange_bits`, pre-images and `commit.url` on S3 | 196, and 5 power losses and 11 S3 outages | 291 |
+| The same machines: 12 short jobs, each with a fault in its final evaluation or export to S3 | 12 | 12 exports pass `verify` |
+
+Those runs missed the bugs that [0.4.1 fixes](../../CHANGELOG.md#041).
 
 ## Early row updates and the features of 0.5.0
 
@@ -511,3 +531,35 @@ passed 9 rounds of faults with 40 agents, which use relays without a lowered thr
 - One commit on failure spent 13 s in the workers' setup, and another 1 s. The load is the likely cause, but that is not shown.
 
 Not run: the whole of `check_faults.sh`, a notice with slow sources on real links, and the replacement of several slow hosts.
+
+## A client's record
+
+The stage `clients` is one job of 9 hosts, with dynamic tables that evict in every step, `block16`, a compiled `dcn_v2`, repeated bags, and
+a Delta table that is appended to and compacted every 15 s. Racks are destroyed and partitioned, half of the hosts are revoked, and all lose power.
+`client/events.jsonl` has each command with its reply. These promises of the brief and the manual apply to it:
+
+| Promise | Check |
+|---|---|
+| P1: a reported step is durable, and never undone | No generation starts below a step of an event or of `status`. `export` from the disks of 7 hosts has at least the reported step |
+| P2: each sample once, from the snapshot of the job's start | The sample count and digest of every commit equal those of the original Parquet rows |
+| P3: replicas equal their owners | Only through the digest, since a different replica changes later steps. The stage `directed` flips their bits |
+| P4: the reference's bits, whatever the faults | Every commit, the evaluation, the summary and the export. The output of `predict` and `evaluate` for an export during a recovery, and for the final one |
+| P5: training resumes with all shards | A new commit within 150 s of each fault, with one host per index |
+| A third of the hosts can be lost, and again once `status` states the tolerance | `destroy_rack`, `destroy_racks_in_turn` |
+| A partitioned rack does not stop the others | `partition_rack` |
+| Any number of hosts can leave with a notice | `revoke_half_with_notice`. Each agent exits with status 75 |
+| `stop` returns after its commit, prints that step, and `resume` continues it | `stop_during_fault` |
+| `status` shows no older commit after a change of the coordinator | The order of all replies without `min_committed_step` |
+| Admissions and evictions do not depend on faults | `dynamic_tables` of `status` and of the summary equal the reference's |
+| A lost host does not prevent the export, which passes `verify` | A host is killed during the final export |
+
+Warm starts, the quality gate, serving exports, deadlines and slow hosts are not in this job.
+
+- **The earlier client had no token.** `status` so got no reply from a coordinator, and returned only etcd's lower bound. The checks of
+  the previous section passed on those replies. A job now fails unless a coordinator has answered.
+- The first check of `dynamic_tables` required the counts of `committed_step`. One of 33 replies had those of the next commit, whose head was
+  stored but not yet reported. The manual promises the last commit's counts, so the check accepts these two.
+- The first attempt did not train within 150 s: 9 agents compiled the same kernels on 4 shared cores for 130 s. The script now compiles them first.
+- Seed 111 of `thresholds` met two progress timeouts in the workers' setup, which needs 0.07 s of CPU. The first guess was a kernel that each
+  worker loads. Both coincided with the start of another job's agents on the same 4 cores. Those have niceness 0, and workers 10, so a worker got almost no
+  CPU. That may also be the unexplained setup of 13 s above. Later runs gave each job its own session, and so an equal share of the cores.

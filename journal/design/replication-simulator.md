@@ -138,6 +138,10 @@ Afterwards none of 13,202 failed, nor any of 31,503 new ordinary schedules. Thos
 The oracle is unchanged, but the model is closer to the product: a receiver runs 8 copies at once instead of one, and a fast source
 gets the part of its link that slow ones leave idle. With equal shares, seed 8381 of `--slow-notices` failed on a link that was 70% idle.
 
+An independent review asked whether that favors the product. Real TCP (BBR) agrees with the new model: beside seven sources of 5 Mbit/s, a source
+got 66 of a receiver's 100 Mbit/s in each of three runs of 3 s. The model gives it 65, and equal shares 12.5. Of seeds 8000 to 9499, only 8381 fails with equal
+shares, and none if a transfer gets only 80% of the new model's rate, but at least its equal share. Packet loss is still not modeled.
+
 ## Wrong guesses
 
 - The first 4,000 schedules had one failure, which seemed to show a correct machine. The reintroduced bugs showed a weak oracle.
