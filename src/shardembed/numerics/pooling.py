@@ -76,7 +76,7 @@ def pool_rows(
         width, is_per_id = features.widths[feature], features.is_per_id[feature]
         bags = offsets[feature * sample_count : (feature + 1) * sample_count + 1]
         rest = (is_per_id, row_addresses, bags, output, vector_addresses)
-        if width % WIDE_LANE_COUNT == 0 and bit_count == 0:
-            output = pool_vectors(simd.get_wide_lanes(), width, 0, *rest)
+        if width == WIDE_LANE_COUNT and bit_count == 0:
+            output = pool_vectors(simd.get_wide_lanes(), WIDE_LANE_COUNT, 0, *rest)
         else:
             output = pool_vectors(simd.get_narrow_lanes(), width, bit_count, *rest)
