@@ -20,6 +20,7 @@ from shardembed.export.inference.kept_columns import (
     cast_columns,
     parse_kept_types,
 )
+from shardembed.export.inference.requests import compute_predictions
 from shardembed.export.inference.scoring import ScoringRequest, score_files
 from tests.support.exports import run_command, write_sharded_export
 from tests.support.jobs import create_job, draw_samples, write_job
@@ -258,21 +259,25 @@ def test_inexact_or_invalid_kept_type_is_refused(value, option, message):
     assert refusal.value.exit_status == 2
 
 
-def test_large_row_groups_have_the_same_results_with_and_without_kept_columns(tmp_path):
-    """Only without kept columns does the page decoder read them."""
+def test_large_row_groups_have_the_results_of_arrow(tmp_path):
+    """The page decoder reads them, but not their kept columns."""
     job = create_job(tmp_path, training={"batch_size": 28, "micro_batch_size": 7})
     write_sharded_export(tmp_path / "model", job)
-    samples = draw_samples(job, 18_000, np.random.default_rng(0))
+    samples = draw_samples(job, 18_000, np.random.default_rng(0)).drop_columns("user")
     users = [[job.tables[0].num_embeddings] if index % 9 == 0 else [1] for index in range(18_000)]
-    samples = samples.drop_columns("user").append_column("user", pa.array(users))
+    samples = samples.append_column("user", [users]).append_column("row", [np.arange(18_000)])
     pq.write_table(samples, tmp_path / "input.parquet", row_group_size=9000)
-    request = ScoringRequest(str(tmp_path / "model"), [str(tmp_path / "input.parquet")], True)
-    decoded, kept = (
-        list(score_files(request._replace(kept_columns=names, worker_count=1)))
-        for names in ((), ("user",))
+    paths, names = [str(tmp_path / "input.parquet")], ["row", "user"]
+    results = list(
+        score_files(ScoringRequest(str(tmp_path / "model"), paths, True, names, worker_count=1))
     )
-    assert [len(each.logits) for each in decoded] == [8192, 808] * 2
-    for first, second in zip(decoded, kept, strict=True):
-        np.testing.assert_array_equal(first.logits, second.logits)
-        np.testing.assert_array_equal(first.labels, second.labels)
-    assert sum(each.unseen_id_count for each in decoded) == 2000
+    model = load_model(tmp_path / "model")
+    for rows in results:
+        expected = samples.take(rows.kept_columns["row"])
+        assert rows.kept_columns["user"].to_pylist() == expected["user"].to_pylist()
+        np.testing.assert_array_equal(rows.labels[:, 0], expected["label"])
+        scores = compute_predictions(rows.logits, rows.label_names, ())
+        np.testing.assert_array_equal(scores[:, 0], model.predict(expected))
+    indices = np.concatenate([rows.kept_columns["row"] for rows in results])
+    np.testing.assert_array_equal(indices, np.arange(18_000))
+    assert sum(rows.unseen_id_count for rows in results) == 2000

@@ -13,7 +13,7 @@ from shardembed.data.batch import SampleBatch
 from shardembed.data.decoding.decode import RawRows, SampleDecoder
 from shardembed.data.decoding.group_decoder import GroupDecoder
 from shardembed.data.decoding.partitions import append_constant_columns, format_constants
-from shardembed.data.formats.columnar import ColumnarSource, FooterCache
+from shardembed.data.formats.columnar import ColumnarSource, FooterCache, LeafSelector
 from shardembed.data.formats.page_decoder import PageDecoder
 from shardembed.data.formats.parquet import ParquetSource
 from shardembed.data.formats.text import BlockIndex, TextSource
@@ -66,6 +66,7 @@ class InputReader:
         self.decoder = SampleDecoder(job, has_labels, skips_unseen_ids)
         self.column_names = list(dict.fromkeys([*job.get_column_names(has_labels), *extra_columns]))
         self.footers = FooterCache(self.column_names)
+        self.extra_leaf_selector = LeafSelector(list(extra_columns))
         self.page_decoder = PageDecoder(self.decoder)
         # With it, a row whose value of `evaluation.group_column` is invalid is an invalid row.
         self.group_decoder: GroupDecoder | None = None
@@ -166,7 +167,9 @@ class InputReader:
         constants = source.find_constants(names, self.job.data.column_defaults)
         return values | dict(format_constants(constants))
 
-    def read_raw_rows(self, file: InputFile, start: int, stop: int) -> Iterator[RawRows]:
+    def read_raw_rows(
+        self, file: InputFile, start: int, stop: int, needs_job_columns: bool = True
+    ) -> Iterator[RawRows]:
         """Like `read_batches`, but not decoded, and with `extra_columns`."""
         location = locate_file(self.job, self.patterns[file.pattern_index], file.name)
 
@@ -174,6 +177,8 @@ class InputReader:
             nonlocal start
             if location.is_columnar:
                 source, leaves = self.footers.open_file(handle, file, location.open_columnar)
+                if not needs_job_columns:  # A batch needs a stored column for its row count.
+                    leaves = self.extra_leaf_selector.select_leaves(source) or leaves
                 partition_values = self.get_partition_values(file, source)
                 rows = source.read_rows(leaves, start, stop, self.uses_threads)
             else:

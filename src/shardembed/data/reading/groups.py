@@ -37,9 +37,10 @@ class GroupReader:
         file_index, start, row_count = (int(column[extent]) for column in self.extents)
         file = self._files[file_index]
         try:
-            yield from map(
-                self._decode_keys, self._reader.read_raw_rows(file, start, start + row_count)
+            rows = self._reader.read_raw_rows(
+                file, start, start + row_count, needs_job_columns=False
             )
+            yield from map(self._decode_keys, rows)
         except InvalidInputError as error:
             raise InvalidInputError(f"evaluation.group_column: {error}") from error
 

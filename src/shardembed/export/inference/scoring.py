@@ -149,18 +149,26 @@ class Scorer:
         return results
 
     def _read_batches(self, task: ScoringTask) -> Iterator[tuple[SampleBatch, pa.Table]]:
-        """Yield the samples and their kept columns, which the faster page decoder cannot return."""
-        reader, file = self._reader, task.file
-        location = locate_file(reader.job, reader.patterns[file.pattern_index], file.name)
-        if self._kept_names or location.format != "parquet":
+        """Yield the samples and their kept columns."""
+        reader, file, names = self._reader, task.file, self._kept_names
+        if (
+            locate_file(reader.job, reader.patterns[file.pattern_index], file.name).format
+            != "parquet"
+        ):
             for rows in reader.read_raw_rows(*task):
-                kept_columns = select_columns(rows, self._kept_names)
+                kept_columns = select_columns(rows, names)
                 yield reader.decoder.decode(rows), kept_columns
             return
+        kept_columns = pa.table({})
+        if names:  # The page decoder does not return them.
+            raw_rows = reader.read_raw_rows(*task, needs_job_columns=False)
+            kept_columns = pa.concat_tables(select_columns(rows, names) for rows in raw_rows)
         for batch in reader.read_batches(*task):
             # The same batches as Arrow's, since a score may depend on its micro-batch.
             for start in range(0, batch.sample_count, MAX_BATCH_ROW_COUNT):
-                yield slice_batch(batch, start, start + MAX_BATCH_ROW_COUNT), pa.table({})
+                part = slice_batch(batch, start, start + MAX_BATCH_ROW_COUNT)
+                yield part, kept_columns[: part.sample_count]
+                kept_columns = kept_columns[part.sample_count :]
 
 
 def select_columns(rows: RawRows, names: list[str]) -> pa.Table:
