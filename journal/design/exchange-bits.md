@@ -41,6 +41,8 @@ machine. Times are µs of a worker per sample.
 | 16 | 44.7 | 82.7 | 96 | 19.0 | 14.3 | 94.6 | 31.9 |
 | 8 | 24.4 | 70.1 | 43, without the standby poller | 18.2 | 13.5 | 96.2 | 32.0 |
 
+Those step times are 34,600, 49,600 and 58,400 samples/s. They were not measured again for 0.5.0.
+
 We expected the rounding of every row to make pooling slower. It does not show: the kernels write and
 read fewer bytes, and a rounded reply needs one pass where the lossless encoder needs three.
 
