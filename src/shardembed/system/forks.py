@@ -1,10 +1,12 @@
 """Calls a function in a copy of this process, which discards its side effects on memory."""
 
+import contextlib
+import functools
 import multiprocessing
 import os
 import pickle
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from multiprocessing.connection import Connection
 from typing import Any, TypeVar
 
@@ -30,19 +32,30 @@ def send_result(
     os._exit(0)  # `function` may have started threads.
 
 
-def call_in_fork(function: Callable[..., Result], *args: Any) -> Result:
-    """Raise EOFError unless the call returns, or raises ShardembedError or SystemExit."""
+def receive_result(connection: Connection) -> Any:
+    result, cause = pickle.loads(connection.recv_bytes())
+    if isinstance(result, ShardembedError | SystemExit):
+        raise result from cause
+    return result
+
+
+@contextlib.contextmanager
+def start_fork(function: Callable[..., Result], *args: Any) -> Iterator[Callable[[], Result]]:
+    """Yield a function that waits for the result, once. The end of the block kills the fork."""
     context = multiprocessing.get_context("fork")
     receiver, sender = context.Pipe(duplex=False)
     process = context.Process(target=send_result, args=(sender, os.getpid(), function, *args))
     with sender:
         process.start()
     try:
-        with receiver:
-            result, cause = pickle.loads(receiver.recv_bytes())
+        yield functools.partial(receive_result, receiver)
     finally:
         process.kill()
         process.join()
-    if isinstance(result, ShardembedError | SystemExit):
-        raise result from cause
-    return result
+        receiver.close()
+
+
+def call_in_fork(function: Callable[..., Result], *args: Any) -> Result:
+    """Raise EOFError unless the call returns, or raises ShardembedError or SystemExit."""
+    with start_fork(function, *args) as wait_for_result:
+        return wait_for_result()

@@ -49,7 +49,7 @@ from shardembed.models.programs.records import (
 )
 from shardembed.models.user_modules.thread_limit import limit_thread_count
 from shardembed.models.vectors import PooledVectors, ReusableBuffer
-from shardembed.system.forks import call_in_fork
+from shardembed.system.forks import call_in_fork, start_fork
 
 # "auto" compiles if one epoch has this many operations: about 20 core-seconds without compiling.
 MIN_COMPILED_OPERATION_COUNT = 10**12
@@ -98,10 +98,9 @@ class OperationCounter(TorchDispatchMode):
         return result
 
 
-def select_example(runner: DenseRunner) -> tuple[SyntheticInput, float, int]:
-    """Return a micro-batch that the code accepts, its operations per sample, and its calls."""
-    example = create_example(runner)
-    for each in (example, create_synthetic_input(runner.spec, example.batch.sample_count, key=0)):
+def select_example(runner: DenseRunner, examples: list[SyntheticInput]) -> tuple[int, float, int]:
+    """Return the index of the first that the code accepts, its operations per sample and calls."""
+    for index, each in enumerate(examples):
         try:
             with contextlib.redirect_stdout(None), OperationCounter() as counter:
                 runner.train_micro_batch(*each, 0, 0)
@@ -109,7 +108,7 @@ def select_example(runner: DenseRunner) -> tuple[SyntheticInput, float, int]:
             raise
         except (InvalidJobError, SystemExit):
             continue
-        return each, counter.count / each.batch.sample_count, counter.call_count
+        return index, counter.count / each.batch.sample_count, counter.call_count
     raise UncompilableModelError("it rejects the fixed micro-batches of full size")
 
 
@@ -197,8 +196,7 @@ def hash_results(results: dict[str, NDArray]) -> str:
     return xxhash.xxh3_64_hexdigest("".join(map(hash_array, results.values())).encode())
 
 
-def load_program(runner: DenseRunner, layout: DenseLayout, example: SyntheticInput) -> str:
-    key = call_in_fork(compute_key, runner, layout, example)
+def load_program(runner: DenseRunner, example: SyntheticInput, key: str) -> str:
     entry = load_entry(key, lambda: call_in_fork(create_entry, runner, example))
     if entry.program is None:
         raise UncompilableModelError(entry.refusal)
@@ -238,12 +236,18 @@ def select_execution(runner: DenseRunner, layout: DenseLayout, sample_count: int
     if not may_select_program(model, sample_count):
         return ""
     try:
-        example, operation_count, call_count = call_in_fork(select_example, runner)
-        if is_auto and operation_count * sample_count < MIN_COMPILED_OPERATION_COUNT:
-            return ""
-        if is_auto and call_count > MAX_CALL_COUNT:
-            raise UncompilableModelError(f"its {call_count:,} operators would take minutes")
-        return load_program(runner, layout, example)
+        examples = [create_example(runner)]
+        examples.append(create_synthetic_input(runner.spec, examples[0].batch.sample_count, key=0))
+        with start_fork(compute_key, runner, layout, examples[0]) as wait_for_key:
+            index, operation_count, call_count = call_in_fork(select_example, runner, examples)
+            if is_auto and operation_count * sample_count < MIN_COMPILED_OPERATION_COUNT:
+                return ""
+            if is_auto and call_count > MAX_CALL_COUNT:
+                raise UncompilableModelError(f"its {call_count:,} operators would take minutes")
+            key = (
+                call_in_fork(compute_key, runner, layout, examples[1]) if index else wait_for_key()
+            )
+        return load_program(runner, examples[index], key)
     except UncompilableModelError as error:
         if is_auto:
             print(f"The model is not compiled, because {error}.", file=sys.stderr)

@@ -1,5 +1,9 @@
 """Checks a model before training, and describes what the checks have found."""
 
+import contextlib
+import functools
+from collections.abc import Callable, Iterator
+
 import xxhash
 
 from shardembed.errors import InvalidJobError
@@ -18,25 +22,42 @@ from shardembed.models.loss import compute_default_loss
 from shardembed.models.parameter_groups import assign_row_groups
 from shardembed.models.preflight.code_description import describe_code
 from shardembed.models.user_modules.input_recording import record_inputs
-from shardembed.system.forks import call_in_fork
+from shardembed.system.forks import call_in_fork, start_fork
+
+TraceOutcome = TracedModel | InvalidJobError | None
+
+
+@contextlib.contextmanager
+def start_tracing(runner: DenseRunner) -> Iterator[Callable[[], TraceOutcome]]:
+    """Trace the model in a fork. Yield a function that waits for its graphs or its refusal."""
+    if not runner.job.model.is_traced:
+        yield lambda: None
+        return
+    with start_fork(trace_model, runner) as wait_for_result:
+
+        @functools.cache
+        def wait_for_trace() -> TraceOutcome:
+            try:
+                return wait_for_result()
+            except InvalidJobError as error:
+                return error
+
+        yield wait_for_trace
 
 
 def describe_model(runner: DenseRunner) -> ModelDescription:
     """Run fixed micro-batches on the initial values, and refuse an unrepeatable model."""
     job, bound_values = runner.job, runner.bound_values
     assign_row_groups(job, runner.layout)  # It refuses a group without parameters.
-    traced = refusal = None
     try:
-        traced = trace_model(runner) if job.model.is_traced else None
-    except InvalidJobError as error:  # The checks may find a defect, which eager execution has too.
-        refusal = error
-    try:
-        with record_inputs(job):
-            description = call_with_accepted_inputs(
-                job, runner.spec, lambda: run_checks(runner, traced)
-            )
-        if refusal:
-            raise refusal
+        with start_tracing(runner) as wait_for_trace:
+            with record_inputs(job):
+                description = call_with_accepted_inputs(
+                    job, runner.spec, lambda: run_checks(runner, wait_for_trace)
+                )
+            # The checks come first: they may find a defect, which eager execution has too.
+            if isinstance(refusal := wait_for_trace(), InvalidJobError):
+                raise refusal
         apply_description(runner, description)
         check_metric_functions(runner)
         if runner.spec.requires_full_micro_batches:
@@ -68,13 +89,14 @@ def describe_model_before_fork(runner: DenseRunner) -> ModelDescription:
     return description
 
 
-def run_checks(runner: DenseRunner, traced: TracedModel | None) -> ModelDescription:
+def run_checks(runner: DenseRunner, wait_for_trace: Callable[[], TraceOutcome]) -> ModelDescription:
     values = runner.get_initial_values()
     runner.bind_values(values)
     runner.module.zero_grad()  # An earlier attempt may have ended in its backward pass.
     fingerprint = check_determinism(runner, values)
     order = runner.job.training.micro_batch_order
     mixes_samples = order != "auto" or detect_sample_mixing(runner)
+    traced = outcome if isinstance(outcome := wait_for_trace(), TracedModel) else None
     layout = describe_code(runner, traced.graphs if traced else None)
     return ModelDescription(
         layout,
