@@ -54,7 +54,9 @@ hosts sets each step and its speed depends on other guests. The questions:
 
 1. Does the policy now leave the members alone in this job, and does spreading a sweep over six steps remove the steps of 2 to 3 s?
 2. If a replacement is forced, how long is its pause with a preload, and with the commit rounds of a join? How do its predicted gain and pause compare with the real ones?
+   64 machines suffice for the sweep and the pause.
 3. With the final code: the committed rate and the p99 against 0.4.1, alternating, and the time to train again after a tenth of the machines is destroyed.
+4. On 16 machines of 4 cores: this release's rate beside TorchRec's, which one machine cannot give, since its links are not real.
 
 ## Memory: fixed
 
