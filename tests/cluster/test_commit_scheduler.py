@@ -12,6 +12,7 @@ from shardembed.cluster.common.commit_interval import (
     CommitCost,
     CommitHistory,
     DurationStatistics,
+    choose_paced_seconds,
     choose_sweep_rate,
     estimate_commit_cost,
     estimate_seconds_between_faults,
@@ -221,6 +222,12 @@ def test_periodic_commit_is_paced_unless_a_fault_is_recent(
 def test_sweep_is_spread_over_several_long_steps(row_bytes, step_seconds, expected_seconds):
     rate = choose_sweep_rate(CommitHistory(worker_count=1), row_bytes, step_seconds)
     assert row_bytes / rate == pytest.approx(expected_seconds)
+
+
+def test_commit_without_a_measured_cost_leaves_most_of_the_link_to_the_steps():
+    history = CommitHistory(costs=(CommitCost(10**8, 0.0),), link_bytes_per_second=50e6)
+    # With its redundancy, the commit needs the link for 3 s.
+    assert choose_paced_seconds(history, 120_000_000, 0.0) == pytest.approx(10)
 
 
 def test_stop_request_ends_the_pace(tmp_path, monkeypatch):

@@ -53,8 +53,9 @@ from shardembed.training.hooks import CommitFlags, StepReport
 AUTOMATIC_FINAL_FRACTION = 1 / 2
 FIXED_FINAL_FRACTION = 1 / 10
 DELAY_POLL_SECONDS = 0.01
-# A pace expires after this many steps' time without a step, such as during an evaluation.
-PACE_LEASE_STEP_COUNT = 3
+# A pace expires after this many steps' time without a step, such as during an evaluation. A step
+# that is only slow must not reach it, since a commit at full speed would prolong that step further.
+PACE_LEASE_STEP_COUNT = 10
 # Of a fixed interval, and of the time until the last step, for which a commit is paced at most.
 MAX_PACED_FRACTION = 1 / 2
 # Further threads for the sweep of an urgent commit. Two keep ahead of the one that packs the rows.

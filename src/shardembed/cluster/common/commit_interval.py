@@ -16,6 +16,8 @@ TARGET_COST_FRACTION = 0.05
 # The part of each step that a paced commit may take.
 PACED_COST_FRACTION = 0.15
 MAX_PACED_SECONDS = 150.0
+# The measured cost can be far too low. So a paced commit uses at most this part of a link or core.
+MAX_PACED_UTILIZATION = 0.3
 # Per byte of rows: the CPU time of a whole commit and that of its sweep, and the bytes on the link.
 CPU_SECONDS_PER_BYTE = 2e-9
 SWEEP_SECONDS_PER_BYTE = 0.6e-9
@@ -103,6 +105,11 @@ def predict_commit_cost(history: CommitHistory, changed_bytes: int) -> float:
         costs = [each.seconds * ratio for each, ratio in zip(history.costs, ratios, strict=True)]
         # A part of the cost is fixed, so commits of a similar size are the better evidence.
         return statistics.fmean(costs, [min(ratio, 1 / ratio) ** 2 for ratio in ratios])
+    return estimate_busy_seconds(history, changed_bytes)
+
+
+def estimate_busy_seconds(history: CommitHistory, changed_bytes: int) -> float:
+    """Return the time for which a commit of `changed_bytes` occupies a host's link or cores."""
     link_seconds_per_byte = LINK_BYTES_PER_BYTE / history.link_bytes_per_second
     return changed_bytes * max(link_seconds_per_byte, CPU_SECONDS_PER_BYTE / history.worker_count)
 
@@ -114,7 +121,8 @@ def choose_paced_seconds(history: CommitHistory, changed_bytes: int, now: float)
     # No pace spreads the fixed part of the cost.
     row_fraction = changed_bytes / (changed_bytes + EMPTY_COMMIT_BYTES) if history.costs else 1
     cost_seconds = row_fraction * predict_commit_cost(history, changed_bytes)
-    return min(cost_seconds / PACED_COST_FRACTION, MAX_PACED_SECONDS)
+    min_seconds = estimate_busy_seconds(history, changed_bytes) / MAX_PACED_UTILIZATION
+    return min(max(cost_seconds / PACED_COST_FRACTION, min_seconds), MAX_PACED_SECONDS)
 
 
 def choose_sweep_rate(history: CommitHistory, row_bytes: int, step_seconds: float) -> float:
