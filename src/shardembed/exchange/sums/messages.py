@@ -9,11 +9,14 @@ from shardembed.exchange.sums.factored import FACTORED_HEADER, expand_gradient
 from shardembed.exchange.sums.lists import HEADER_BITS, SumList
 from shardembed.exchange.sums.sources import (
     Sources,
+    add_bounded_sources,
     add_sources,
     build_expansion,
     get_source,
+    has_exponent_bounds,
     open_sources,
     read_gradient,
+    read_gradient_source,
     read_source,
 )
 from shardembed.jit import simd
@@ -71,6 +74,17 @@ def encode_inexact_sum(
 
 
 @inline_kernel
+def add_gradients(
+    lanes: simd.Vector, sources: Sources, start: int, stop: int, width: int, scratch: int
+) -> bool:
+    """Do as `add_sources` for gradients, without its checks if their exponents exclude an error."""
+    return (
+        has_exponent_bounds(lanes, sources, stop, width)
+        and stop - start <= add_bounded_sources(lanes, sources, start, stop, scratch)
+    ) or add_sources(lanes, sources, start, stop, width, scratch, np.bool_(True))
+
+
+@inline_kernel
 def encode_sum(
     lanes: simd.Vector,
     sources: Sources,
@@ -97,7 +111,7 @@ def encode_sum(
             return header
     is_wide = simd.count_lanes(lanes) == WIDE_LANE_COUNT
     if stop - start == 1 and header == FACTORED_HEADER and is_wide:
-        address = read_source(sources, start, width)[0]
+        address = read_gradient_source(sources, start, width)[0]
         largest_bits, exponent = expand_gradient(lanes, sources.base, address, width, scratch)
         if is_packed:
             packed_header = encode_quantized(scratch, target, largest_bits, exponent)
@@ -115,7 +129,7 @@ def encode_sum(
         # A constant argument gives each case a loop of its own.
         if not is_gradient:
             add_sources(lanes, sources, start, stop, width, scratch, np.bool_(False))
-        elif not add_sources(lanes, sources, start, stop, width, scratch, np.bool_(True)):
+        elif not add_gradients(lanes, sources, start, stop, width, scratch):
             return INEXACT_SUM
         if not is_finished:
             return encode_vector(lanes, scratch, target, width, is_packed, min_bit_count)

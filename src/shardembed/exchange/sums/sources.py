@@ -160,6 +160,14 @@ def read_addend(
 
 
 @inline_kernel
+def has_exponent_bounds(lanes: simd.Vector, sources: Sources, stop: int, width: int) -> bool:
+    """Return whether `add_bounded_sources` applies, and is likely to find the exponents."""
+    # Sums from other hosts come last, and only they can be float64.
+    is_wide = width == simd.count_lanes(lanes) == WIDE_LANE_COUNT
+    return is_wide and get_source(sources, stop - 1)[1] != FLOAT64_HEADER
+
+
+@inline_kernel
 def add_bounded_sources(
     lanes: simd.Vector, sources: Sources, start: int, stop: int, scratch: int
 ) -> float:
@@ -298,9 +306,7 @@ def finish_gradient_sum(
     lanes: simd.Vector, sources: Sources, start: int, stop: int, width: int, scratch: int
 ) -> None:
     """Write the exact sum of all gradients of a row, rounded once to float64, to `scratch`."""
-    # Sums from other hosts come last, and only they can be float64.
-    is_wide = width == simd.count_lanes(lanes) == WIDE_LANE_COUNT
-    if is_wide and get_source(sources, stop - 1)[1] != FLOAT64_HEADER:
+    if has_exponent_bounds(lanes, sources, stop, width):
         count, max_count = stop - start, add_bounded_sources(lanes, sources, start, stop, scratch)
         if count <= max_count:
             return
