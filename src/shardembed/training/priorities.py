@@ -30,7 +30,8 @@ BALANCING = advance_priority(450, -1)
 
 SAMPLES = Priorities(task=advance_priority(800, 8), frame=advance_priority(800, 6))
 ASSEMBLY = Priorities(task=advance_priority(840, 5), frame=advance_priority(60, 5))
-KEYS = Priorities(task=advance_priority(835, 5), frame=advance_priority(58, 5))
+# With dynamic tables, batches are assembled one step earlier, to leave a step for their keys.
+KEYS = Priorities(task=advance_priority(845, 6), frame=advance_priority(62, 6))
 LOCATIONS = Priorities(task=advance_priority(830, 3), frame=advance_priority(55, 3))
 REQUESTS = Priorities(task=advance_priority(820, 3), frame=advance_priority(50, 3))
 OWNER_INDEX = advance_priority(810, 2)

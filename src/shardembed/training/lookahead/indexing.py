@@ -28,7 +28,7 @@ INDEX_LOOKAHEAD_STEPS = 3
 
 def count_assembly_steps(routing: Routing) -> int:
     """Return how many steps before its own a batch is assembled at the earliest."""
-    return INDEX_LOOKAHEAD_STEPS + 2 + bool(routing.slots or routing.plan.has_key_table)
+    return INDEX_LOOKAHEAD_STEPS + 2 + (2 if routing.plan.has_key_table else bool(routing.slots))
 
 
 class IndexNodes:
@@ -64,7 +64,7 @@ class IndexNodes:
             "assemble_batch",
             [sent],
             self._assemble_batch,
-            priority=priorities.ASSEMBLY.task,
+            priority=(priorities.KEYS if routing.plan.has_key_table else priorities.ASSEMBLY).task,
             messages=Messages(0, routing.plan.control_route, priorities.SAMPLES.frame),
         )
         self.relocation = self._passing = None
