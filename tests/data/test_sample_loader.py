@@ -1,3 +1,4 @@
+import os
 import threading
 from collections import Counter
 
@@ -221,6 +222,23 @@ def test_lookahead_grows_with_the_steps_since_the_start(tmp_path, decoded_row_co
             assert not (loader.may_decode(loader.states[0]) or decoded_row_counts)
     wait_until(lambda: decoded_row_counts, "the read ahead")
     loader.close()
+
+
+@pytest.mark.parametrize(
+    ("yields_to_workers", "row_group_size", "expected_increment"),
+    [(True, 128, 10), (True, 64, 0), (False, 128, 0)],
+)
+def test_only_a_thread_with_large_batches_takes_the_priority_of_workers(
+    tmp_path, monkeypatch, yields_to_workers, row_group_size, expected_increment
+):
+    monkeypatch.setattr(loader_module, "MIN_LOW_PRIORITY_ID_COUNT", 128)
+    job, niceness = create_numbered_job(tmp_path, [1280], row_group_size=row_group_size), os.nice(0)
+    listing = list_dataset(job, "train")
+    loader = SampleLoader(job, listing, "train", 0, 1, 0, yields_to_workers=yields_to_workers)
+    loader.read_messages(0)
+    thread_niceness = os.getpriority(os.PRIO_PROCESS, loader.threads[0].native_id)
+    loader.close()
+    assert (thread_niceness, os.nice(0)) == (min(niceness + expected_increment, 19), niceness)
 
 
 def test_schedule_of_ten_billion_samples_on_a_thousand_hosts(tmp_path):

@@ -40,6 +40,7 @@ from shardembed.data.statistics.counter import SampleCounter
 from shardembed.data.statistics.counts import SampleCounts
 from shardembed.errors import AbortedError
 from shardembed.faults import reach_fault_point
+from shardembed.system.worker_priority import set_worker_niceness
 
 # One thread decodes Parquet for about this many workers. See journal/design/parquet-decoding.md.
 WORKERS_PER_THREAD = 4
@@ -50,6 +51,9 @@ MAX_LOOKAHEAD_STEPS = 256
 # It grows by one per step. Otherwise all hosts would delay the first step's reads with later ones.
 INITIAL_LOOKAHEAD_STEPS = 4
 EXIT_TIMEOUT_SECONDS = 5
+# At the agent's priority, decoding such a batch would suspend a worker for tens of milliseconds in
+# a task that all hosts wait for. Smaller batches spend too much of their time holding the GIL.
+MIN_LOW_PRIORITY_ID_COUNT = 2**17
 
 live_loaders: "weakref.WeakSet[SampleLoader]" = weakref.WeakSet()
 
@@ -123,15 +127,18 @@ class SampleLoader:
         host_weights: Sequence[int] = (),
         row_counts: dict[str, int] | None = None,
         collector: CountCollector | None = None,
+        yields_to_workers: bool = False,
     ) -> None:
         """`row_counts` limits the decoded IDs, not the tables for which messages are encoded.
 
-        `collector` receives the input statistics of each step that is read.
+        `collector` receives the input statistics of each step that is read. With
+        `yields_to_workers`, a thread that reads large batches takes the priority of the workers.
         """
         self.job = job
         self.skipped_samples = skipped_samples or SkippedSampleQueue(job)
         self.is_training = split == "train"
         self.is_interleaved = is_interleaved
+        self.yields_to_workers = yields_to_workers
         self.schedule = StepSchedule(job, listing, split, host_weights)
         self.host_index = host_index
         self.host_count = host_count
@@ -163,7 +170,6 @@ class SampleLoader:
                     reader, start_step, defaultdict(list), defaultdict(list), defaultdict(list)
                 )
             )
-        # At a lower priority, a thread could be preempted while it holds the agent's GIL.
         self.threads = [
             threading.Thread(target=self.run_decoder, args=(index,), name="decoder", daemon=True)
             for index in range(thread_count)
@@ -389,6 +395,8 @@ class SampleLoader:
                     yield step
                     reach_fault_point("input.read", step=step, host_index=self.host_index)
                     batch, rows = next(batches)
+                    if self.yields_to_workers and len(batch.ids) >= MIN_LOW_PRIORITY_ID_COUNT:
+                        set_worker_niceness()
                     batch_start, batch_stop = batch_stop, batch_stop + batch.sample_count
                 stop = min(run.stop, batch_stop)
                 position = run.position + start - run.start

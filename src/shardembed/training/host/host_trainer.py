@@ -128,6 +128,7 @@ class HostTrainer:
             thread_count=count_decoding_threads(self._pool.worker_count),
             host_weights=self._routing.plan.micro_batch_counts,
             collector=collector,
+            yields_to_workers=True,
         )
         return self._loader
 
