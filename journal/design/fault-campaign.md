@@ -563,3 +563,5 @@ Warm starts, the quality gate, serving exports, deadlines and slow hosts are not
 - Seed 111 of `thresholds` met two progress timeouts in the workers' setup, which needs 0.07 s of CPU. The first guess was a kernel that each
   worker loads. Both coincided with the start of another job's agents on the same 4 cores. Those have niceness 0, and workers 10, so a worker got almost no
   CPU. That may also be the unexplained setup of 13 s above. Later runs gave each job its own session, and so an equal share of the cores.
+- `lose_storage_at_end` began its input outage at the `Evaluate` command. The final evaluation now overlaps the last commit, so it had
+  read its input by then, and the job finished without meeting the outage. The outage now begins at that evaluation's first read.

@@ -39,6 +39,8 @@ engine_flags = {}
 
 
 def get_trigger_name(point, context):
+    if point == "input.read":
+        return f"{point}:{context['step']}"
     qualifier = context.get("task") or context.get("command") or context.get("operation")
     qualifier = qualifier or context.get("phase")
     return f"{point}:{qualifier}" if qualifier else point

@@ -23,7 +23,8 @@ START_POINTS = (
 )
 RESTART_POINTS = (("cluster.phase:planning", COMMITS), ("cluster.command:Restore", COMMITS))
 END_POINTS = (
-    ("cluster.command:Evaluate", INPUT),
+    # After a resume, only an evaluation reads step 0. The final one can precede its command.
+    ("input.read:0", INPUT),
     ("cluster.phase:exporting", OUTPUT),
     ("cluster.command:Export", OUTPUT),
     ("export.rename", OUTPUT),
