@@ -46,6 +46,8 @@ PAGE_WALK_COUNT = 32
 SOURCE_PREFETCH_DISTANCE = 12
 # Gradients lie in few pages, so one prefetch per source is faster than those loops.
 GRADIENT_PREFETCH_DISTANCE, FIRST_LINE_PREFETCH_DISTANCE = 8, 24
+# Updates read the references of received gradients in the order of the rows, which is random.
+REFERENCE_PREFETCH_DISTANCE = 48
 
 get_half_lanes = simd.define_lanes(WIDE_LANE_COUNT // 2)  # Two terms of them fit in the registers.
 
@@ -110,6 +112,9 @@ def read_source(sources: Sources, index: int, width: int) -> tuple[int, int]:
 def read_gradient_source(sources: Sources, index: int, width: int) -> tuple[int, int]:
     """Do as `read_source` for a gradient, which may be factored."""
     last = sources.end - 1
+    ahead = min(index + REFERENCE_PREFETCH_DISTANCE, last)
+    source = simd.load_scalar(sources.sources + 8 * ahead, np.int64)
+    simd.prefetch(sources.references + 8 * max(~source, 0))
     simd.prefetch(get_source(sources, min(index + FIRST_LINE_PREFETCH_DISTANCE, last))[0])
     later = get_reference(sources, min(index + GRADIENT_PREFETCH_DISTANCE, last))
     if later & HEADER_MASK == FACTORED_HEADER:
