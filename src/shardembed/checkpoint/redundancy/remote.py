@@ -3,18 +3,19 @@
 import contextlib
 import threading
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from concurrent.futures import Future
 from typing import Literal
 
 from msgspec import Struct
 
 from shardembed.checkpoint.directory import CommitDirectory, DurableFile
 from shardembed.checkpoint.errors import CorruptFileError
-from shardembed.checkpoint.files import STORE_ERRORS, Bytes
+from shardembed.checkpoint.files import BLOCK_BYTES, STORE_ERRORS, Bytes
 from shardembed.checkpoint.format.names import parse_file_name
 from shardembed.checkpoint.format.records import Count
 from shardembed.checkpoint.redundancy.stripes import MAX_TRANSFER_BYTES
 from shardembed.errors import PeerError
+from shardembed.system.threads import start_thread
 from shardembed.transport.methods import (
     call_bulk_method,
 )
@@ -41,11 +42,38 @@ class DiskResult(Struct, frozen=True):
     error_message: str | None = None
 
 
-@dataclass
 class IncomingFile:
-    file: DurableFile
-    byte_count: int = 0
-    lock: threading.Lock = field(default_factory=threading.Lock)
+    """Writes a block while the next one arrives, so that the link does not wait for the disk.
+
+    The error of a write is raised by every later call. Only `wait_for_write` needs no `lock`.
+    """
+
+    def __init__(self, file: DurableFile) -> None:
+        self.byte_count = 0
+        self.lock = threading.Lock()
+        self._file = file
+        self._write: Future[None] | None = None
+
+    def wait_for_write(self) -> None:
+        if self._write:
+            self._write.result()
+
+    def append(self, content: memoryview) -> None:
+        self.wait_for_write()
+        if len(content) < BLOCK_BYTES:
+            self._file.append(content)
+        else:
+            self._write = start_thread("commit-receive", self._file.append, content)
+        self.byte_count += len(content)
+
+    def finish(self) -> None:
+        self.wait_for_write()
+        self._file.finish()
+
+    def discard(self) -> None:
+        if self._write:
+            self._write.exception()  # Waits, since the descriptor is in use.
+        self._file.discard()
 
 
 class FileService:
@@ -78,6 +106,8 @@ class FileService:
         content: Bytes = b""
         try:
             if request.operation == "read":
+                if incoming := self._incoming.get(request.name):  # Its writer reads it back.
+                    incoming.wait_for_write()
                 content = self._directory.read_range(
                     request.name, request.offset, request.byte_count
                 )
@@ -107,10 +137,9 @@ class FileService:
                     raise PeerError(f"{request.name} was discarded")
                 if request.offset != incoming.byte_count:
                     raise PeerError(f"{request.name} has {incoming.byte_count} bytes: {request}")
-                incoming.file.append(payload)
-                incoming.byte_count += len(payload)
+                incoming.append(payload)
                 if request.operation == "finish":
-                    incoming.file.finish()
+                    incoming.finish()
                     with self._lock:
                         self._incoming.pop(request.name, None)
         except OSError:
@@ -122,7 +151,7 @@ class FileService:
             incoming = self._incoming.pop(name, None)
         if incoming:
             with incoming.lock:
-                incoming.file.discard()
+                incoming.discard()
 
 
 class RemoteDirectory:
