@@ -108,6 +108,18 @@ paced runs, so **1.3 was met once and is not established**. **Pacing adds a quar
 and no local snapshot begins meanwhile. The two steps around a snapshot still take 1.2 to 2.4 times the median: the pipeline drains,
 the replicas are verified, and the rows are sorted. With fewer than 200 steps between snapshots, they set the 99th percentile.
 
+## Long steps on separate machines
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A sweep ended within one step | On 468 one-core hosts with steps of 0.9 s, a snapshot of 76 MB took 0.24 s on the median host and 0.8 s on the slowest. Half a step of credit covered nearly all of it. The steps after snapshots took 2 to 3 s | A sweep lasts six steps, but at most eight times its usual time. Nothing changes with short steps |
+| The measured cost was too low | On 58 hosts, a commit of 86 MB appeared to cost 0.8 s, since the steps varied more than that. The next, of 255 MB, cost 5.4 s | A paced commit takes at most 30% of the link or the cores |
+| The lease expired within a slow step | That commit then sent 45 MB/s, and the step took 5.3 s instead of 0.6 | The lease lasts ten steps |
+
+Charging the sweep its measured CPU time was rejected on paper: it would also delay the snapshots of jobs with short steps. On 58 hosts, the longest step before step 78 was
+5.3 and 1.2 s without the first change, and 0.9 and 1.5 s with it, at medians of 0.55 to 0.62. **That does not establish its gain**: there, steps vary by a factor of 3 without any commit.
+The other two changes have no measurement of their own. [The runs on 500 machines](scaling.md#500-machines-again) have all three.
+
 ## Fewer bytes
 
 A commit that training waits for runs at the speed of the link, so only fewer bytes would shorten it.

@@ -104,7 +104,9 @@ What was quadratic:
 - A repair sorted and scanned all receivers for each added piece. The scan now ends early, but the sort remains, so twice the hosts cost 2.2 times as much.
 - With relocation, a recovery sends every segment to every host: 73 MB on 58 hosts, now 7 MB. It is still quadratic, and no
   plan above 64 hosts has chosen relocation.
-- A decommission copies the loads of all receivers for each piece. That is unchanged: see [replication.md](replication.md#measurements).
+- A decommission copies the loads of all receivers for each piece. That is unchanged, because it is about a tenth of the time on 1,000 hosts. With 8 segments per host and
+  every second host leaving, `coordinator_work.py` took 3.7, 8.8 and 17.3 s of CPU time for 250, 500 and 1,000 hosts on a busy machine, and 1.2, 2.8 and 5.3 s in the longest pass.
+  Most of it lists the holders of each piece again in each of about ten plans.
 
 The coordinator's calls now grow with sqrt(N), but its CPU time is still linear: it encodes each view, and each manifest has
 all segments. Less would need a manifest per redundancy group.

@@ -194,7 +194,49 @@ the policy had assumed about 10, of which the slowest spare's load was 10 to 26 
 | The rounds of a join, which also shorten the last commit | Not built: they slow down every step, and gain at most the 10 s of that commit |
 | Predict the pause from the running generation's restore and first step | Chosen. It gives about 17 s on those machines, against about 20 that should remain with a preload |
 
-Neither has run on separate machines. The predicted gain is unchanged, and was too high there, because other hosts became slow.
+## The gain and the pause on 500 machines
+
+The recorded events and CPU counters of those runs showed four errors.
+
+| Error | Evidence | Change |
+|---|---|---|
+| The gain took the next slowest host's mean as the new step | Replacing 27 hosts of up to 4.9 times the median should have left 2.4. The slowest then had 3.3, and the step fell by 9% where about 25% were predicted | The limit is the mean, over the last 20 checks, of the slowest remaining host **at each check** |
+| The pause had the committed rows only | 40 MB were committed and 190 had changed. The stop waited 13 s for their commits, and the repair afterwards made three steps of 2.4 to 3.6 s | The changed rows count three times: for the commit, the load and the repair. That gives about 33 s for that run |
+| Breaking even sufficed | Both predictions err in the same direction | The remaining steps must save twice the pause, as for a [change of plan](plan-changes.md) |
+| The probe missed the slowest host | It took 25 s to start, against a median of 9, and had the longest tasks in six of eight runs. In the best run it was a spare, because it was not ready in time | Agents whose start took 1.45 times the median's become the spares too |
+
+Of the signals at a launch, the start's duration had the best correlation with a host's later load: 0.59 to 0.66 in three runs, against 0.54 to 0.59 for steal time.
+Without the 25 slowest starters, the busiest member would have had 77% to 84% instead of 83% to 87%. Perfect knowledge gives 63% to 68%. A start is also
+slow with an empty kernel cache, so it never causes a penalty.
+
+Rejected on paper: to treat k spares as k random members, whose slowest has about the rank n / (k + 1). That is realistic, but never replaces 5% of slow hosts by as many healthy spares.
+
+Part of the time in pauses, with three slow hosts that change after each burst; the mean and the maximum of ten simulations:
+
+| Burst, s | 20 | 40 | 60 | 120 | 300 |
+|---|---|---|---|---|---|
+| Before | 0.4%; 1.5% | 2.2%; 3.1% | 2.6%; 3.1% | 5.5%; 6.1% | 4.8%; 6.2% |
+| Now | 0; 0 | 0.5%; 0.8% | 2.6%; 3.1% | 4.8%; 5.4% | 4.9%; 6.2% |
+
+The test had required 6% of one seed, which both policies exceed for a tenth of the seeds.
+
+### The pause with a preload
+
+58 one-core members, `marketplace` with 200 million rows on `grid`, 150 steps. Three members were replaced by force from step 80. The runs alternated, and have one digest.
+The lost time is that from step 80 to the final commit, less the run's median step for each step. It includes that commit, and the faster steps of the run's second half.
+
+| | From the stop to the next step, s | Longest step before the stop, s | Lost, s | Predicted pause, s |
+|---|---|---|---|---|
+| **A preload of the head** | 10.6; 16.8 | 1.1; 0.7 | 14; 23 | 26; 29 |
+| Also the commit rounds of a join | 5.2; 4.4 | 6.1; 4.5 | 29; 20 | 26; 32 |
+
+The rounds only move the pause into slow steps: the slowest host's core does the commit's work either way, and three more commits add their fixed cost. They were two changed lines in
+`Preloader`, and were not kept. Without a preload, the stop had taken 31 to 43 s on 468 members.
+
+### A spread of disk speeds
+
+A simulated cluster with log-normal disk speeds (0.5) and 8 s of writing per minute on the median disk replaced healthy disks, 4.3 to 5.4 times slower, among 256 and 1,000 hosts.
+The policy had counted all of a busy disk's time as lost, although commits run in the background. Below a tenfold slowdown, a disk now costs only the time for which its host's steps wait for commits.
 
 ## Details of the implementation in 0.5.0
 

@@ -181,16 +181,21 @@ def test_steady_hosts_of_one_type_get_no_penalty():
     assert not cluster.tracker.penalized
 
 
-@pytest.mark.parametrize("burst_seconds", [20, 40, 60, 120, 300])
-def test_slowdowns_that_move_between_hosts_cause_few_changes(burst_seconds):
+def measure_pause_fraction(burst_seconds, seed):
     """The slow hosts have their own generator, so they do not depend on the times of changes."""
-    cluster = SimulatedCluster(40, 20, seed=burst_seconds)
-    random = np.random.default_rng(burst_seconds)
+    cluster, random = SimulatedCluster(40, 20, seed), np.random.default_rng(seed)
     while cluster.time < 1800:
         slowdowns = np.ones(60)
         slowdowns[random.choice(60, 3)] = 3
         cluster.run_steps(slowdowns, burst_seconds)
-    assert len(cluster.change_times) * PAUSE_SECONDS < 0.06 * cluster.time
+    return len(cluster.change_times) * PAUSE_SECONDS / cluster.time
+
+
+@pytest.mark.parametrize("burst_seconds", [20, 40, 60, 120, 300])
+def test_slowdowns_that_move_between_hosts_cause_few_changes(burst_seconds):
+    fractions = [measure_pause_fraction(burst_seconds, burst_seconds + each) for each in range(10)]
+    assert np.mean(fractions) < 0.06
+    assert max(fractions) < 0.065  # Eight changes.
 
 
 def test_the_slowest_host_does_not_hide_the_others():
