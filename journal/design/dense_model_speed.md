@@ -189,7 +189,7 @@ The row product first loaded its accumulator only if a flag was clear, inside a 
 length. After inlining it with 16 lanes, LLVM 22.1 replaced the result by `poison`, although the
 callee's optimized IR was right. Weight gradients of narrow panels were wrong for micro-batches of
 more than 64 samples. A comparison of 280 random shapes with the old kernels found it before it was
-committed. We did not find the responsible pass. The load is now unconditional, the 280 shapes agree
+committed. We did not find the responsible pass then ([the probable cause](kernel-compilation.md#loads-that-llvm-deleted)). The load is now unconditional, the 280 shapes agree
 for AVX-512 and AVX2, and a test pins fingerprints of 0.2.0 with 200 samples.
 
 ### Not done

@@ -51,6 +51,39 @@ The small job is still about 1 s slower than in 0.2.0. We guessed that loading t
 importing PyTorch was the main cost, but it takes 0.6 s, against 1.4 s for that import and 1.1 s for
 the other imports. All of these are mostly Python code, so threads were not tried.
 
+## Loads that LLVM deleted
+
+Three benchmark runs of `narrow` on an EPYC of family 25 ended with three different digests, none of them the
+reference's. On family 26, all tests and runs were right.
+
+| Guess | What refuted it |
+|---|---|
+| A race, since the steps took only 17 ms | With `NUMBA_CPU_NAME=znver3` and its features, 4 slow cores of family 26 failed too |
+| Memory that the calibration leaves uninitialized, since short jobs skip it and were right | The calibration only changed the plan. Every wrong run had `packing`, and a forced one failed in each run |
+
+The digests differed because each start placed the tables differently, and only gradients from other hosts were wrong.
+`update_rowwise_shard` lost the low 24 bits of a packed gradient of 16 columns.
+
+`opt -opt-bisect-limit` led to InstCombine, which was right to delete the load: its pointer was
+`getelementptr i8, ptr null, i64 %address`. Numba generates code for each callee, and later links the same module into its
+callers. By then CodeGenPrepare has rewritten `inttoptr (address + offset)` as `getelementptr (inttoptr offset), address`,
+which is valid only if no optimization follows. The caller has a constant width, so the loop over columns runs once, `offset`
+becomes 0, and the pointer is based on null. Whether the sum is rewritten depends on the CPU's unrolling thresholds.
+
+The defect is not one of AVX2. A callee of eight lines shows it on family 26 too (`tests/jit/test_inlining.py`), and any kernel
+that adds an offset to a raw address was exposed. The [earlier miscompilation](dense_model_speed.md#a-miscompilation) has the same
+signs: 16 lanes, one iteration, and a result of `poison` after inlining.
+
+| Option | Outcome |
+|---|---|
+| Rewrite the decoder until the symptom disappears | Rejected: that was the earlier fix, and it left the cause |
+| The attribute `null_pointer_is_valid` on every function | Not built: Numba has no option for it |
+| Link a copy of each module from before code generation | Not built: it replaces a private method of Numba |
+| `-addr-sink-using-gep=false`, with which the pass keeps integer sums | Chosen |
+
+Its cost is within the noise of a busy machine. On 2 hosts of one worker, in microseconds of tasks per sample and alternating
+runs, `marketplace` took 73, 75 and 72 before, and 65, 74 and 103 after; `narrow` took 26, 21 and 39, and then 27, 26 and 28.
+
 ## Details of the implementation in 0.5.0
 
 ### Containers and resource limits

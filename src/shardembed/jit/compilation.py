@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
+import llvmlite.binding
 import numba
 import xxhash
 from numba.core.compiler_lock import global_compiler_lock
@@ -20,6 +21,12 @@ Function = TypeVar("Function", bound=Callable[..., Any])
 
 PACKAGE_DIRECTORY = Path(__file__).parent.parent
 IMPORT_PATTERN = re.compile(rb"(?:from +[\w.]+ +|)import +(?:\([^)]*\)|(?:\\\n|[^;\n])*)")
+
+# Numba inlines a callee's IR after LLVM has prepared it for code generation. By default, that pass
+# may turn `address + offset` into a pointer that is based on `offset`. If the caller then proves
+# that `offset` is 0, LLVM deletes the access as one to a null pointer, and the result is wrong.
+# See journal/design/kernel-compilation.md.
+llvmlite.binding.set_option("shardembed", "-addr-sink-using-gep=false")
 
 
 def iterate_imported_modules(source: bytes) -> Iterator[str]:
