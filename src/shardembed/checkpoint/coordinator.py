@@ -206,6 +206,11 @@ class CommitCoordinator:
         if (actual := format_digest(sum(digests))) != expected:
             raise DigestMismatchError(f"the restored model has the digest {actual}, not {expected}")
 
+    def repair_head(self) -> None:
+        """Make the copies that `write_manifest` would wait for, while the members train."""
+        assert self.manifest and self.head
+        self._repair.repair_kept_segments(self.manifest, self.head)
+
     def write_manifest(
         self,
         commits: Sequence[HostCommit],

@@ -102,6 +102,11 @@ class DegradedFiles:
                     names.add(segment.name)
         return names
 
+    def repair_kept_segments(self, manifest: Manifest, head: CommitHead) -> None:
+        """Like `repair_segments`, for those that the next commit does not rewrite."""
+        names = self.select_rewritten_segments(manifest, head)
+        self.repair_segments([each for each in manifest.segments if each.name not in names], head)
+
     def repair_segments(self, segments: Sequence[Segment], head: CommitHead) -> list[Segment]:
         """Copy pieces of the degraded `segments`, which `head` has. Return all of them, located.
 

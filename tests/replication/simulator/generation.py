@@ -103,6 +103,9 @@ class Generation:
             self._coordinator.request_pass()
             self._cluster.reach_fault_point("generation")
             is_due, is_last = is_repair_urgent or self.head is None, False
+            if not (is_due or self.is_redundant):
+                repair_head = self._degraded_files.repair_kept_segments
+                yield from self._run_repair(repair_head, self._manifest)
             while not is_last:
                 self.commit_request = Future()
                 if not (is_due or self.stop_time is not None or self._cluster.is_commit_due):
@@ -215,13 +218,16 @@ class Generation:
                 raise error
         self._corrupt_names.update(*(a.collect_corruption() for a in self.members.values()))
         if self.head and (self._corrupt_names or not self.is_redundant):
-            try:
-                self._repaired_files = None
-                kept = self._degraded_files.repair_segments(kept, self.head)
-            except RepairNeeded as needed:
-                self._repaired_files = yield self._coordinator.executor.request_repair(*needed.args)
-                kept = self._degraded_files.repair_segments(kept, self.head)
+            kept = yield from self._run_repair(self._degraded_files.repair_segments, kept)
         return kept + new
+
+    def _run_repair(self, repair, subject):
+        try:
+            self._repaired_files = None
+            return repair(subject, self.head)
+        except RepairNeeded as needed:
+            self._repaired_files = yield self._coordinator.executor.request_repair(*needed.args)
+            return repair(subject, self.head)
 
     def _get_repaired_files(self, head, files, corrupt_names):
         if self._repaired_files is None:

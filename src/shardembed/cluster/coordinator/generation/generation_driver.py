@@ -152,7 +152,7 @@ class GenerationDriver:
                 and previous_state
                 and (manifest.plan, previous_state.disk_ids) == (plan, self._context.disk_ids)
             )
-            # A commit that only records the plan writes no row. A repair first waits for new steps.
+            # A commit that only records the plan writes no row. That of a repair waits for steps.
             has_steps_left = progress.step < self._host.get_prepared_job().step_count
             defers_repair = not commits.is_redundant and has_steps_left
             defers_repair &= not self.request.is_repair_urgent
@@ -165,6 +165,8 @@ class GenerationDriver:
         self._start_training(
             progress, starts_with_commit, results, placement, cluster_state, runs_steps
         )
+        if defers_repair and not starts_with_commit:
+            commits.repair_head()
         return self._follow_training(commits, cluster_state)
 
     def _begin_run(self, previous_state: ClusterState | None) -> Outcome | None:
