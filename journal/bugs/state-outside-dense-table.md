@@ -134,9 +134,11 @@ varied. The check now trains once more after that method has seen changed buffer
 
 **Cause.** `detect_parameter_writes` hashes all parameters twice per micro-batch.
 
-**Fix.** Open. Sampling would miss conditional writes, and a cached hash must know when a restore fills the table.
+**Fix.** Partial. A traced model is not hashed in a full micro-batch. Otherwise a frozen parameter's first hash is kept until the next
+`bind_values`, which halves the cost. The hash after each micro-batch stays: sampling would miss conditional writes, a read-only mapping needs a
+signal handler, and PyTorch's copy-on-write storage does not apply to memory that it has not allocated.
 
-**Test.** `test_frozen_parameter_is_not_hashed_in_each_micro_batch`, expected to fail, in `tests/export/test_caller_modules.py`.
+**Test.** Two tests in `tests/export/test_caller_modules.py` count the hashed bytes.
 
 **Notes.** Version counters miss writes through `.data` and NumPy, so a fix needs a hash before each commit and export.
 

@@ -66,6 +66,43 @@ Each later change by itself, in single runs:
 What limits it now: products take 60% to 90% of the passes. Python takes about a fifth of a DIN worker's time, because each call
 follows a kernel that has emptied the caches.
 
+## Stacked weights
+
+Rankers that nobody had tuned to showed that only a plain `nn.Linear` weight got lockstep and a deferred gradient. Experts in one parameter of
+three dimensions wrote their whole gradient for each micro-batch, `weights[i]` added it to a tensor of zeros, and `einsum("bd,edh->beh")` copied the weight.
+`weight_matrices.py` now follows each matrix through views, copies and sums with zeros, to its product or its parameter. Any operand that depends only
+on weights is shared in lockstep. Both passes and the exact sums, in three alternating runs on a loaded machine:
+
+| Model | Before | After |
+|---|---|---|
+| MMoE with 8 experts in `einsum` | 167; 188; 178 | 137; 127; 150 |
+| Cross layers `weights[i] @ x`, of width 1,293 | 265; 203; 201 | 156; 139; 164 |
+| RankMixer, with a layer of 256 by 512 for each of 8 tokens | 236; 229; 245 | 219; 233; 218 |
+| The same in a job of one host of 4 workers, median step, with one digest | 317; 314; 303 | 283; 271; 309 |
+
+RankMixer gains little: storing the operands of such narrow matrices costs 20 of the 32 that the sums did. Batched products are not merged in lockstep,
+since they already reach 172 GFLOP/s and their results would need another copy.
+
+| Other models, single runs | Ours | Plain PyTorch, 256 samples, MKL's fast kernels | What remains |
+|---|---|---|---|
+| MaskNet | 165 | 124 | Products |
+| AutoInt | 115 | 107 | |
+| PLE with batch normalization, 16 experts | 186 | 163 | Python takes a quarter, for its many small tensors |
+| Wukong | 195 | 151 | 27 in transposing kernels |
+| xDeepFM with vectors of width 64 | 373 | 342 | 150 in scalar kernels, which Inductor writes for a transposed outer product |
+| FinalMLP | 167 | 257 | |
+| DIN with Dice | 166 | 259 | |
+| BST | 392 | 881 | |
+
+Our column includes the exact sums and the embeddings' copies, and most of the other one is from a quieter minute. **So a model that is only wide
+layers is no faster than MKL on one core.** Its lead over TorchRec comes from the tables, the exchange and the optimizer.
+
+| Not built | Why |
+|---|---|
+| Epilogues in the product kernel | All elementwise kernels of DCN take 14 of its 581 |
+| Lockstep for weights from 2^14 instead of 2^16 values | Built: within the noise on PLE, DIN and two others |
+| Replaying the main program from a tape, as for subgraphs | An estimated 15% of PLE's passes and 5% of DIN's. It needs calls of PyTorch and lockstep on the tape |
+
 ## Shared requests
 
 `get_requests()` leaves the choice of the user-side features to the model. The alternative, finding the subgraph that reads

@@ -171,7 +171,13 @@ Uncompiled `dlrm` and `dcn_v2` thereby lost their deferred products. On one host
 | `dcn_v2` of MLPerf's size | 1,042; 884; 932 | 1,217; 1,086; 1,060 |
 | `dlrm` | 237; 386; 417 | 272; 284; 288 |
 
-`dcn_v2` loses 14% to 23%, and `dlrm` is within the noise. `"auto"` compiles that `dcn_v2` from about 10,000 samples per epoch, so the loss stays.
+`dcn_v2` lost 14% to 23%, and `dlrm` was within the noise. A small epoch can be repeated often, and a host may lack a compiler, so hooks on their large
+layers now record the two operands, for the store of compiled models. The checks still use autograd's gradients, whose bits are in stored fingerprints.
+Median steps of `dcn_v2` in three alternating runs on a loaded machine:
+
+| Release 0.4.1 | Before | With deferred gradients |
+|---|---|---|
+| 1,027; 867; 749 | 958; 977; 1,319 | 845; 750; 756 |
 
 ### Problem
 

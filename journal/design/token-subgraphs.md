@@ -56,6 +56,23 @@ Single runs on Zen 5, in different minutes:
 Groups of 128 to 1,024 tokens, and lengths rounded to 1, 4 or 8, were equal within the noise on both processors.
 A compilation takes 3 to 15 s longer, since Inductor runs twice.
 
+## Idioms of public models
+
+The analysis had been written on a few models. Of 28 more encoders in the style of public code, 10 lost their trimming, their merging or their whole subgraph at an
+operator that a rewrite removes. Three alternating runs on a loaded Zen 5, or two where only those are listed:
+
+| Idiom | Rewrite | Model | Before | After |
+|---|---|---|---|---|
+| `q, k, v = x.view(...).permute(2, 0, 3, 1, 4)` | Its gradient is a `stack`, which Inductor turns into a `cat` along the samples. It is restored | Llama layers | 329; 276; 330 | 58; 70; 48 |
+| `x[..., ::2]` | The step gets a dimension | Grouped queries with rotary embeddings | 131; 119; 107 | 36; 40; 39 |
+| `nn.Embedding` on positions that are repeated for each sample | One lookup, and the gradient's sum before its scatter | RecBole's SASRec | 84; 97; 96 | 47; 39; 53 |
+| `mask[:, 0] = True` | `copy` is an `expand` | TransAct | 104; 101 | 67; 56 |
+| A causal mask in a persistent buffer | It is a constant, and a micro-batch with another value runs the code | nanoGPT, which already merged | 54; 53; 66 | 49; 37; 68 |
+| `var`, `glu`, `x[~mask] = 0` | Sums, slices and `where` | | Not timed | |
+
+Only a triangular buffer becomes a constant. With any other, such as statistics that a warm start replaces, every micro-batch could fail the guard.
+The mask's hash is in the program's key. On real micro-batches the gradients of 20 sequence and other models agreed with eager execution within 3e-5, except for one ReLU that rounding switched.
+
 ## What failed
 
 - The first guess was that the attention model would gain a fifth from the caches. Its products are 80% of its time.
@@ -71,6 +88,8 @@ A compilation takes 3 to 15 s longer, since Inductor runs twice.
 |---|---|
 | A finite mask on both queries and keys | The rows of padding are uniform over all positions, and two classes cannot show that nothing reads them. All tokens are kept |
 | A sequence without `max_length`, or `get_requests()` | Its sizes are symbolic, and it gets no subgraph. On Zen 5 the HSTU with shared requests took 75 us, more than the unchanged one |
+| Heads concatenated along the samples, as in TensorFlow's early transformers | No subgraph |
+| A lookup by each token's values, as of time buckets; learned queries; `amax` over tokens; `Conv1d` | The padding is skipped, but repeated histories are not merged |
 | A last layer of which one token is read | All tokens are computed. Only the backward products skip the others |
 | DIN's product of a concatenation with the repeated candidate | Computing that part once per sample would save a quarter of one layer, or 3% of the model (an estimate) |
 

@@ -54,5 +54,10 @@ values to the agent left a heap of 562 MB, most of it free. It is now trimmed on
 | 3.2 | Selecting the program: its example, its key, and the comparison with the code |
 | 3.7 | Planning, and seeding the tables |
 
-Tracing and the test for mixing could run in forks beside the other checks, which would save at most 18%. That was not built: a second
-attempt with other bag lengths would fork after a backward pass, and an eager model's reads of files are recorded per process.
+Tracing now runs in a fork beside the other checks, which wait for it only when they describe the code. It starts before any backward pass, and finds
+its own bag lengths. The program's key is computed beside the count of operations, for the first example, which nearly all models accept.
+With one host of 4 workers on a loaded machine, three alternating launches took 9.7, 10.4 and 11.6 s before, and 7.9, 7.1 and 7.4 s after. That includes
+other changes of the same day; the two forks had taken 2 s of CPU time.
+
+Not built: loading the cached kernels beside the checks (an estimated 0.8 s), since a cold cache must be filled before the user's code is imported, and the test
+for mixing in a fork (0.6 s), since an eager model's reads of files are recorded per process.
