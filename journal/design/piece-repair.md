@@ -101,6 +101,29 @@ to be readable, since the failure could otherwise discard a model that only memo
 
 New files had a gap of the same kind: a writer accepted three working disks even if its group tolerates three losses or more.
 
+## A shorter repair
+
+The first commit after a recovery waited 20 to 35 s for its repair, on a disk that three clusters shared. A quarter-size model at 2.5 Gbit/s on a busy machine
+needed 10.7 s: 3.8 s until the repair began, 3.2 s for the rebuilds and 3.6 s for the copies, of which the spare's link needs 1.4 and 2.2.
+
+| Change | Its own gain |
+|---|---|
+| The copies begin with the first step, for the segments that the commit will not rewrite. They used to wait for its delay and its files | Those 3.8 s, by calculation. The restored head regains its tolerance that much sooner |
+| A large piece has up to 4 reads in flight, and a rebuild reads one block ahead. A notice's copies keep one, which their rate monitor assumes | With the next row, 9.3 and 10.7 s instead of 10.9 in single runs, so **no gain is shown**. A tmpfs has no latency to hide |
+| Stripes are assembled in pooled buffers | CPU seconds per GB with 2 and 5 data stripes: 0.70 and 0.99 to 0.28 and 0.34 with decoding, 0.44 and 0.56 to 0.15 and 0.12 without. None with 16 |
+| A commit also waits for the rebuilds that began during the wait for the host. Its request had canceled them | The test counts them; not timed |
+
+At 2 GB per host the first commit now follows after 13 to 15 s with a spare, against 14 to 23 s in 0.4.1 and a link bound of 6.7 s. Without a spare it takes 14 to 23 s, against
+12 to 48 s. Training shares the links and the two cores. The simulator passed 4,000 seeds with these changes.
+
+| Rejected on paper | Reason |
+|---|---|
+| Commit new steps before the old files are repaired | The commit would be reported below its tolerance, since it references those files |
+| Repair every degraded file during training | Where most rows change, the commit rewrites them anyway |
+| Take the commit's snapshot when the repair ends | The next commit follows after 5 steps, so it gains about 3 s. It would also allow local snapshots during a long repair, which remains open |
+
+A failure of these copies now ends the generation before the first commit, even if that commit would have retired the segment.
+
 ## A broken link
 
 A link that no step uses could break unnoticed, and a commit then waited 120 s. After 2 s without progress,
@@ -136,7 +159,7 @@ whichever hosts join or leave. An added piece has the name of the original, and 
 | A stripe | The writer computes it from its full copy. A host without a piece of the file copies it, or else `t` hosts do | `1 / k` or `t / k` |
 | The full copy | A host decodes it from `k` stripes. If that host has a stripe too, `t` others copy the stripe | 1 or `1 + t / k` |
 
-The copies begin while the job waits for an unreachable host, and the next
+The copies begin while the job waits for an unreachable host, or else with the first step, and the next
 commit completes them before its manifest is written. If they fail, that commit is discarded. The hosts then
 commit their last finished step at once, and rewrite the rows of those files from memory.
 

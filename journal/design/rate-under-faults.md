@@ -13,6 +13,15 @@ under six faults 150 s apart, and 55% under one fault a minute with a spare. **T
 the page cache but loses no write, and its destroyed host drops all TCP packets. Every commit of the
 runs of 0.4.0 below has the digest of 0.3.0's reference.
 
+```sh
+shardembed generate marketplace clicks --seed 71 --rows 28000000 --files 64 --batch-size 4096
+python -m benchmarks.multihost.run_faults clicks/job.toml --addresses ALL --address OWN \
+    --state-directory /data --result-directory results \
+    -- --job-id faults --etcd http://etcd:2379 --workers 2 --min-hosts 8 --max-hosts 8 \
+    --set training.portable_arithmetic=true --set training.epochs=100000
+python -m benchmarks.multihost.fault_report */results/events.jsonl
+```
+
 ## The first version
 
 Seconds lost per fault, at the run's own quiet rate. Each letter is one group of machines.

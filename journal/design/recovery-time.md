@@ -92,11 +92,25 @@ other hosts' files, so a rollback reads them over the link, with all replaced ve
 Next: skip chunks whose rows a later segment replaces; keep relocated rows in their slots in a rollback;
 keep the undo log's memory across plans; spread a lost host's shards even when a spare exists.
 
+## Release 0.4.0 on separate machines
+
+With release 0.4.0, `run_faults` gave these times for `marketplace` on 8 separate machines of
+2 cores, with links of about 145 MB/s. They do not include the hand-over's
+[verification of the remaining hosts' pieces](../../docs/operations.md#leaving-hosts), which 0.4.1 added.
+
+| Event | Per host | Result |
+|---|---|---|
+| SIGTERM to one host | 2 GB | It exits after 6 to 18 s, depending on the uncommitted steps. No step is replayed. If it restarts after 2 s, training pauses for 21 to 27 s |
+| SIGTERM to four hosts | 1 GB | Their files are handed over after 16 s. No step is replayed |
+| A host is suspended for 20 s | 2 GB | The generation continues |
+| An agent is killed and restarted | 2 GB | Its local snapshot is loaded and committed. The first step follows after 22 to 31 s, then the replay |
+| A host joins | 2 GB | 4.1 to 5.5 s pass between two steps. The commits before that lose 19 to 26 s in all, the pause and the repair included |
+
 ## Seconds lost, by cause
 
 The pause is a fraction of what a fault costs, so `benchmarks/multihost/recovery_time.py` now measures the lost training
 time, and splits it. The targets, with 2 GB of trained rows per host at 5 Gbit/s: 15 s for a destroyed host with a spare
-and 20 s without, 8 s for a restarted agent, and 5 s for a join. [Fault testing](../../docs/fault-testing.md#recovery-time) has the results.
+and 20 s without, 8 s for a restarted agent, and 5 s for a join. [Fault testing](../../docs/fault-testing.md#recovery-time) has the latest results.
 
 Unless a figure below names other machines, it is of a half-size model on a busy AMD EPYC: 4 hosts of one core, 1 GB each,
 2.5 Gbit/s, single runs.
@@ -147,6 +161,30 @@ Unless a figure below names other machines, it is of a half-size model on a busy
 
 ### Result
 
+Mean seconds per fault on a 32-core AMD EPYC, with 2 GB per host:
+
+| Fault | Revision | Faults | Detection | Restore | Replay | **Their sum** | Lost, and its range | Link bound |
+|---|---|---|---|---|---|---|---|---|
+| Host destroyed, with a spare | `61bafb7` | 3 | 7.2 | 3.2 | 15.6 | **26** | 25 (21 to 31) | 2.7 |
+| | `61bafb7`, overloaded | 5 | 6.7 | 4.9 | 13.0 | **25** | 24 (9 to 43) | |
+| | 0.4.1, overloaded | 4 | 6.8 | 4.5 | 15.1 | **26** | 20 (7 to 42) | |
+| Host destroyed, 4 to 3 | `61bafb7`, overloaded | 4 | 7.7 | 6.3 | 11.4 | **25** | 28 (18 to 37) | 0.9 |
+| | 0.4.1 | 4 | 7.7 | 6.1 | 9.7 | **24** | 27 (12 to 40) | |
+| Agent killed and restarted | `61bafb7` | 3 | 0.1 | 9.6 | 8.0 | **18** | 12 (6 to 21) | 0 |
+| | `61bafb7`, overloaded | 4 | 0.3 | 16.6 | 10.7 | **28** | 26 (9 to 60) | |
+| | 0.4.1, overloaded | 4 | 0.2 | 10.1 | 8.4 | **19** | 4 (-17 to 21) | |
+| A host joins, 3 to 4 | `61bafb7`, overloaded | 4 | 0 | 1.6 | 0 | **2** | 1 (-5 to 7) | 2.7, during training |
+| | 0.4.1 | 3 | 0 | 1.9 | 0 | **2** | 7 (1 to 10) | |
+| A worker is killed | `61bafb7` | 1 | 0.2 | 1.5 | 0 | **2** | -6 | 0 |
+| SIGTERM and restart | `61bafb7` | 1 | 0 | 7.5 | 0 | **8** | 6 | 0 |
+| A suspension of 20 s | `61bafb7` | 2 | 18.3 | 2.6 | 3.4 | **24** | 19 (16 to 23) | 0 |
+
+- **These runs show no gain over 0.4.1 for a lost host or a restart.** Its state directories were on a tmpfs, which favors it.
+- In the *overloaded* runs, the virtual CPUs waited 459 s for the hypervisor, against 2 s in the others.
+- The quiet periods lasted 50 s after the first large commit, and were mostly slower than later steps. *Lost* is therefore too low, by up to 15 s.
+- The first fault after a quiet period cost the most, since commits are more frequent after faults.
+- All 142 commits of `61bafb7` had the reference's digest. Those of 0.4.1 were not checked.
+
 **The targets for a destroyed host and a restarted agent are missed, and the runs show no gain over 0.4.1.** Detection, restore and replay
 add up to 25 to 26 s with a spare, 25 s without, and 18 to 28 s for a restart. The join's target is met within an uncertainty that exceeds it.
 The comparison is weak: three clusters shared one disk, 0.4.1 used a tmpfs, half of the runs were overloaded, and none was repeated.
@@ -160,3 +198,52 @@ The comparison is weak: three clusters shared one disk, 0.4.1 used a tmpfs, half
 | A local snapshot after that preload | 7.7 s more in the one case that had both | Preload the snapshot instead of the head |
 
 Spares that replace slow hosts do not preload. On 500 machines that pause was 16 s after the stop's commit.
+
+## Release 0.5.0, without overload
+
+Revision `71034bac` with the change of `6e5b76a2`, beside 0.4.1. [The manual](../../docs/fault-testing.md#recovery-time) has the commands and the means.
+The state was on a tmpfs, all memory had been touched once, and at most 26 of the 32 cores were in use. Each schedule ran once.
+[piece-repair.md](piece-repair.md#a-shorter-repair) has the changes since the runs above.
+
+| Fault | Seconds lost, 0.5.0 | 0.4.1 | From the start of training to the first commit, 0.5.0 | 0.4.1 |
+|---|---|---|---|---|
+| Destroyed, with a spare | 43, 39, 26, 29, 27 | 60, 5, 15, 18, 15 | 15, 13, 15, 14, 14 | 23, 21, 14, 16, 14 |
+| Destroyed, 4 to 3 | 45, 16, 18, 8, 20 | 58, 12, 12, 19, 27 | 15, 17, 15, 14, 23 | 48, 18, 13, 12, 21 |
+| Restart | 9, 7, 14, 14, 20 | 21, 12, 11, 9, 13 | | |
+| Join | 7, 9, 8, 8, 11 | 5, 7, 2, 6, 8 | | |
+
+The quiet rates were 4.94 and 4.17 steps/s in the runs with a spare. In the others they were 5.60 and 5.11 on four hosts, and 3.94 and 3.75 on three.
+Each rests on 55 s and on two or three commits. The median step of 0.4.1 was 0.237 s in its quiet period with a spare and about 0.22 s later, which
+explains its negative remainder.
+
+**With a spare, a destroyed host cost more than in 0.4.1.** The faults came at a fixed spacing, so their phase was not random. The last four hit 0.4.1
+within 5 s after a commit, and the first four hit 0.5.0 9 to 22 s after one. That may not be all chance: after three faults, its commits were 7 to 13 s apart,
+against 7 to 10 s. A restart from a local snapshot counts a third in the fault rate, and 0.5.0 had two of those, against one.
+Its three other restarts came within 6 s after a commit, so their shorter replay is chance too.
+
+**The restart's preload shows no gain.** Training resumed 9.4 to 12.8 s after the kill, against 8.2 to 9.6 s in 0.4.1, which loads only after its
+workers have started. The slowest three had first begun a generation with the spare, as 0.4.1 had in four cases. Why that load takes 5 to 9 s
+instead of 3 was not found. Its nice value of 12 and the prefaulting beside it are the next things to vary.
+
+| CPU seconds of an agent's start, on a busy machine | |
+|---|---|
+| The agent: command line, other imports, kernels | 0.4, 1.4, 0.25 |
+| The template: command line and `import torch`, other imports, kernels, model | 1.4, 0.7 to 1.0, 1.25, 0.1 |
+| The load of 2 GB, with page faults | 3.8 |
+
+That is 4.7 s on two cores.
+
+### The bound of the replay
+
+A commit of the 0.2 GB cost 1.0 to 1.35 s, inferred from quiet intervals of 20 and 27 s. I had assumed 0.5. With 1.2 s and a fault every 59 s, the best
+interval is 12 s. It replays 6 s, plus 2 for the confirmation, and its commits cost 3 s more per fault than the quiet 5%. With 4 s of detection, 1 s of restore
+and 3 s for the repair, a destroyed host then costs 19 s. Only cheaper commits can reach 15.
+
+### Considered, and not built
+
+| Idea | Reason |
+|---|---|
+| Local snapshots every 2 s after a fault | At 0.1 s each they cost 3 s a minute. They save about 4 s of replay, less the 1.2 s of the commit that follows their load |
+| No minimum of 20 s between quiet snapshots | About 1% of the rate for 2 s per restart, which pays only with a fault every 200 s |
+| A shorter wait for an unreachable host | The wait runs the spare's load or the repair. It ended 1.5 s after that load in two faults, and before it in three |
+| A shorter prior than 600 s between faults | It would suit this schedule. [The simulated mean is flat](commit-interval.md#after-local-snapshots) |

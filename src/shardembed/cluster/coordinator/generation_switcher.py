@@ -7,10 +7,8 @@ from shardembed.cluster.common.messages import (
 )
 from shardembed.cluster.coordinator import decisions
 from shardembed.cluster.coordinator.generation.adopting_driver import AdoptingDriver
-from shardembed.cluster.coordinator.generation.generation_driver import (
-    GenerationDriver,
-    GenerationRequest,
-)
+from shardembed.cluster.coordinator.generation.generation_context import GenerationRequest
+from shardembed.cluster.coordinator.generation.generation_driver import GenerationDriver
 from shardembed.cluster.coordinator.generation.generation_monitor import (
     GenerationMonitor,
     is_recovery,
