@@ -56,6 +56,18 @@ Static tables have since become faster, and the keys have not. On a busy EPYC of
 of 70 steps on 4 hosts of 4 workers took 211, 216 and 220 core microseconds per sample against 194, 186 and 191. **That is 13% longer, and misses the target.**
 The managers took 7, the other key tasks 6, and the idle time, which includes the agents' decoding, 9 more.
 
+Three changes were then made or tried:
+
+| Change | Result |
+|---|---|
+| Resolve keys one step earlier (kept) | The location queries follow the keys, and were often too late to guide the previous step's [moves](relocation.md). On overloaded cores, 25% of the managers' steps had them, against 75% with static tables. Now 55% do, and a sample sends 46.9 kB instead of 47.2 (static: 44.4) |
+| [Decode at the workers' priority](parquet-decoding.md#a-decoder-that-preempts-a-worker) (kept) | It shortens the slow steps of both kinds. **Wrong guess:** 64-bit IDs take no longer to decode (5.5 and 6.1 us against 6.9 and 7.8). They fill the lookahead sooner, so a short static run has finished decoding before most of its steps |
+| Resolve on the decoding host, and send rows in the samples (on paper) | It would save about 1.6 kB and a third of the managers' work, but add a pass of unpacking and packing, and put a step's queries on one host |
+
+On 4 hosts of 4 workers of that busy machine, with 2 million rows and no link limit, the mean steps of three pairs of 240 steps were then 39.9, 39.4 and 40.0 ms
+with static tables, and 40.3, 45.3 and 46.6 with dynamic ones: still 13% by the medians. A profile of 4 hosts of one worker has 11.5 more microseconds per sample in
+the workers, beside 100: 5.7 in kernels, 3.5 in the interpreter of seven more kinds of tasks, and 1.9 in the operating system.
+
 A manager touches about 2.5 lines per key there, so most of its time is memory. Not tried: timestamps apart from the keys, with which an
 eviction reads 8 lines instead of 24 but a hit one more; deduplicated keys in the sample messages, which would save 0.6 kB; and leaving
 a freed row of a relocated table where it is, instead of moving it to its manager for the reset.
@@ -133,7 +145,7 @@ With all 600 tables of `marketplace` dynamic and full, a served request of 500 r
 
 resharding treat them like other rows. The owner of a bucket *manages* its keys. `training/lookahead/key_resolution.py` has the nodes.
 
-1. Up to 6 steps ahead, each host sends the managers the distinct keys of its samples.
+1. Up to 7 steps ahead, each host sends the managers the distinct keys of its samples.
 2. A manager resolves the steps in order, in a *live* copy of its buckets, and replies with one byte per key. All later nodes see row indices.
 3. It tells the holder of each row that it has freed. That host resets the row as an update of the same step, with a pre-image, a
    dirty mark and replicas. No step both uses and frees a row, and admission writes no weights.

@@ -83,9 +83,38 @@ Threads gain nothing on a segment that exceeds their lookahead. There Arrow deco
 parallel: 69,000 to 128,000 samples/s (medians of 4) for 25% more CPU time. With no core free it
 was slower: 88,000 to 68,000.
 
-The threads keep the agent's priority. A lower one had already been rejected in step-pipeline.md,
-because a preempted thread holds the GIL. A decoding process would avoid that, but costs about 1.5 s
-of CPU at launch and its own libraries in memory, and was not built.
+## A decoder that preempts a worker
+
+On 4 hosts of 4 workers, 12% to 17% of the cores' time was outside any task, and decoding explained less than half of that.
+A row group of `marketplace` takes one core for about a step, and the hosts take turns.
+
+**Wrong guess:** each step waits for the one host that is decoding, so all hosts should decode during the same steps. The branch
+`experiment-synchronized-decoding` does that. Mean steps in ms, in alternating blocks of 64 steps of one run, on a busy EPYC of family 26:
+
+| | `long_bags` | `multihot` | `marketplace` | With dynamic tables |
+|---|---|---|---|---|
+| In turns | 46.0; 43.8; 44.1 | 23.5; 23.6; 23.7; 21.3 | 39.8; 39.1 | 45.9; 45.5 |
+| In the same steps | 44.0; 43.7; 44.5 | 21.8; 24.0; 23.7; 24.8 | 34.5; 38.2 | 46.0; 48.6 |
+
+The traces showed something else: single tasks and socket calls of 0.1 ms that lasted 25 to 40 ms, while all other hosts waited. A worker has the
+nice value 10, so beside a thread of the agent it gets one slice of 3 ms in ten, and no other core takes it over while they are all busy.
+
+| Option | Outcome |
+|---|---|
+| **The workers' nice value for a thread that has read a batch of 131,072 IDs** | Chosen. Such a thread is mostly in kernels and in Arrow |
+| That for every thread | Rejected in [step-pipeline.md](step-pipeline.md): with small batches it is often preempted while it holds the GIL, which heartbeats need |
+| Only during the kernels | An unprivileged thread cannot lower its nice value again |
+| Sleep between pages | Not built: it covers only the page decoder |
+| A decoding process | Not built: about 1.5 s of CPU at launch, and its own libraries in memory |
+
+Steps in ms on 2 hosts of 2 workers with a batch of 1,024, in five alternating blocks of 32 steps each. The digests of separate runs were equal.
+
+| Agent's priority; workers' | Mean | Median | 98th percentile |
+|---|---|---|---|
+| `marketplace` with dynamic tables | 34.5; 34.0 | 32.4; 33.0 | 62.8; 50.4 |
+| `long_bags` | 40.7; 38.8 | 36.9; 37.2 | 77.9; 61.2 |
+
+So the slow steps are a fifth shorter, and the gain of the mean is within the noise. The threads of a commit preempt workers in the same way.
 
 ## Pieces
 

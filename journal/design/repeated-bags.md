@@ -43,6 +43,8 @@ With [factored gradients](factored-gradients.md), 8 million rows and 4 hosts of 
 microseconds per sample, against 112.4, 109.2 and 106.3 with 0.4.1. That is 1.26 times. On 2 hosts of 2 workers the CPU time was 1.29 to 1.38 times lower.
 The target is still missed: the dense layers, the sockets and the Python of each step take half of the time, and no repeat shortens them much.
 
+A last series on 2 hosts of 2 workers, with 2 million rows, had mean steps of 21.6, 19.9 and 19.4 ms against 27.2, 24.0 and 24.5 with 0.4.1: 1.23 times.
+
 ## Details of the implementation in 0.5.0
 
 ### Requests

@@ -257,6 +257,35 @@ Bursts of page walks pay only where consecutive rows are far apart, so the kerne
 We also tried to overlap the memory-bound updates with the model, by giving those of the first rounds its priority. Within one run of `uniform` on 4 hosts of 4 workers,
 the median step took 55.0 ms without that, 59.2 with two of four rounds, and 60.3 with three. On 2 hosts of 8 workers it took 73.7, 73.7 and 72.8.
 
+## Prefetches that were missing
+
+When the encoder began to pack a [factored gradient](factored-gradients.md) without a second analysis, its new branch prefetched the source like a row.
+That source is a record of 16 bytes, so the value and the factors that it names were not prefetched at all. No test can see such a loss.
+
+The variants alternated by step within one run on 4 hosts of one worker, on a busy EPYC of family 26. Median microseconds per task:
+
+| Change, each after those above it | Task | Before | After |
+|---|---|---|---|
+| **Prefetch the value and the factors** | Gradient messages of `marketplace` | 110 | 71 |
+| **Sum by the exponent bound of the updates, without checking each addition** | The same, in another run | 90 | 82 |
+| | Those of `requests`; its run sums | 77; 202 | 76; 207 |
+| **Prefetch the reference of a received gradient 48 sources ahead** | Updates of `marketplace` | 150 | 143 |
+| | Updates of `long_bags` | 102 | 102 |
+| Instead, prefetch gradients 12 and 32 sources ahead, not 8 and 24 | Updates of `marketplace`; `long_bags` | 150; 102 | 158; 101 |
+
+Whole jobs with these changes and the [decoder's lower priority](parquet-decoding.md#a-decoder-that-preempts-a-worker), on 2 hosts of 2 workers with
+2 million rows and a batch of 2,048. Mean steps in ms, in alternating runs with equal digests, while other jobs compiled on the other cores:
+
+| | Before | After |
+|---|---|---|
+| `marketplace` | 55.0; 59.9; 53.6 | 55.2; 52.5; 47.3 |
+| `long_bags` | 53.2; 58.5; 59.1 | 60.6; 60.6; 54.3 |
+
+`long_bags` has gained nothing. It pools at 26 ns per row of 512 bytes, which is one core's bandwidth, and sends few factored gradients.
+
+One worker with a batch of 256 takes 89 us per `marketplace` sample there, of which 59 are in the workers' kernels. The interpreter takes 23: 13 in the
+tasks, each of which starts with cold caches and lasts at least 0.07 ms, and 10 in the agent. No function of it has more than a few percent.
+
 ## Local work and other shapes
 
 `marketplace` on one host of 16 workers, with 8 million rows, on a busy EPYC of family 26. Core microseconds per sample at the median step, in alternating
