@@ -120,6 +120,15 @@ Charging the sweep its measured CPU time was rejected on paper: it would also de
 5.3 and 1.2 s without the first change, and 0.9 and 1.5 s with it, at medians of 0.55 to 0.62. **That does not establish its gain**: there, steps vary by a factor of 3 without any commit.
 The other two changes have no measurement of their own. [The runs on 500 machines](scaling.md#500-machines-again) have all three.
 
+On 4 hosts of 4 workers at 5 Gbit/s, with 6 million rows and a commit every 20 s, one run of 600 steps had 1.46. The median step between
+commits took 81 ms, and their own 99th percentile was about 1.27 times that. The two commits of 0.54 GB per host lasted 9 and 6 s, the second
+because the run was about to end, and their steps took 1.26 and 1.37 times the median. A snapshot paused training for only 16 ms.
+
+Each commit cost 1.7 to 2 s of training, of which the link explains 1.3, so only a slower pace lowers those steps. By these figures, 15% gives
+about 1.33 at an interval of 60 s. 10% would give about 1.3, and confirm each commit 7 s later, which a lost host replays. It was not chosen.
+Predicting the first commit's cost as the sum of the link's and the CPU's time was not chosen either: it fits this run better (1.65 s against 1.3),
+but predicts 2.1 s for a commit on one-core hosts that cost 1.3.
+
 ## Fewer bytes
 
 A commit that training waits for runs at the speed of the link, so only fewer bytes would shorten it.

@@ -98,6 +98,26 @@ about twice as much per byte, because of its small calls and these fixed costs:
 | One kernel instead of five passes over the slots, while training waits | 15 to 6 ms per 5 million slots |
 | Two more threads hash the seeded values in an urgent commit | A first commit of 1.8 GB on one host: 1.12, 1.28 and 1.22 s to 1.05, 1.08 and 1.06, for a quarter more CPU time. The disk needs about 0.9 |
 
+## Writing behind the link
+
+The last commit of a real job took 2.1 s for 0.55 GB per host, on 4 hosts of 4 workers at 5 Gbit/s. The link needs 1.3 s for its
+stripes, and the common disk 1.1 s for all pieces. The manifest and the head took 0.04 s, so the gap was in the stripes. A receiver replied
+only after its write, and a file's three senders run in lockstep, so the link was idle while they all waited for disks.
+
+A receiver now starts the write and replies. Its next request for that file waits for the write, and gets its error. That includes
+`finish`, which still precedes the commit, and a read, since a writer whose own disk has failed reads its full copy back from a peer.
+
+Commits without steps, alternating in one process, on a busy machine A. Medians, with the range:
+
+| Hosts, files | Link | Before, s | After, s | The link needs |
+|---|---|---|---|---|
+| One core each, 0.22 GB, 12 commits of each kind | 5 Gbit/s | 1.04 (0.95 to 1.18) | 0.83 (0.79 to 0.85) | 0.54, and the CPU 0.7 |
+| The same | 2 Gbit/s | 1.83 (1.77 to 1.91) | 1.77 (1.69 to 1.83) | 1.34 |
+| Four cores each, 0.55 GB, 5 of each | 5 Gbit/s | 2.5 (2.2 to 4.3) | 2.7 (1.8 to 5.0) | 1.3 |
+
+The last row shows no gain. The disk was its limit: it wrote 2.8 to 5.0 GB/s in plain tests, needs 1.1 to 1.9 s at those rates, and also served
+other jobs and the deletion of the previous commit. Four pending blocks per piece instead of two gained nothing (0.85 against 0.83 s).
+
 ## The cost in release 0.2.0
 
 ```sh

@@ -33,6 +33,17 @@ interval already makes such commits where they are cheap.
 With relocation, the export reads the rows back from the last commit, and without the evaluation's result it would write parts
 that the quality gate may withhold. It also shares the commit's limit wherever both use one disk or link. It was not built.
 
+On 4 hosts of 4 workers with 3.1 GB of tables and relocation, the last commit took 2.2 s, and hid the evaluation's 0.6 s. Returning the rows
+then took 1.8 s and needs that commit. The parts took 3.4 s, or 1.9 s in another run, against 1.4 to 4.9 s for a plain write through the page cache.
+Direct I/O wrote 3 to 5 GB/s there. It was not tried for exports, whose outputs are often network file systems on which it is unmeasured.
+
+## Why a short run loses a quarter
+
+The changed rows saturate within seconds: commits after 100 and after 230 steps both had 2.2 GB, or about 85% of that model's rows. The last one therefore writes about
+1.8 bytes per byte of the tables to the disks of 4 hosts, however long the run was, and a benchmark's hosts share one disk.
+Only fewer bytes would shorten it there. Omitting the local copy would save a fifth, but needs another layout of pieces, and
+would not help hosts with their own disks, which the link bounds.
+
 ## Details of the implementation in 0.5.0
 
 ### agent

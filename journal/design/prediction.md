@@ -49,6 +49,33 @@ took 17 ms on a loaded machine. `pyarrow.table(table)` exports and imports every
 twice. Removing one call and a slice gave 6.2 ms, and removing the other 2.0 ms (0.5 ms with 60
 tables). A dictionary of Python lists still takes 39 ms, which is its conversion to Arrow.
 
+## The profile of release 0.5.0
+
+`marketplace` with 3.1 GB of tables and 655,360 samples, on 4 cores of an EPYC of family 26 at a load of 60 to 130 on 32 cores.
+Other jobs shared the memory bandwidth, so one kernel's time varied by a factor of two between rounds.
+
+| Part | µs per sample before | After | Limit |
+|---|---|---|---|
+| Pooling 300 rows of 512 bytes, alone on one core | 27 to 43 | 17 to 32 | 15, at 10 GB/s per core |
+| Reading and decoding, in the command | 19 | 9 | That of training's reader |
+| The dense model, in the command | 14 | 14 | Unchanged kernels |
+
+| Change | Gain by itself |
+|---|---|
+| Pooling prefetched a whole bag, and then added 16 columns at a time. It now prefetches one row per lookup, and adds 128 columns at once | In a prototype, four alternating rounds: 42, 27, 40 and 43 µs to 21, 18, 25 and 30. With a variable width it took about 21 against 16, so 128 is a constant |
+| Training's page decoder reads Parquet. Its row groups are cut into Arrow's batches of 8,192 rows, since a score may depend on its micro-batch | 12.7 to 6.1 s of the workers' time |
+| Kept columns and `evaluation.group_column` are read alone. The group reader had decoded all 614 columns again, in the parent's one thread | Not timed. Arrow takes 14 µs per sample for all columns |
+| The fork server also imports the dense model's modules | 0.2 s per worker |
+
+With the first two and the last, three alternating runs of `evaluate` took 16.5, 20.1 and 19.5 s before, and 14.1, 17.0 and 15.8 s after.
+`predict` took 16.7, 19.6 and 19.4 s, then 15.2, 15.0 and 15.4. The outputs are byte for byte the same.
+
+- Wrong guess: that the faults of the mapping matter. They take 0.04 s per process, and `MADV_POPULATE_READ` or `MADV_HUGEPAGE` gained nothing.
+- A second prefetch of each row's first line, 24 to 48 rows ahead, was within the noise.
+- A command on one row takes 3 to 4 s, of which importing PyTorch, Numba and Arrow takes 2.3. The checksums of 3.1 GB run beside it.
+- A warm start of the 3.1 GB takes 1.0 to 1.8 s, over half of it in reading and hashing. It was not changed.
+- The attention ranker takes 160 µs per sample. Scoring runs its graph, not the compiled program of training. It was not changed.
+
 ## The types of kept columns
 
 pandas stores a nullable ID as a float, so one field can be an integer in one file and a float in the next.

@@ -60,6 +60,22 @@ Copying each changed table would double a server's memory, since most rows chang
 update is instead read and verified beside the requests, and written in place under a readers-writer
 lock. The program, the index and the decoder are swapped under the same lock.
 
+## Writing and loading the tables
+
+3.1 GB on 4 cores of a busy EPYC of family 26, where a plain write and fsync of as many bytes took 1.4 to 4.9 s.
+
+| Change | Gain |
+|---|---|
+| The writer copies rows straight from the mapped export. It had decoded its own row numbers as IDs, and pooled them under a lock | 4.5 s of the threads' time before |
+| It writes the safetensors header itself, and then the arrays. The library copied each file twice with the GIL held | 4.5 s of the threads' time before |
+| Both, in three alternating runs of the command | 13.8, 14.0 and 14.2 s to 10.2, 9.9 and 10.8 |
+| A server loads its first files in four threads, into NumPy's huge pages. An update keeps one thread | 6.5 to 8.7 s before and 2.5 to 2.8 s after, but at a lower load, and not alternating |
+
+Imports, tracing and the checks of the program take 4.5 s of the command. They precede the tables, so that a refusal writes nothing.
+
+For `marketplace`, a server still takes 110 µs per sample against 33 for `predict`. Filling and gathering the padded input takes 40% of
+the time of PyTorch's operators, which also run DeepFM in place of its kernels. A PyTorch ranker takes the same time in both.
+
 ## Guards
 
 `torch.export` traces one path, and records the sizes that select it as guards. 0.3.0 dropped the
