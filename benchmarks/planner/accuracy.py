@@ -10,7 +10,7 @@ DIRECTORY holds the generated workloads and one record per case. The suite `choi
 `full_hosts` needs 32, and the others need 16:
 
     fit        the cases to which fit_cost_model.py fits the model's constants
-    full_hosts further such cases, whose workers fill the machine
+    full_hosts further such cases, on one worker per core and some with commits
     accuracy   other models, clusters and plans
     choices    the standard workloads, each with the automatic plan and with forced alternatives
     balance    16 hosts under skew
@@ -62,14 +62,24 @@ def list_fit_cases() -> list[Case]:
 
 
 def list_full_host_cases() -> list[Case]:
-    full = Case("uniform", "none", worker_count=8, row_count=8_000_000, batch_size=8192)
+    full = Case("uniform", "none", worker_count=8, batch_size=8192)
+    workloads = ("marketplace", "multihot", "long_bags", "tapered", "narrow")
     return [
-        *force_plans(full, "", "packing=false", "relocation=true", "round_count=1"),
-        *force_plans(full._replace(workload="marketplace"), "", "round_count=8"),
+        *force_plans(full, "", "relocation=true", "packing=false+round_count=1"),
+        full._replace(workload="marketplace"),
         full._replace(workload="marketplace", bandwidth="10gbit"),
         full._replace(workload="multihot"),
-        full._replace(host_count=2, worker_count=16),
         full._replace(host_count=8, worker_count=4),
+        Case("marketplace", "none", host_count=1, worker_count=16),
+        Case("marketplace", "none", host_count=2, worker_count=2, batch_size=1024),
+        Case("multihot", "none", host_count=1, worker_count=2),
+        *(Case(workload, "5gbit") for workload in workloads),
+        Case("mixed", "5gbit", ("round_count=1",)),
+        Case("low_skew", "5gbit", ("relocation=false",)),
+        Case("multihot", "1gbit"),
+        Case("multihot", "5gbit", model_name="mlp"),
+        full._replace(has_commits=True),
+        *(Case(workload, "5gbit", has_commits=True) for workload in workloads[:2]),
     ]
 
 
@@ -178,13 +188,12 @@ def format_row(case: Case, record: Record) -> str:
     """Return a row of Markdown with the measurements, and the error of each prediction."""
     estimate, plan = record.predict(), record.plan
     measured_bytes = sum(record.sent_bytes) / estimate.batch_size
-    step_seconds = estimate.step_seconds - estimate.commit_seconds  # No commit was running.
     choices = [f"{plan.round_count}", "packed" * plan.is_packed]
     cells = [
         case.name,
         " ".join(filter(None, [*choices, "relocated" * bool(plan.relocation_pool_row_count)])),
         format_comparison(measured_bytes, estimate.exchange_bytes_per_sample, 1e3, 1),
-        format_comparison(record.median_step_seconds, step_seconds, 1e-3, 1),
+        format_comparison(*record.compare_step_seconds(estimate), 1e-3, 1),
         format_comparison(max(record.peak_memory_bytes), estimate.max_host_memory_bytes, 2**30, 2),
         f"{compute_imbalance(np.array(record.sent_bytes)):.3f}",
         f"{record.count_imbalances['total_imbalance']:.3f}",
@@ -208,7 +217,7 @@ def main() -> None:
             records |= collect_choices(directory, case, runs_cases)
         else:
             records |= collect_records(directory, [case], runs_cases)
-    columns = "Case", "Rounds", "kB per sample", "Median step, ms", "GiB", "Bytes", "Rows"
+    columns = "Case", "Rounds", "kB per sample", "Step, ms", "GiB", "Bytes", "Rows"
     print(f"| {' | '.join(columns)} |\n{'|---' * len(columns)}|")
     print("\n".join(format_row(case, record) for case, record in records.items()))
 

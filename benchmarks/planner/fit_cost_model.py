@@ -58,10 +58,14 @@ def compute_errors(record: Record, model: CostModel) -> list[float]:
         for name, seconds in host_spans.items():
             matches = (part for part, pattern in PART_PATTERNS.items() if re.search(pattern, name))
             measurements[next(matches, "indexing")] += seconds / len(record.hosts)
+    measured_step_seconds, step_seconds = record.compare_step_seconds(
+        model.build_estimate(round_count)
+    )
+    if record.has_commits:  # The model has no term for their CPU time.
+        measurements["agent"] = predictions["agent"].mean()
     parts = [(predictions[part], measurements[part]) for part in predictions]
-    step_seconds = model.compute_step_costs(round_count).compute_step_seconds()
     return [
-        np.log(step_seconds / np.median(record.step_seconds)),
+        np.log(step_seconds / measured_step_seconds),
         *(
             PART_WEIGHT * np.log((predicted.mean() + 1e-3) / (measured + 1e-3))
             for predicted, measured in parts
@@ -111,10 +115,8 @@ def main() -> None:
     }
     constants = fit_constants(list(records.values()))
     for path, record in records.items():
-        estimate = record.predict(constants)
-        step_seconds = estimate.step_seconds - estimate.commit_seconds
-        error = step_seconds / np.median(record.step_seconds) - 1
-        print(f"{error:+7.1%} {path.stem}")
+        measured, predicted = record.compare_step_seconds(record.predict(constants))
+        print(f"{predicted / measured - 1:+7.1%} {path.stem}")
     for name, value in asdict(constants).items():
         if name.endswith(FITTED_SUFFIXES):
             print(f"{name}: float = {float(f'{value:.3g}')}")

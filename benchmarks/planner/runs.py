@@ -99,6 +99,16 @@ class Record(msgspec.Struct):
     def median_step_seconds(self) -> float:
         return float(np.median(self.step_seconds))
 
+    @property
+    def has_commits(self) -> bool:
+        return self.job.commit.interval_seconds == COMMIT_INTERVAL_SECONDS
+
+    def compare_step_seconds(self, estimate: Estimate) -> tuple[float, float]:
+        """Return the measured and the predicted step: the mean with commits, or else the median."""
+        if self.has_commits:
+            return float(np.mean(self.step_seconds)), estimate.step_seconds
+        return self.median_step_seconds, estimate.step_seconds - estimate.commit_seconds
+
     def predict(self, constants: ModelConstants | None = None) -> Estimate:
         """Return the prediction from what the job measured before its first step."""
         return estimate_plan(self.build_access_profile(constants), self.plan)

@@ -226,8 +226,9 @@ def compute_shard_loads(profile: AccessProfile, shapes: ShardShapes, is_packed: 
         updates * update + constants.addend_factor * np.maximum(added_counts, 0) * decode
     )
     update_seconds += replica_updates * read
+    request_operations = constants.request_operations * (profile.host_count > 1)
     requester_index_seconds = operation_seconds * (
-        constants.lookup_operations * lookups + constants.request_operations * request_counts
+        constants.lookup_operations * lookups + request_operations * request_counts
     )
     requester_index_seconds += replica_updates * profile.host_count * read
     owner_index_seconds = constants.owner_index_operations * operation_seconds * indexed_rows

@@ -43,6 +43,7 @@ EXPANSION_MESSAGE_FACTOR = 1 + (128 / 24 - 1) / 32
 # The histograms of an evaluation. HOST_BYTES includes those of one label.
 LABEL_METRIC_BYTES = 24 * 2**20
 # Buffer bytes per byte that a host sends or receives, and per byte of its model input, in a step.
+# A model with factored gradients stores few input vectors, but its measured peak is no lower.
 LINK_BUFFER_FACTOR = 2.2
 RELOCATION_BUFFER_FACTOR = 3.0
 RELAY_BUFFER_FACTOR = 2.2
