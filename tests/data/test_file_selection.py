@@ -9,13 +9,13 @@ import pyarrow.parquet as pq
 import pytest
 
 from shardembed.cluster.common.resume import migrate_baseline
+from shardembed.compatibility.listing_fingerprints import has_fingerprint
 from shardembed.config.loader import load_job
 from shardembed.data.dense_vectors import expand_dense_vectors
 from shardembed.data.description import get_entry_key
 from shardembed.data.listing import (
     check_same_listing,
     find_entries,
-    has_fingerprint,
     list_dataset,
 )
 from shardembed.errors import InvalidInputError

@@ -11,9 +11,10 @@ from shardembed.cluster.common.identity import (
     check_resumable,
     hash_value,
 )
+from shardembed.compatibility.listing_fingerprints import has_fingerprint, restore_names
 from shardembed.config.identity import get_warm_start_paths
 from shardembed.config.job import Job
-from shardembed.data.listing import Listing, has_fingerprint, restore_names
+from shardembed.data.listing import Listing
 from shardembed.errors import InvalidJobError
 from shardembed.export.gate.baseline import Baseline
 from shardembed.export_format.directory import ExportDirectory
