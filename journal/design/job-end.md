@@ -39,7 +39,7 @@ Direct I/O wrote 3 to 5 GB/s there. It was not tried for exports, whose outputs 
 
 ## Why a short run loses a quarter
 
-The changed rows saturate within seconds: commits after 100 and after 230 steps both had 2.2 GB, or about 85% of that model's rows. The last one therefore writes about
+The changed rows saturate within seconds: commits of about 140 and 230 steps both had 2.2 GB, or about 85% of that model's rows. The last one therefore writes about
 1.8 bytes per byte of the tables to the disks of 4 hosts, however long the run was, and a benchmark's hosts share one disk.
 Only fewer bytes would shorten it there. Omitting the local copy would save a fifth, but needs another layout of pieces, and
 would not help hosts with their own disks, which the link bounds.
