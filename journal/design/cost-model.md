@@ -289,6 +289,40 @@ been run. Twelve single runs on 4 cores of a busy EPYC of family 26, with 2 mill
 One host gains nothing measurable from more rounds (81 to 92 microseconds per sample with one, and 75 to 89 with four), and the
 planner keeps one.
 
+## A refit on fully loaded hosts, which was not merged
+
+The suite `full_hosts` ran once on an idle EPYC of family 25: 22 cases with 4 million rows, three of them with a commit every
+5 s. The first run's kernel times were about half those of later starts, and its step was predicted 28% too fast. The table omits it.
+Five other cases, with three runs each and the kernel times of a separate `plan --calibrate`, served as a test.
+
+| Model | Steps within 15%, of 21 | Range | Errors of the rate in the five test cases |
+|---|---|---|---|
+| The earlier constants | 13 | -18% to +49% | +3%, -8%, -11%, +7%, -43% |
+| The same, without the cost of requests on a single host (merged) | 13 | -18% to +42% | +3%, -8%, -11%, +7%, -35% |
+| A refit with a term for the CPU time of commits; the first run included | 16 or 17 | -19% to +37% | Not computed |
+| Also a factor for factored gradients, and no cost for local requests | 18 | -12% to +34% | -4%, +3%, -8%, +15%, -26% |
+
+The last row is the branch `experiment-cost-model-refit`. **It fits its own runs better, but the test cases hardly, and it changes
+plans.** Of 17 clusters, one gained relocation, `narrow` lost packing, and four changed their rounds, once from 6 to 2. None of these plans
+was measured. Four tests failed: among others, lost pooled tables were no longer cut evenly, and 64 hosts had an imbalance of 1.163 against a
+limit of 1.15. Merging it needs the suite `choices` on an idle machine.
+
+What the runs show about the merged model:
+
+- Its parts err in opposite directions. Updates are predicted about 30% too short, probably because the calibration copies no pre-images.
+  Indexing is about 40% too long, and the model of `deepfm` up to 67%, probably because the calibration does not factor its gradients.
+- A commit takes about 0.048 interpreter operations, or 5 ns, of the agents per changed byte. With an interval of 5 s, the mean steps of
+  `marketplace` and `multihot` grew by 19% and 28%. Without that term, the three such runs are within 9%.
+- With 32 workers, the calibration's wide rows took 1.5 times as long as with 16. `uniform` without packing and with one round is
+  predicted 42% too slow, and one host of 16 workers 38%, which no refit removed.
+- Without `--calibrate`, the rates of the four test cases with 16 workers were 15% to 68% too high. The default kernel times are those of
+  family 26, and were kept, since small jobs plan with them.
+
+**A wrong guess: factored gradients free the memory of the vector buffer.** The planner budgets 1.9 times the model's input
+for it, and `deepfm` now stores few of those vectors. But the peaks of its four runs with 4 hosts of 8 workers and no commit or
+forced setting were at most 3% below the prediction, so the budget stays. Jobs with short steps exceeded the prediction by up to
+270 MiB per host. These runs wrote a trace, whose share was not measured.
+
 ## Details of the implementation in 0.5.0
 
 ### Calibration

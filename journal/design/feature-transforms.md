@@ -21,6 +21,10 @@ The transforms are a stage of `SampleDecoder`, which the serving export already 
 reading and decoding: 5.9 without the 100 features (5.7 to 8.5), 8.5 with stored IDs (6.4 to 9.5), and 9.9 with transforms (8.8 to 12.4).
 The difference of 1.4 is under 1% of the step's 250.
 
+On an idle EPYC of family 25, `benchmarks/micro/input_paths.py` gave medians of 10.0 without the features and 16.2 with them
+(15.4 to 19.1, 11 runs). The difference includes passing on 100 more IDs. It is 1.8% of the 343 that a step took on 4 hosts of 4 workers
+there. No whole step was timed with the transforms.
+
 ## Warm starts
 
 The first version compared only columns that both jobs compute. It assumed that a column of the files has the IDs of the

@@ -54,6 +54,10 @@ night in its partition and filter, since nothing distinguishes them from compact
 The same 8 files of `marketplace`, five alternating runs on a busy machine, in microseconds of CPU per sample: plain 6.5
 (6.2 to 7.6), Delta 6.4 (5.9 to 8.2), Iceberg 6.9 (5.9 to 8.2). The spread exceeds the differences.
 
+An idle EPYC of family 25 did not narrow the spread, so it is probably the host's: single runs of 0.8 s took 8.7 to 13.7
+microseconds per sample on every path. With 11 alternating runs, the medians are 10.0, 10.1 and 10.0, and the fastest runs
+8.8, 9.1 and 8.7. Both are within 5%.
+
 ## ORC
 
 Arrow reads ORC into the same record batches as Parquet, so ORC shares the general decoder, and a stripe is a row group.
