@@ -95,7 +95,13 @@ since they already reach 172 GFLOP/s and their results would need another copy.
 | BST | 392 | 881 | |
 
 Our column includes the exact sums and the embeddings' copies, and most of the other one is from a quieter minute. **So a model that is only wide
-layers is no faster than MKL on one core.** Its lead over TorchRec comes from the tables, the exchange and the optimizer.
+layers is no faster than MKL on one core.** Whole jobs on 2 hosts of 2 workers, with a batch of 1,024 on the request log, in three alternating runs on a loaded machine.
+TorchRec ran without `torch.compile`, and the reference was not run:
+
+| Samples/s | shardembed | TorchRec | Ratio of medians |
+|---|---|---|---|
+| MaskNet | 14,184; 13,386; 17,711 | 9,956; 11,836; 10,858 | 1.31 |
+| PLE | 13,413; 13,872; 13,805 | 10,403; 9,408; 10,346 | 1.33 |
 
 | Not built | Why |
 |---|---|

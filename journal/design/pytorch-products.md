@@ -159,6 +159,9 @@ of 330,000 samples uncompiled at 0.35 times the rate of plain PyTorch. Each call
 |---|---|---|---|---|
 | Plain PyTorch | 36,611 | 25,115 | 34,511 | 40,833 |
 
+Three later runs there had 51,494, 67,971 and 57,034 against 35,703, 38,530 and 39,800. [On Zen 3](../../docs/performance.md#pytorch-models) the two are about equal.
+That was not profiled. A guess is that PyTorch's MKL uses AVX2 on both processors, while our kernels lose AVX-512.
+
 ## Products with PyTorch's bits
 
 Evaluation, and training that is not compiled, use the same kernel with MKL's chain length. The sections below are from before

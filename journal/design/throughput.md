@@ -349,6 +349,16 @@ family 25. All tuning had been done on family 26, and we had expected about 2 ti
 - Both systems left much of the cores' time idle: ours 16% to 29%, and TorchRec 14% to 35%. A task of four micro-batches
   per worker leaves nothing to balance cores of unequal speed. That is a guess, since no trace was taken.
 
+Five cases were measured later, at revision `de1dc16a` with seed 90417, on another idle EPYC of family 25. They are the manual's rows for
+DCN, for DIN and HSTU at 5 Gbit/s, and for `hstu_shared`. The other four rows are of `9479f28d`. The changes in between did not aim at these models, and DCN did not move:
+
+| Samples/s | `9479f28d` | TorchRec | `de1dc16a` | TorchRec | Before the final commit | Launch, s |
+|---|---|---|---|---|---|---|
+| `dcn_unlimited` | 7,459; 7,264; 7,133 | 5,206; 5,231; 5,064 | 7,080; 7,098; 8,569 | 5,124; 5,352; 5,203 | 7,060; 7,347; 8,881 | 10.5; 10.1; 9.5 |
+| `dcn` | 6,186; 6,545; 6,526 | 4,729; 4,899; 4,983 | 6,562; 7,156; 6,451 | 5,255; 4,896; 4,679 | 6,980; 7,667; 6,702 | 10.0; 9.8; 12.0 |
+
+Its launch had taken 11 to 13 s. `small_dlrm` ran on another core beside `din_mmoe` and `hstu_shared`, and a timeout ended its third pair.
+
 ## Large tables in release 0.5.0
 
 Revision `6b19c2ef` ran against `8bcfe07` with seed 4712. It committed 30,448, 30,574 and 27,772 samples per second on `marketplace` (2.80 times TorchRec,
