@@ -203,7 +203,7 @@ The recorded events and CPU counters of those runs showed four errors.
 | The gain took the next slowest host's mean as the new step | Replacing 27 hosts of up to 4.9 times the median should have left 2.4. The slowest then had 3.3, and the step fell by 9% where about 25% were predicted | The limit is the mean, over the last 20 checks, of the slowest remaining host **at each check** |
 | The pause had the committed rows only | 40 MB were committed and 190 had changed. The stop waited 13 s for their commits, and the repair afterwards made three steps of 2.4 to 3.6 s | The changed rows count three times: for the commit, the load and the repair. That gives about 33 s for that run |
 | Breaking even sufficed | Both predictions err in the same direction | The remaining steps must save twice the pause, as for a [change of plan](plan-changes.md) |
-| The probe missed the slowest host | It took 25 s to start, against a median of 9, and had the longest tasks in six of eight runs. In the best run it was a spare, because it was not ready in time | Agents whose start took 1.45 times the median's become the spares too |
+| The probe missed the slowest host | It took 25 s to start, against a median of 9, and had the longest tasks in five of eight runs. In the best run it was a spare, because it was not ready in time | Agents whose start took 1.45 times the median's become the spares too |
 
 Of the signals at a launch, the start's duration had the best correlation with a host's later load: 0.59 to 0.66 in three runs, against 0.54 to 0.59 for steal time.
 Without the 25 slowest starters, the busiest member would have had 77% to 84% instead of 83% to 87%. Perfect knowledge gives 63% to 68%. A start is also
