@@ -181,13 +181,13 @@ per host and step, but equally in the fast run. A first attempt on 16 hosts seem
 
 ## Result
 
-[The manual](../../docs/scaling.md#16-hosts) has the series on 16 hosts, of `e598856`. **The target of 3.5 times
+[scaling.md](scaling.md#040-on-16-hosts) has the series on 16 hosts, of `e598856`. **The target of 3.5 times
 TorchRec's rate is met, by less than the runs vary:** the three pairs have 3.54, 3.78 and 3.55. The hosts had 4
 cores, where earlier comparisons had 8; TorchRec then reached 6,000 to 13,100 samples/s. The single run of 0.3.0
 had 3.2 times, so all of this work gains only 10% at that size. The automatic interval was 20 to 40 s, and a
 commit of the second run cost 1.0 to 1.4 s. Streams were not measured on these machines.
 
-[It also has](../../docs/scaling.md#64-hosts) the series on 64 hosts. **The target of 1.5 times
+[It also has](scaling.md#040-on-64-hosts) the series on 64 hosts. **The target of 1.5 times
 0.3.0's training rate is narrowly missed:** the two pairs have 1.48 and 1.45, and committed 1.48 and 1.17.
 The machines slowed down meanwhile, and 0.3.0 ran second in each pair, so the ratios may be too high: the
 two middle runs give 1.15. On the earlier 64 machines, before striping and with `plan.route=host`, the ratio

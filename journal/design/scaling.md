@@ -23,7 +23,40 @@ machines were destroyed, the next step took 26 s, of which 13 were a spare's pre
 
 ### 500 machines
 
-1,000 were not available. [The manual](../../docs/scaling.md#500-machines) has each run.
+1,000 were not available. 496 agents have one core each: 468 members, a coordinator, two standbys and 25 spares. Three more machines run etcd,
+and one serves the input from S3. The job has 1.87 billion rows of 128 floats, which is 4 million per member, and 100 steps of
+29,952 samples on the `grid` route. No sample repeats, so a commit has up to 250 MB of changed rows per host. The committed
+rate includes the first step and the last commit. In the order of the runs:
+
+| Revision | Committed samples/s | Step p50; p99, s | First step, s | Replacement of slow hosts, s | Exchange; commits, kB/sample |
+|---|---|---|---|---|---|
+| `61bafb75` | 19,000 | 0.99; 4.2 | 15 | 31 | 315; 84 |
+| 0.4.1 | 21,700 | 1.08; 5.1 | 13 | | 334; 58 |
+| `61bafb75` | 23,900 | 0.95; 2.1 | 17 | | 336; 66 |
+| 0.4.1 | 20,700 | 1.14; 5.3 | 11 | | 334; 58 |
+| `61bafb75` | 16,200 | 1.03; 4.7 | 33 | 33 | 338; 81 |
+| 0.4.1 | 19,900 | 1.11; 10.1 | 19 | | 334; 58 |
+| `61bafb75` with the [gradual read-ahead](../../docs/data.md#sample-order) | 19,000 | 1.06; 4.0 | 4 | 33 | 338; 86 |
+| The same, with `plan.early_replies = false` | 16,500 | 1.07; 5.4 | 3 | 43 | 312; 85 |
+
+That revision's median step is 11% shorter, but its median committed rate is **0.92 times** that of 0.4.1. In four of five
+runs it paused to replace 26 or 27 [slow hosts](stragglers.md), which cost more than it gained in the remaining 50 to 70 steps.
+All 26 commits after step 0 of these five runs and of the following one have the reference's digest. The runs of 0.4.1 end with one digest.
+
+A member sends about 26 MB per step. Streams without barriers give the roofline:
+
+| Sender | MB/s | Allows, samples/s | Reached by the best run |
+|---|---|---|---|
+| Median | 148 | 172,000 | 14% |
+| Slowest | 51 | 59,000 | 40% |
+
+The median member is 35% busy. Each of a step's four dependent hops waits for the slowest host, and the hypervisor takes 6% of the
+median host's time and up to 54% of another's.
+
+In one more run, with `commit.interval_seconds = 20`, **50 machines were destroyed with their disks**, in five ranges of ten addresses.
+The next step finished on 443 hosts **25 s** later: 13 s to detect and probe, 1 to plan, 8 to restore and 3 for the step.
+Nine steps were replayed. Three more agents then exited because of a race that is fixed since, the first after one step. Those recoveries
+took 16 to 26 s each, and the run reached its time limit at step 83.
 
 | Target | Result |
 |---|---|
@@ -154,10 +187,56 @@ The planner charges `direct` a full message cost for each of its 1.3 million fra
 - The sizing table moved by 26% to 30% between two fits of the cost model on one day (16 workers at
   50 Gbit/s: 2.10, then 1.56 million samples/s). It shows the later fit.
 
+## Release 0.4.0 on 16 and 64 hosts
+
+These runs predate 0.4.1, and those on 64 hosts also the last changes of 0.4.0. The job is `marketplace` with `deepfm` and `training.portable_arithmetic`.
+That on 64 hosts has `--seed 61 --rows 512000000 --batch-size 32768 --files 64 --samples-per-file 49152`.
+
+### 0.4.0 on 16 hosts
+
+Each host has 4 cores, 4 workers and 512 samples per step. The job has 16 million rows and default
+settings. A run is 11 passes over 786,432 samples, which takes 204 to 230 s from the first step to the last
+commit. The input repeats, so commits are smaller than those of a single pass. In the order of the runs:
+
+| System | Committed samples/s | Step p50; p99, s | Exchange; commits, kB/sample | Sent per host, MB/s |
+|---|---|---|---|---|
+| 0.4.0 | 42,400 | 0.18; 0.41 | 77; 4.5 | 218 |
+| TorchRec | 12,000 | 0.66; 0.81 | | |
+| 0.3.0 | 37,700 | 0.21; 0.41 | 78; 3.7 | 193 |
+| TorchRec | 10,800 | 0.72; 0.90 | | |
+| 0.4.0 | 41,000 | 0.19; 0.40 | 77; 4.5 | 211 |
+| TorchRec | 11,700 | 0.69; 0.85 | | |
+| 0.4.0 | 41,600 | 0.19; 0.37 | 78; 5.7 | 220 |
+
+The median of 0.4.0 is **3.55 times** TorchRec's, and 1.10 times the run of 0.3.0. All four runs end with
+the same digest. [The TorchRec baseline](../../docs/benchmarking.md) ran 20 steps with its batches in memory and nothing
+saved. It had one rank per host, since [more ranks were slower](#smaller-findings).
+
+### 0.4.0 on 64 hosts
+
+Each host has 8 cores, 8 workers and 512 samples per step. A run is one pass over its input. The committed
+rate includes the first step and the final commit, which dominate the difference between the two rates in
+these short runs. The training rate lies between two `progress` events, and includes one background commit.
+
+With 512 million rows, default settings and 3.1 million samples, in the order of the runs:
+
+| Release | Batch | Training samples/s | Committed samples/s | Step p50, s | Exchange, kB/sample | Sent per host, MB/s |
+|---|---|---|---|---|---|---|
+| 0.4.0 | 32,768 | 102,500 | 73,500 | 0.29 | 102 | 184 |
+| 0.3.0 | 32,768 | 69,400 | 49,600 | 0.44 | 103 | 121 |
+| 0.4.0 | 32,768 | 80,000 | 49,800 | 0.39 | 99 | 133 |
+| 0.3.0, which chose no relocation | 32,768 | 55,100 | 42,600 | 0.57 | 131 | 121 |
+| 0.4.0 | 131,072 | 84,800 | 58,400 | 1.51 | 91 | 140 |
+
+The first four end with the same digest. Each run of 0.4.0 trained 1.45 to 1.48 times as fast as the
+following one of 0.3.0, but the machines slowed down during the series. Before it, streams without barriers
+sent 322 MB/s on the median host and 190 on the slowest, which sets the step.
+[The journal](lookahead.md) has each change by itself.
+
 ## The task graph on 16 and 64 hosts
 
 All runs are of `ede5b43`, within 11 minutes on the same 64 machines of 8 cores, with one etcd member on
-the first. [The manual](../../docs/scaling.md#reproducing) has the jobs. The training rate is taken from
+the first. The jobs are those of [0.4.0](#release-040-on-16-and-64-hosts). The training rate is taken from
 the first to the second-last `progress` event. No run had a `straggler_found` event or a recovery. Each
 had one `plan_reviewed`, which kept the plan. No run trained for more than 45 s, so this says little
 about false stragglers.
