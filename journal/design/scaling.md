@@ -91,6 +91,27 @@ hosts sets each step and its speed depends on other guests. The questions:
 3. With the final code: the committed rate and the p99 against 0.4.1, alternating, and the time to train again after a tenth of the machines is destroyed.
 4. On 16 machines of 4 cores: this release's rate beside TorchRec's, which one machine cannot give, since its links are not real.
 
+The first attempt on 500 machines gave no result, and cost a third of all the machine time. Its S3 server had one core and 4 GiB: 183 concurrent uploads
+exhausted its memory, and the listing then did not finish in 150 s. A 501st machine was not available, nor were 1,000 at the time of the runs above.
+[The second question](stragglers.md#the-pause-with-a-preload) was answered on 64. [The manual](../../docs/scaling.md) has the final runs.
+
+| Target | Result |
+|---|---|
+| Twice the committed rate of 0.4.1 | **Missed**: 1.16 times, after 0.92. No run replaced a host, so the predicted gain was not compared with a real one at this size |
+| A p99 of at most 1.5 times p50 | **Missed**: 2.6 to 2.8 times, and 4.2 to 5.7 for 0.4.1 |
+| Training within 30 s after a tenth is destroyed | **Missed**: 45 s, with the coordinator among them. The earlier 25 s were with a surviving one |
+
+- **Local snapshots no longer make slow steps**: they last 4.5 to 5.5 s, and no step near one was a second above the mean. The first three steps of a commit still take up to 2.7 s.
+  The median host is then 38% to 54% busy and sends its usual bytes, while the slowest are 90% to 100% busy, with up to 61% steal time. A commit of 220 MB per host costs 9 s,
+  and the pace gives it 14 to 20 steps, because it must end within half of the remaining time.
+- The two periodic commits cost 13.5 s of about 116, and the last one about 8 s. With none of them and the median step throughout, the rate would be 1.4 times that of 0.4.1.
+  Twice that rate needs steps of 0.67 s and no commits, or [less work for slow hosts](grid-relays.md#not-built) from the launch.
+- **Commits have 79 kB per sample instead of 58.** A file's 23 stripes have 1.44 times its size, where those of 0.4.1 had 1.125. That explains 1.28 of the factor 1.35, and is the
+  price of [surviving a third of a group](commit-redundancy.md). We did not trace the rest. The 81 to 86 kB of the earlier runs had the additional commits of a replacement.
+- Choosing spares by their start has no measurement of its own. The busiest member was 77% to 83% busy, against 88% to 89% with 0.4.1 on the same machines.
+- After the loss, the 20 slowest loads were all those of spares, with 6 to 15 s against a median of 2. The slowest machines become the spares, and no coordinator could request their preload.
+  For the next 10 minutes, commits are not paced: those of 80 to 100 MB made steps of 4 to 7 s.
+
 ## Memory: fixed
 
 The planner took a host's physical memory as its limit, and fills some hosts to the limit because it
