@@ -68,6 +68,14 @@ On 4 hosts of 4 workers of that busy machine, with 2 million rows and no link li
 with static tables, and 40.3, 45.3 and 46.6 with dynamic ones: still 13% by the medians. A profile of 4 hosts of one worker has 11.5 more microseconds per sample in
 the workers, beside 100: 5.7 in kernels, 3.5 in the interpreter of seven more kinds of tasks, and 1.9 in the operating system.
 
+The standard case, with 16 million rows and 5 Gbit/s, then ran for 300 steps on an idle EPYC of family 25. The medians meet the target of 8%, but two of the three
+committed pairs do not. 16 hosts were not measured again.
+
+| Samples/s, alternating runs | Static | Dynamic | Medians |
+|---|---|---|---|
+| Committed | 35,433; 32,879; 30,152 | 30,448; 28,010; 31,394 | -7.4% |
+| Before the final commit | 43,770; 37,578; 38,936 | 39,656; 36,745; 37,428 | -3.9% |
+
 A manager touches about 2.5 lines per key there, so most of its time is memory. Not tried: timestamps apart from the keys, with which an
 eviction reads 8 lines instead of 24 but a hit one more; deduplicated keys in the sample messages, which would save 0.6 kB; and leaving
 a freed row of a relocated table where it is, instead of moving it to its manager for the reset.

@@ -44,6 +44,7 @@ microseconds per sample, against 112.4, 109.2 and 106.3 with 0.4.1. That is 1.26
 The target is still missed: the dense layers, the sockets and the Python of each step take half of the time, and no repeat shortens them much.
 
 A last series on 2 hosts of 2 workers, with 2 million rows, had mean steps of 21.6, 19.9 and 19.4 ms against 27.2, 24.0 and 24.5 with 0.4.1: 1.23 times.
+On 4 hosts of 4 workers of an idle EPYC of family 25, the [committed rate](../../docs/performance.md#missed-targets) was 1.30 times 0.4.1's, and 1.33 before the final commit.
 
 ## Details of the implementation in 0.5.0
 

@@ -368,13 +368,49 @@ the others. One `marketplace` run committed fewer samples per second than the ru
 The median steps in ms were 101, 115 and 114 against 131, 131 and 123, and on `uniform_8_workers` 143, 150 and 162 against 169, 174 and 171.
 Idle time there fell from 11% to 4%, which is about two thirds of the gain.
 
-[Performance](../../docs/performance.md#large-tables) has the same runs of revision `e4ac786f`, with seed 5813, after [factored gradients](factored-gradients.md).
+The tables [below](#the-runs-of-revision-e4ac786f) have the same runs of revision `e4ac786f`, with seed 5813, after [factored gradients](factored-gradients.md).
 The median steps in ms were 100, 101 and 96 against 127, 118 and 112, and on `uniform_8_workers` 125, 129 and 121 against 169, 164 and 157.
 
 - On `marketplace` the ratio to 0.4.1 has not risen. Its steps before the final commit went from 35,260 to 40,169 samples per second, but those of
   0.4.1 also went from 31,042 to 34,361 on this other machine. The links are now 81% to 86% busy, and allow 49,000 without commits.
 - The last run of `uniform_8_workers` committed fewer samples per second than the run of 0.4.1 after it: its final commit took 36% of the time, against 15%.
 - The hypervisor withheld 4%, 2% and 12% of the cores' time from TorchRec's runs of `uniform_8_workers`, and at most 1.2% from the others.
+
+### The runs of revision e4ac786f
+
+They lasted 36 to 59 s, and had only their final commit.
+
+| Samples per second, each run | `marketplace` | `uniform_8_workers` |
+|---|---|---|
+| Committed | 31,038; 32,315; 32,024 | 45,795; 48,622; 42,170 |
+| Release 0.4.1, committed | 26,146; 27,742; 28,868 | 34,952; 34,073; 43,779 |
+| TorchRec | 10,571; 10,820; 10,370 | 22,677; 22,291; 19,056 |
+| Before the final commit | 40,169; 39,495; 42,035 | 63,889; 61,725; 66,030 |
+| Release 0.4.1, likewise | 31,759; 34,361; 35,459 | 48,132; 48,727; 51,401 |
+
+| Medians, with TorchRec's in parentheses | `marketplace` | `uniform_8_workers` |
+|---|---|---|
+| Ratio to TorchRec: committed; before the final commit | **3.03**; 3.80 | **2.05**; 2.87 |
+| Ratio to 0.4.1, likewise | **1.15**; 1.17 | **1.31**; 1.31 |
+| Share of the final commit in a run | 23% | 28% |
+| Step p50, ms | 100 (388) | 125 (364) |
+| Step p99 over p50 | 1.28 | 1.19 |
+| Interface kB per sample | 58 (144) | 91 (191) |
+| Idle time of the cores, before the final commit | 7% | 4% |
+| Peak memory, GiB | 15.8 (15.5) | 19.0 (23.2) |
+| Launch to first step, s | 7.8 (8.5) | 7.0 (9.5) |
+
+### The published runs
+
+[Performance](../../docs/performance.md#large-tables) has revision `94c1c38f` for `marketplace` (seed 6907), and for `requests`, `multihot`, `tapered`, `long_bags`
+and `narrow` (seed 90417). The first 32 bits of each digest were compared with those of references that ran on an EPYC of family 26. `low_skew`, `uniform`, `mixed`
+and `one_worker` are of `e43d1a9e`, and `uniform_8_workers` is of `e4ac786f`. Both precede the [restored prefetches](row-kernels.md#prefetches-that-were-missing) and the
+[fix of the deleted loads](kernel-compilation.md#loads-that-llvm-deleted).
+
+- `marketplace` went from 3.03 to 3.45 times TorchRec because its runs are now long enough to amortize the final commit, not because its steps are faster:
+  the median steps were 103, 94 and 111 ms, against 100, 101 and 96 above. Another machine's spread hides a change of a few percent.
+- Its fastest steps had the slowest commits: that run's p99 was 1.91 times its p50, and its final commit took 12% of it.
+- We had computed 64 kB per sample with a commit every 60 s, and so a limit of 3.7 times TorchRec. The runs sent 54.8. That figure was for the slower steps of 1 Gbit/s.
 
 ## Details of the implementation in 0.5.0
 
