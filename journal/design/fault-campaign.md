@@ -565,3 +565,19 @@ Warm starts, the quality gate, serving exports, deadlines and slow hosts are not
   CPU. That may also be the unexplained setup of 13 s above. Later runs gave each job its own session, and so an equal share of the cores.
 - `lose_storage_at_end` began its input outage at the `Evaluate` command. The final evaluation now overlaps the last commit, so it had
   read its input by then, and the job finished without meeting the outage. The outage now begins at that evaluation's first read.
+
+## Release 0.5.0
+
+The jobs of `check_faults.sh` ran with their seeds and options from one queue, three to every 4 cores, beside the test suite.
+The load average was 50 to 200 on 32 cores, and a job took 1 to 15 minutes. The time did not suffice for all 83.
+
+| Revision | Jobs | Faults | Commits | Failed jobs |
+|---|---|---|---|---|
+| `e09ef2c9` | 10 | 128 | 602 | `thresholds`, from the lack of CPU time above |
+| Between that and `c2dd5510` | 2 of `clients` | 14 | 144 | Both: the kernels' compilation, and the first check of `dynamic_tables` |
+| `b8e36449`, with the new client | 21 | 340 | 3,044 | `storage`, from its outdated scenario |
+| `f8d188f4` | 4 | 54 | 255 | None |
+| `a8fae373` | 44 | 811 | 7,243 | None |
+
+No commit had a wrong digest, and no job showed a defect of the product. The suite did not find the [deleted load](kernel-compilation.md#loads-that-llvm-deleted),
+since it ran only with AVX-512, and its tables have 32 columns.
