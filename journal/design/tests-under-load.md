@@ -23,3 +23,9 @@ affects no result, so it was left as it is.
 It killed the coordinator and required a new generation. If a spare was the coordinator, a member adopted the running
 generation instead, and the scenario reported a violation although the job was committing. It now restarts such a
 spare, requires a commit with a member as the coordinator, and then restarts that member as before.
+
+## A barrier that outlived its launch
+
+`test_agents_that_start_during_an_input_outage_hand_over_the_commit` failed once at a load of 190. It killed the first two agents at the commit
+of step 4, before they had reached its barrier at step 6. The barrier's record named the process of the second launch, which had received the commit,
+resumed from it and then blocked there. The test now waits for the barrier before the kill. Its assertions are unchanged.

@@ -81,6 +81,8 @@ def test_agents_that_start_during_an_input_outage_hand_over_the_commit(harness, 
     for name in "ab":
         harness.start_agent(name, etcd, 2, option)
     harness.wait_for_event("step_committed", step=4)
+    # The barrier fires once. If these agents did not reach it, it would block the next launch.
+    wait_until(lambda: harness.faults.has_fired("barrier"), "the step barrier")
     harness.close()
     outage.set()
     agents = {name: harness.start_agent(name, etcd, 1, option) for name in "abc"}
