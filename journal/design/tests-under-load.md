@@ -29,3 +29,9 @@ spare, requires a commit with a member as the coordinator, and then restarts tha
 `test_agents_that_start_during_an_input_outage_hand_over_the_commit` failed once at a load of 190. It killed the first two agents at the commit
 of step 4, before they had reached its barrier at step 6. The barrier's record named the process of the second launch, which had received the commit,
 resumed from it and then blocked there. The test now waits for the barrier before the kill. Its assertions are unchanged.
+
+## A preload that did not happen
+
+In the same run, `test_generation_waits_for_a_suspended_member_while_a_spare_preloads[True]` timed out: the spare never logged `shards_preloaded`.
+**The cause is unknown**, because the run's state directories were deleted before they were read. Sixteen more runs, 14 of them at once on 8 cores,
+all had the preload. Without a preload a recovery is slower, but restores the same commit. The test is unchanged.
