@@ -17,7 +17,7 @@ import msgspec
 from shardembed.transport.frames import ProtocolError
 from shardembed.transport.streams import Stream
 
-MAGIC = b"shardembed/7\n"
+MAGIC = b"shardembed/8\n"
 NONCE_BYTES = 32
 # The length and the HMAC-SHA256 of the record that follows.
 RECORD_PREFIX = struct.Struct("<H32s")
