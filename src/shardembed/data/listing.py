@@ -182,7 +182,7 @@ def list_differences(stored: Listing, current: Listing, ignores_location: bool) 
         return {(key.pattern_index, key.name): file for key, file in zip(keys, files, strict=True)}
 
     old, new = index_files(stored), index_files(current)
-    return [
+    differences = [
         *(f"{old[key].name} is missing" for key in old if key not in new),
         *(f"{new[key].name} is new" for key in new if key not in old),
         *(
@@ -191,6 +191,13 @@ def list_differences(stored: Listing, current: Listing, ignores_location: bool) 
             if key in new and not has_same_content(old[key], new[key])
         ),
     ]
+    # A table orders its files by its log, so equal names do not imply an equal order.
+    reorderings = (
+        f"{new[new_key].name} now precedes {new[old_key].name}"
+        for old_key, new_key in zip(old, new, strict=True)
+        if old_key != new_key
+    )
+    return differences or list(itertools.islice(reorderings, 1))
 
 
 def check_same_listing(stored: Listing, current: Listing) -> None:
@@ -200,6 +207,7 @@ def check_same_listing(stored: Listing, current: Listing) -> None:
     """
     if stored.fingerprint == current.fingerprint:
         return
+    current = sort_listing(current, stored.file_order)
     # An added or missing file can change the common path, and with it every relative name.
     differences = min((list_differences(stored, current, each) for each in (False, True)), key=len)
     if not differences:
