@@ -1,4 +1,3 @@
-import datetime
 import decimal
 
 import numpy as np
@@ -10,7 +9,6 @@ from pyiceberg.transforms import DayTransform, MonthTransform
 
 from shardembed.config.loader import load_job
 from shardembed.config.table_source import TableSource
-from shardembed.data.dense_vectors import load_expanded_job
 from shardembed.data.formats.page_decoder import MIN_ROW_COUNT
 from shardembed.data.listing import list_dataset
 from shardembed.data.overlap import check_held_out
@@ -19,64 +17,9 @@ from shardembed.data.reading.extents import InputReader, build_extents
 from shardembed.data.warehouse.tables import pin_snapshots, pin_source, read_table_files
 from shardembed.errors import InvalidInputError, InvalidJobError
 from shardembed.export.lineage.repeated_files import find_repeated_file, identify_files
-from shardembed.reference.trainer import run_reference
 from tests.support.jobs import write_job_file
 from tests.support.s3 import start_s3
-from tests.support.warehouse import create_table
-
-
-def create_rows(day, first_row, row_count=40):
-    numbers = np.arange(first_row, first_row + row_count)
-    start = datetime.datetime(2027, 1, day)
-    return pa.table(
-        {
-            "dt": pa.array([start.date()] * row_count),
-            "time": [start + datetime.timedelta(seconds=int(each)) for each in numbers],
-            "row": numbers,
-            "item": [[int(each) % 11] * (each % 3) for each in numbers],
-            "user": [{"country": [None, "DE", "a b/%"][each % 3], "age": each} for each in numbers],
-            "score": pa.array(numbers % 7, mask=numbers % 5 == 0),
-            "label": numbers % 2,
-        }
-    )
-
-
-@pytest.fixture(params=["delta", "iceberg"])
-def create_writer(request, tmp_path, monkeypatch):
-    def create_writer(partition_names=("dt",), url=tmp_path / "a table", rows=None):
-        schema = (rows or create_rows(1, 0)).schema
-        return create_table(request.param, url, schema, partition_names, tmp_path, monkeypatch)
-
-    return create_writer
-
-
-@pytest.fixture
-def load_table_job(tmp_path):
-    def load_table_job(source, features=("item", "user.country", "dt"), **data):
-        document = {
-            "data": {"train": source, "dense_features": ["row"], **data},
-            "training": {"batch_size": 16},
-            "tables": [{"name": features, "num_embeddings": 97, "embedding_dim": 4, "hash": True}],
-        }
-        return load_expanded_job(write_job_file(tmp_path / "job.toml", document))
-
-    return load_table_job
-
-
-@pytest.fixture
-def check_digest(load_table_job, tmp_path):
-    def check_digest(source, expected_rows, **options):
-        pq.write_table(expected_rows, tmp_path / "plain.parquet")
-        jobs = [load_table_job(each, **options) for each in (source, "plain.parquet")]
-        digest, expected_digest = (run_reference(job, None)["model_digest"] for job in jobs)
-        assert digest == expected_digest
-
-    return check_digest
-
-
-def read_row_numbers(job):
-    batches = iterate_batches(job, list_dataset(job, "train"), "train")
-    return [int(each) for batch in batches for each in batch.dense.ravel()]
+from tests.support.warehouse import create_rows, read_row_numbers
 
 
 def test_order_is_by_partition_and_then_by_commit(create_writer, check_digest):

@@ -1,6 +1,7 @@
 """Real Delta and Iceberg tables, written by their libraries."""
 
 import base64
+import datetime
 import json
 import os
 import struct
@@ -8,12 +9,16 @@ import uuid
 from pathlib import Path
 
 import deltalake
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 from pyiceberg.catalog import load_catalog
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.utils.config import Config
 from pyroaring import BitMap64
+
+from shardembed.data.listing import list_dataset
+from shardembed.data.reader import iterate_batches
 
 BASE85_ALPHABET = (
     b"0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz!#$%&()*+-;<=>?@^_`{|}~"
@@ -178,3 +183,24 @@ def create_table(table_format, url, schema, partition_names, directory, monkeypa
     if table_format == "delta":
         return DeltaWriter(url, schema, partition_names)
     return IcebergWriter(url, schema, partition_names, directory / "catalog.db", monkeypatch)
+
+
+def create_rows(day, first_row, row_count=40):
+    numbers = np.arange(first_row, first_row + row_count)
+    start = datetime.datetime(2027, 1, day)
+    return pa.table(
+        {
+            "dt": pa.array([start.date()] * row_count),
+            "time": [start + datetime.timedelta(seconds=int(each)) for each in numbers],
+            "row": numbers,
+            "item": [[int(each) % 11] * (each % 3) for each in numbers],
+            "user": [{"country": [None, "DE", "a b/%"][each % 3], "age": each} for each in numbers],
+            "score": pa.array(numbers % 7, mask=numbers % 5 == 0),
+            "label": numbers % 2,
+        }
+    )
+
+
+def read_row_numbers(job):
+    batches = iterate_batches(job, list_dataset(job, "train"), "train")
+    return [int(each) for batch in batches for each in batch.dense.ravel()]

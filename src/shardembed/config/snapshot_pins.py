@@ -11,10 +11,6 @@ from shardembed.config.table_source import InputSources, SnapshotPin, TableSourc
 SnapshotPins = Mapping[str, SnapshotPin]
 
 
-def get_pin_key(source_key: str, source: TableSource) -> str:
-    return f"{source_key}/{source.table_id}"
-
-
 def list_table_sources(job: Job) -> list[tuple[str, TableSource]]:
     """Return each table with its key of [data]."""
     return [
@@ -25,8 +21,21 @@ def list_table_sources(job: Job) -> list[tuple[str, TableSource]]:
     ]
 
 
+def list_pin_keys(job: Job) -> list[tuple[str, str]]:
+    """Return the key of each entry of `list_table_sources`, and that of its table's last entry.
+
+    Entries of one table may name different snapshots. 0.5.0 stored only that of the last one.
+    """
+    table_keys = [f"{key}/{source.table_id}" for key, source in list_table_sources(job)]
+    return [
+        (f"{key}/{table_keys[:index].count(key)}" if key in table_keys[index + 1 :] else key, key)
+        for index, key in enumerate(table_keys)
+    ]
+
+
 def get_snapshot_pins(job: Job) -> dict[str, SnapshotPin]:
-    return {get_pin_key(key, source): source.get_pin() for key, source in list_table_sources(job)}
+    entries = zip(list_pin_keys(job), list_table_sources(job), strict=True)
+    return {key: source.get_pin() for (key, _), (_, source) in entries}
 
 
 def map_table_sources(job: Job, convert: Callable[[str, TableSource], TableSource]) -> Job:

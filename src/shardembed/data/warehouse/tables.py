@@ -14,7 +14,12 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from shardembed.config.job import Job
-from shardembed.config.snapshot_pins import SnapshotPins, get_pin_key, map_table_sources
+from shardembed.config.snapshot_pins import (
+    SnapshotPins,
+    list_pin_keys,
+    list_table_sources,
+    map_table_sources,
+)
 from shardembed.config.table_source import TableSource
 from shardembed.data.input_files.directories import DirectoryEntry
 from shardembed.data.input_files.files import translate_read_errors
@@ -55,12 +60,17 @@ def pin_snapshots(job: Job, pins: SnapshotPins | None = None) -> Job:
     """A table without a snapshot in `job` gets that of `pins`, or else its current one."""
     pin_once = functools.cache(pin_source)  # Both splits of one table get the same snapshot.
 
-    def pin_table(source_key: str, source: TableSource) -> TableSource:
-        pinned = replace(pin_once(replace(source, filter=None)), filter=source.filter)
-        pin = pins.get(get_pin_key(source_key, pinned)) if pins else None
+    def pin_table(_: str, source: TableSource) -> TableSource:
+        return replace(pin_once(replace(source, filter=None)), filter=source.filter)
+
+    def apply_stored_pin(_: str, pinned: TableSource) -> TableSource:
+        (_, source), (key, table_key) = next(entries)
+        pin = pins.get(key, pins.get(table_key)) if pins else None
         return pinned.apply_pin(pin) if pin and not source.is_pinned else pinned
 
-    return map_table_sources(job, pin_table)
+    current_job = map_table_sources(job, pin_table)  # The keys need the tables' IDs.
+    entries = zip(list_table_sources(job), list_pin_keys(current_job), strict=True)
+    return map_table_sources(current_job, apply_stored_pin)
 
 
 def get_file_order(file: "TableFile") -> tuple:

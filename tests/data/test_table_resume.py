@@ -1,0 +1,60 @@
+"""A resumed job reads the same rows of a table, in the same order and with the same columns."""
+
+import os
+
+import deltalake
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from shardembed.config.loader import load_job
+from shardembed.config.snapshot_pins import get_snapshot_pins
+from shardembed.data.listing import check_same_listing, list_dataset
+from shardembed.data.warehouse.tables import pin_snapshots
+from shardembed.errors import InvalidInputError
+from tests.support.warehouse import create_rows, read_row_numbers
+
+
+@pytest.mark.parametrize("is_reordered", [False, True])
+def test_conversion_to_a_table_must_keep_the_file_order(load_table_job, tmp_path, is_reordered):
+    (directory := tmp_path / "clicks").mkdir()
+    for index, name in enumerate(["a.parquet", "b.parquet"]):
+        pq.write_table(pa.table({"row": [index], "label": [0]}), directory / name)
+        os.utime(directory / name, (0, 1e9 + (-index if is_reordered else index)))
+    stored = list_dataset(load_table_job("clicks", ["row"]), "train")
+    deltalake.convert_to_deltalake(directory)
+    current = list_dataset(load_table_job({"format": "delta", "url": "clicks"}, ["row"]), "train")
+    if is_reordered:
+        with pytest.raises(InvalidInputError, match=r"b.parquet now precedes a.parquet"):
+            check_same_listing(stored, current)
+    else:
+        check_same_listing(stored, current)
+
+
+@pytest.mark.parametrize("versioned_index", [0, 1])
+def test_each_entry_keeps_its_own_snapshot(
+    create_writer, load_table_job, tmp_path, versioned_index
+):
+    writer = create_writer()
+    writer.append_rows(create_rows(1, 0))
+    first = load_table_job(writer.source).data.train
+    pin = {"version": first.version} if first.version else {"snapshot_id": first.snapshot_id}
+    writer.append_rows(create_rows(2, 40))
+    sources = [writer.source | {"filter": "dt = '2027-01-02'"}]
+    sources.insert(versioned_index, writer.source | pin)
+    pins = get_snapshot_pins(load_table_job(sources))
+    writer.append_rows(create_rows(2, 80))
+    job = pin_snapshots(load_job(tmp_path / "job.toml"), pins)
+    assert sorted(read_row_numbers(job)) == list(range(80))
+
+
+def test_single_pin_of_release_0_5_0_applies_to_all_entries(
+    create_writer, load_table_job, tmp_path
+):
+    writer = create_writer()
+    writer.append_rows(pa.concat_tables([create_rows(1, 0), create_rows(2, 40)]))
+    sources = [writer.source | {"filter": f"dt = '2027-01-0{day}'"} for day in (1, 2)]
+    source = load_table_job(sources).data.train[-1]
+    writer.append_rows(create_rows(1, 80))
+    pins = {f"train/{source.table_id}": source.get_pin()}
+    assert read_row_numbers(pin_snapshots(load_job(tmp_path / "job.toml"), pins)) == list(range(80))
