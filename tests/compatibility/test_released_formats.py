@@ -9,8 +9,9 @@ Those from 0.3.0 on also have `final-model` from `reference`, the serving export
 - `nights`, an output with that export and two warm starts, of which `rollback` withdrew the last;
 - `custom-state` and `custom-model` of `custom.toml`, whose model has buffers and constants.
 
-That of 0.4.1 adds `custom-serving` of `custom-model`, and `archived-commits`, a copy of the files
-of `custom-state` that the release's `archive_history` has moved to a subdirectory.
+Those from 0.4.1 on add `custom-serving` of `custom-model`. That of 0.4.1 has `archived-commits`, a
+copy of the files of `custom-state` that the release's `archive_history` has moved to a
+subdirectory. In that of 0.5.0, the warm starts in `nights` have the names `night-2` and `night-4`.
 
 Never regenerate an archive.
 """
@@ -38,6 +39,7 @@ COMMITTED_DIGESTS = {
     "0.3.0": "97d8df865a53844d",
     "0.4.0": "97d8df865a53844d",
     "0.4.1": "97d8df865a53844d",
+    "0.5.0": "6aafa090867e65d1",
 }
 # After three steps of that release, and three with exact gradient sums.
 FINAL_DIGESTS = {
@@ -46,9 +48,13 @@ FINAL_DIGESTS = {
     "0.3.0": "123325ed4c39b89f",
     "0.4.0": "123325ed4c39b89f",
     "0.4.1": "123325ed4c39b89f",
+    "0.5.0": "876a1e996b079de9",
 }
-# The result of 0.3.0's `reference` command with `warm_start.path = "model"`.
-WARM_START_DIGEST = "fc0463e51fa515fe"
+# The results of `reference` with `warm_start.path = "model"`, by the digest of that model.
+WARM_START_DIGESTS = {
+    "97d8df865a53844d": "fc0463e51fa515fe",
+    "6aafa090867e65d1": "647cfdbde6eadf03",
+}
 # Of the first four samples, at steps 3 and 6.
 COMMITTED_SCORES = [0.39128593, 0.38693476, 0.39128593, 0.39100283]
 FINAL_SCORES = [0.39321500, 0.38727236, 0.39284623, 0.39307648]
@@ -63,6 +69,11 @@ NIGHT_STATES = {
         "f91446bca9aa3c50": "published",
         "97d8df865a53844d": "kept",
         "2fd4057e2c052f51": "withdrawn",
+    },
+    "0.5.0": {
+        "c1e0a0fcc94d4013": "published",
+        "6aafa090867e65d1": "kept",
+        "418592cdb1834aad": "withdrawn",
     },
 }
 
@@ -117,7 +128,7 @@ def test_commit_gains_the_tolerance_of_a_third_without_a_new_step(release, versi
     assert summary["model_digest"] == COMMITTED_DIGESTS[version]
 
 
-@pytest.mark.parametrize("version", ["0.2.0", "0.3.0", "0.4.0", "0.4.1"])
+@pytest.mark.parametrize("version", ["0.2.0", "0.3.0", "0.4.0", "0.4.1", "0.5.0"])
 def test_export_predicts_the_scores_of_its_release(release):
     samples = pq.read_table(release.directory / "train")
     scores = shardembed.load_model(release.output_directory).predict(samples)
@@ -143,12 +154,13 @@ def test_export_is_a_warm_start(release, version):
     assert loaded["model_digest"] == COMMITTED_DIGESTS[version]
     summary = run_reference(load_job(release.job_path, overrides), release.output_directory)
     assert summary["committed_step"] == 6
-    assert version == "0.1.0" or summary["model_digest"] == WARM_START_DIGEST
+    if version != "0.1.0":
+        assert summary["model_digest"] == WARM_START_DIGESTS[COMMITTED_DIGESTS[version]]
     restored = release.start_command("rollback", release.output_directory).get_summary()
     assert restored["model_digest"] == COMMITTED_DIGESTS[version]
 
 
-@pytest.mark.parametrize("version", ["0.3.0", "0.4.0", "0.4.1"])
+@pytest.mark.parametrize("version", ["0.3.0", "0.4.0", "0.4.1", "0.5.0"])
 @pytest.mark.parametrize("is_update_new", [False, True])
 def test_serving_export_loads_and_accepts_updates(release, is_update_new):
     base, update = release.directory / "serving", release.directory / "serving-update"
@@ -163,7 +175,7 @@ def test_serving_export_loads_and_accepts_updates(release, is_update_new):
     assert model.predict(request) == pytest.approx(FINAL_SCORES)
 
 
-@pytest.mark.parametrize("version", ["0.4.0", "0.4.1"])
+@pytest.mark.parametrize("version", ["0.4.0", "0.4.1", "0.5.0"])
 @pytest.mark.parametrize("state_name", ["url-state", "new-state"])
 def test_training_resumes_from_the_commit_url(release, version, state_name):
     shutil.rmtree(release.output_directory)
@@ -173,7 +185,7 @@ def test_training_resumes_from_the_commit_url(release, version, state_name):
     assert release.read_events("training_started")[-1]["step"] == 3
 
 
-@pytest.mark.parametrize("version", ["0.4.0", "0.4.1"])
+@pytest.mark.parametrize("version", ["0.4.0", "0.4.1", "0.5.0"])
 def test_history_of_an_output_is_listed_and_rolled_back(release, version):
     output = release.directory / "nights"
     exports = release.start_command("rollback", output, "--list").get_summary()["exports"]
@@ -185,7 +197,7 @@ def test_history_of_an_output_is_listed_and_rolled_back(release, version):
         assert result["model_digest"] == export["model_digest"]
 
 
-@pytest.mark.parametrize("version", ["0.4.0", "0.4.1"])
+@pytest.mark.parametrize("version", ["0.4.0", "0.4.1", "0.5.0"])
 def test_model_with_buffers_and_constants_scores_and_resumes(release):
     release.job_path = release.directory / "custom.toml"
     release.state_directory = release.directory / "custom-state"
@@ -198,7 +210,7 @@ def test_model_with_buffers_and_constants_scores_and_resumes(release):
     assert release.read_events("training_started")[-1]["step"] == 3
 
 
-@pytest.mark.parametrize("version", ["0.4.1"])
+@pytest.mark.parametrize("version", ["0.4.1", "0.5.0"])
 def test_serving_export_of_a_custom_model_loads(release):
     request = pq.read_table(release.directory / "train").slice(0, 4).to_pydict()
     model = ServingModel(release.directory / "custom-serving")
