@@ -1,6 +1,7 @@
 """Two runs of one job that share `commit.url` but no metadata store."""
 
 import errno
+import shutil
 
 import pytest
 
@@ -11,6 +12,7 @@ from shardembed.errors import InvalidInputError
 from tests.support.checkpoints import (
     JOB_ID,
     CheckpointCluster,
+    Host,
     build_job,
     inject_faults,
     read_latest_head,
@@ -79,3 +81,22 @@ def test_job_does_not_start_at_step_0_with_an_unlistable_directory(tmp_path):
         pytest.raises(CommitUnavailableError, match="state directory is unreadable"),
     ):
         cluster.begin_generation([0])
+
+
+def test_directory_that_fails_blocks_step_0_only_if_it_may_have_a_commit(tmp_path):
+    def fail_directory(index):
+        path = tmp_path / f"host-{index}" / "commits"
+        shutil.rmtree(path, ignore_errors=True)
+        path.parent.mkdir(exist_ok=True)
+        path.symlink_to("commits")
+
+    with CheckpointCluster(tmp_path) as cluster:
+        for index in range(4):
+            cluster.hosts[index] = Host(cluster.job, cluster.layouts, tmp_path / f"host-{index}")
+            cluster.hosts[index].checkpointer.get_inventory()
+        fail_directory(3)
+        cluster.begin_generation([0, 1, 2])
+        cluster.train()
+        assert cluster.head.step == 1
+        fail_directory(0)
+        assert cluster.hosts[0].checkpointer.get_inventory().may_hide_commit

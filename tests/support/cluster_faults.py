@@ -54,6 +54,10 @@ class FaultRules:
     def has_fired(self, name):
         return (self.directory / f"{name}.fired").is_symlink()
 
+    def mark_fired(self, name):
+        """Enable the rules whose `after_rule` is `name`."""
+        (self.directory / f"{name}.fired").symlink_to(str(os.getpid()))
+
     def get_pid(self, name):
         return int(os.readlink(self.directory / f"{name}.fired"))
 

@@ -119,7 +119,7 @@ class CommitCoordinator:
         listings[SHARED_ADDRESS] = self._shared_names = checkpointer.files.list_shared_files()
         self._check_head_is_latest(listings)
         if head is None and (
-            errors := [item.read_error for item in inventories if item.read_error]
+            errors := [item.read_error for item in inventories if item.may_hide_commit]
         ):
             raise CommitUnavailableError(
                 f"found no commit, but a state directory is unreadable: {errors[0]}"

@@ -120,6 +120,7 @@ class HostCheckpointer:
         self._instance_id = instance_id or secrets.token_hex(8)
         self._lock = threading.Lock()
         self._generation = -1
+        self._may_have_head: bool | None = None  # None until the directory has been read.
         self._view: HostView | None = None
         count_block = self.files.activity.count_block
         self._service = FileService(self._directory, self.job_tag, count_block)
@@ -140,6 +141,8 @@ class HostCheckpointer:
         try:
             sizes = self.maintainer.list_kept_files()
             head = select_latest_head(read_heads(self._directory, sizes, self.job_tag))
+            if self._may_have_head is None:
+                self._may_have_head = head is not None
         except OSError as error:
             read_error = f"{self.locations.address}: {error}"
         names = select_job_files(sizes, self.job_tag)
@@ -151,6 +154,7 @@ class HostCheckpointer:
             files={name: sizes[name] for name in names},
             corrupt_files=self.maintainer.corrupt_files,
             read_error=read_error,
+            is_known_empty=self._may_have_head is False,
             failure_domain=self._failure_domain,
             reported_step=max(self.reported_step, self.logged_step),
             logged_step=self.logged_step,
@@ -195,6 +199,7 @@ class HostCheckpointer:
 
     def _handle_copy(self, request: CopyRequest) -> CopyResult:
         if head := request.head:
+            self._may_have_head = True
             run = self.run or build_run_record(head)
             if not is_location_usable(self.get_inventory().head, self.logged_step, run, head):
                 message = f"{self.locations.address} has the commits of another run"
@@ -208,6 +213,7 @@ class HostCheckpointer:
 
     def _store_head(self, head: CommitHead | None) -> DiskResult:
         if head:
+            self._may_have_head = True
             try:
                 write_head(self._directory, head)
             except OSError as error:

@@ -58,12 +58,16 @@ def group_by_domain(addresses: Iterable[str], domains: Domains) -> dict[str, fro
     return {domain: frozenset(hosts[domain]) for domain in sorted(hosts)}
 
 
+def is_domain_protected(domain_size: int, host_count: int) -> bool:
+    return max(1, host_count - 1) <= MAX_DOMAIN_OVERHEAD * (host_count - domain_size)
+
+
 def list_protected_domains(addresses: Collection[str], domains: Domains) -> list[frozenset[str]]:
     """Return the hosts of each failure domain whose loss the files must survive."""
     return [
         hosts
         for hosts in group_by_domain(addresses, domains).values()
-        if max(1, len(addresses) - 1) <= MAX_DOMAIN_OVERHEAD * (len(addresses) - len(hosts))
+        if is_domain_protected(len(hosts), len(addresses))
     ]
 
 

@@ -97,7 +97,7 @@ def find_head_error(state: ReplicationState) -> str | None:
                 return f"the leaving host at {address} has the commits of another run"
         elif sequence >= get_next_sequence(state.head):
             return f"the files at {address} show commit {sequence}, whose head no host has"
-        elif state.head is None and inventory.read_error:
+        elif state.head is None and inventory.may_hide_commit:
             return f"found no commit, but a state directory is unreadable: {inventory.read_error}"
     return None
 

@@ -178,12 +178,18 @@ class Inventory(Struct, frozen=True, kw_only=True):
     files: dict[str, int]  # Sizes by name.
     corrupt_files: frozenset[str]
     read_error: str | None = None  # Why `files` or `head` is incomplete.
+    # Whether the agent has read the directory without a head, and has received none since.
+    is_known_empty: bool = False
     failure_domain: str | None = None
     # The highest step that the agent has seen reported, and that it has logged itself, or -1.
     reported_step: int = -1
     logged_step: int = -1
     reported_run_id: str = ""  # The run of `reported_step`.
     run: RunRecord | None = None  # The one that the agent's process has read or received.
+
+    @property
+    def may_hide_commit(self) -> bool:
+        return self.read_error is not None and not self.is_known_empty
 
 
 class HostCommit(Struct, frozen=True, kw_only=True):

@@ -173,6 +173,7 @@ class HeartbeatClient:
             reported_commit=self._find_reported_commit(),
             known_run=host.get_known_run(),
             disk_blocked_seconds=max(0.0, host.clock.get_time() - host.status_write_time),
+            disk_error=host.disk_error,
             can_read_store=self._membership.can_read_store,
             location=self.location_watcher.view,
             fingerprint=prepared.fingerprint if prepared else None,

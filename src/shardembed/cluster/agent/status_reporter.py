@@ -1,6 +1,5 @@
 """Writes an agent's status from its own thread, so that a blocked disk stops no timeout."""
 
-import contextlib
 import math
 import threading
 from collections.abc import Callable
@@ -42,8 +41,11 @@ class StatusReporter:
     ) -> None:
         self._on_status(status)
         self._host.status_write_time = self._host.clock.get_time()
-        with contextlib.suppress(OSError):  # A full disk must not end the agent.
+        try:
             reach_fault_point("cluster.status_write", path=self._host.directory)
             write_status(self._host.directory, status)
+            self._host.disk_error = ""
+        except OSError as error:  # A full disk must not end the agent.
+            self._host.disk_error = f"its state directory is not writable: {error.strerror}"
         log_progress()
         self._host.status_write_time = math.inf

@@ -146,6 +146,7 @@ class Host:
             "request_commit", CommitRequest, self.checkpointer.rows.request_commit
         )
         self.status_write_time = math.inf  # The start of the running write of the status file.
+        self.disk_error = ""  # See `Heartbeat`.
         # What delays `prepare_job`. Heartbeats carry it to the job's status.
         self.startup_wait_reason = ""
         self.control_rpc.register_method("location", LocationSetting, self.report_location)

@@ -132,8 +132,11 @@ class GenerationSwitcher:
         if isinstance(monitor.error, UndersizedHostsError):
             state.exclusions.record_shortage(monitor.error, now)
         if failure.disk_address:
-            registry.failed_disk_ids.add(
-                driver.agent_ids[driver.addresses.index(failure.disk_address)]
+            members = registry.get_heartbeats(driver.agent_ids)
+            state.failed_disks.record_failure(
+                driver.agent_ids[driver.addresses.index(failure.disk_address)],
+                [beat.member.agent_id for beat in members if beat.disk_error],
+                now,
             )
         if failure.kind == "stall":
             for host_index in driver.result_collector.get_missing_hosts():

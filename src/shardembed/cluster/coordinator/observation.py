@@ -57,7 +57,10 @@ class AgentView:
     lacks_storage: bool = False  # Other hosts reach a storage of the job that it does not.
     # Whether it failed a probe and has not been a member since.
     is_unreachable: bool = False
-    has_failed_disk: bool = False
+    # When a commit has failed on its disk, unless the disk may work again. See `FailedDisks`.
+    disk_failure_time: float = -math.inf
+    disk_error: str = ""  # See `Heartbeat`.
+    failure_domain: str | None = None
     has_recent_disk_stall: bool = False  # Set before the agent itself reports a blocked disk.
     location: LocationView = field(default_factory=LocationView)
     has_other_location: bool = False  # Than the run's `commit.url`.
@@ -67,6 +70,10 @@ class AgentView:
     waiting_for: str = ""
     address: str = ""
     disk_blocked_seconds: float = 0.0
+
+    @property
+    def has_failed_disk(self) -> bool:
+        return self.disk_failure_time > -math.inf
 
     @property
     def is_replaceable(self) -> bool:

@@ -16,6 +16,7 @@ from shardembed.cluster.coordinator.generation.generation_monitor import Generat
 from shardembed.cluster.coordinator.generation.generation_state import GenerationState
 from shardembed.cluster.coordinator.hosts.agent_registry import AgentRegistry
 from shardembed.cluster.coordinator.hosts.exclusions import Exclusions, exclude_other_locations
+from shardembed.cluster.coordinator.hosts.failed_disks import FailedDisks
 from shardembed.cluster.coordinator.hosts.input_errors import InputErrors
 from shardembed.cluster.coordinator.observation import (
     AgentView,
@@ -114,6 +115,7 @@ class CoordinatorState:
     logged_wait_reason: str = ""
     storage_wait_reason: str = ""
     exclusions: Exclusions = field(default_factory=Exclusions)
+    failed_disks: FailedDisks = field(default_factory=FailedDisks)
     input_errors: InputErrors = field(default_factory=InputErrors)
     # By agent ID, why a host is left out.
     exclusion_reasons: dict[str, str] = field(default_factory=dict)
@@ -183,6 +185,8 @@ class CoordinatorState:
         known_ids = [run.commit_location_id] if run else [a.location.expected_id for a in agents]
         survey_id = self.run_locations.commit_location_id if self.run_locations else None
         agents = exclude_other_locations(agents, list(dict.fromkeys([*known_ids, survey_id])))
+        running_ids = frozenset(self.monitor.driver.agent_ids if self.monitor else ())
+        agents = self.failed_disks.mark_agents(agents, running_ids, now)
         self._record_progress(agents, now)
         ended = None if self.monitor else self.last_monitor
         if ended and not ended.driver.deadline_reached.is_set() and ended.is_deadline_due():
@@ -274,6 +278,7 @@ class CoordinatorState:
         if monitor is self.monitor and state.confirmed_head and state.commit_count:
             if state.confirmed_head.step > self.committed_step >= 0:
                 self.history.record_commit()
+                self.failed_disks.record_commit(monitor.driver.agent_ids)
                 self.input_errors = InputErrors()
                 self.registry.decrement_failure_counts(monitor.driver.agent_ids)
             self.committed_step = state.confirmed_head.step

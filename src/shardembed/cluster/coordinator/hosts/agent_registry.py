@@ -51,8 +51,6 @@ class AgentRegistry:
         self.broken_pairs: frozenset[tuple[str, ...]] = frozenset()
         # Agents that many others could not reach in a probe, and that have not been members since.
         self.unreachable_ids: set[str] = set()
-        # Agents on whose disk a commit has failed.
-        self.failed_disk_ids: set[str] = set()
         # By agent ID, the broken link for which it is left out, until it is a member again.
         self.link_errors: dict[str, str] = {}
         self.stragglers = StragglerTracker()
@@ -167,7 +165,8 @@ class AgentRegistry:
                 snapshot_generation=heartbeat.snapshot_generation,
                 snapshot_seconds=heartbeat.snapshot_seconds,
                 is_unreachable=member.agent_id in self.unreachable_ids,
-                has_failed_disk=member.agent_id in self.failed_disk_ids,
+                disk_error=heartbeat.disk_error,
+                failure_domain=member.failure_domain,
                 straggler=self.stragglers.penalized.get(member.agent_id),
                 cpu_slowdown=cpu_slowdowns[member.agent_id],
                 start_slowdown=start_slowdowns[member.agent_id],

@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 from shardembed.checkpoint.redundancy.locations import REDUNDANT_HOST_COUNT
 from shardembed.cluster.coordinator.decisions import (
@@ -20,6 +20,7 @@ from shardembed.cluster.coordinator.observation import (
     select_ready,
 )
 from shardembed.cluster.coordinator.stragglers.straggler_policy import count_useful_hosts
+from shardembed.redundancy.groups import is_domain_protected
 
 # One more than this many per host costs less than a standby saves.
 # See journal/design/stragglers.md.
@@ -109,6 +110,54 @@ def count_training_hosts(candidate_count: int, policy: Policy) -> int:
     return max(host_count, math.ceil(policy.micro_batch_count / batch_count))
 
 
+def select_failed_disk_ids(
+    candidates: Sequence[AgentView], running_ids: Collection[str], policy: Policy
+) -> set[str]:
+    """A member keeps its shards until a commit fails on its disk, since commits avoid that disk."""
+    return {
+        agent.agent_id
+        for agent in candidates
+        if agent.agent_id not in running_ids
+        if agent.has_failed_disk
+        or (agent.disk_error and not (agent.is_commit_member or policy.has_shared_storage))
+    }
+
+
+def find_unprotected_domain(members: Sequence[AgentView]) -> str | None:
+    """Return the failure domain whose loss the commits of `members` do not survive."""
+    sizes = Counter(agent.failure_domain for agent in members if agent.failure_domain)
+    return next((key for key in sizes if not is_domain_protected(sizes[key], len(members))), None)
+
+
+def protect_domains(
+    members: list[AgentView], spares: Sequence[AgentView], policy: Policy, coordinator_id: str
+) -> list[AgentView]:
+    """Return `members` with the fewest of the first `spares` that make every domain protected.
+
+    The spares join, or replace members at the host limit. If they are too few, nothing changes.
+    """
+    if (domain := find_unprotected_domain(members)) is None or len(members) == 1:
+        return members
+    # This order has no measured value, so that each pass of a running exchange has the same result.
+    replaceable = sorted(
+        (agent for agent in members if agent.failure_domain == domain),
+        key=lambda a: (
+            a.is_replaceable,
+            not a.is_commit_member,
+            a.agent_id != coordinator_id,
+            a.name,
+        ),
+    )
+    selected = list(members)
+    for spare in (agent for agent in spares if agent.failure_domain != domain):
+        if len(selected) == policy.max_host_count:
+            selected.remove(replaceable.pop())
+        selected.append(spare)
+        if find_unprotected_domain(selected) is None:
+            return selected
+    return members
+
+
 def select_members(
     observation: Observation, policy: Policy, ready: Sequence[AgentView]
 ) -> tuple[str, ...]:
@@ -116,15 +165,17 @@ def select_members(
     running_ids = set(observation.generation.agent_ids if observation.generation else ())
     candidates = [a for a in ready if not a.is_backing_off or a.agent_id in running_ids]
     dedicated_id = observation.coordinator_id if policy.coordinator_host_count else None
+    failed_ids = select_failed_disk_ids(candidates, running_ids, policy)
     # Members hold shards, so spares only join below the host limit, or replace stragglers and
     # failed disks. At a launch, the slowest hosts become the spares.
     ranked = sorted(
         candidates,
         key=lambda agent: (
+            # Of the failed disks, one that accepts writes and failed long ago most likely works.
+            (bool(agent.disk_error), agent.disk_failure_time) * (agent.agent_id in failed_ids),
             agent.is_replaceable,
             agent.agent_id == dedicated_id,
             agent.agent_id not in running_ids,
-            agent.has_failed_disk,
             not agent.is_commit_member,
             max(agent.cpu_slowdown, agent.start_slowdown),
             not agent.has_trained,
@@ -139,7 +190,15 @@ def select_members(
     )
     stragglers = [agent.straggler for agent in candidates]
     host_count = min(host_count, count_useful_hosts(stragglers, policy.required_host_count))
-    selected_ids = {agent.agent_id for agent in ranked[:host_count][: policy.max_host_count]}
+    working = ranked[: len(ranked) - len(failed_ids)]
+    # Each member raises the number of disks that a commit needs. Those of `train` are one disk.
+    if len(working) >= policy.required_host_count and not policy.fixed_agent_count:
+        host_count = min(host_count, max(len(working), observation.min_member_count))
+    members = ranked[:host_count][: policy.max_host_count]
+    if not policy.has_shared_storage:
+        spares = working[len(members) :]
+        members = protect_domains(members, spares, policy, observation.coordinator_id)
+    selected_ids = {agent.agent_id for agent in members}
     selected = [agent for agent in candidates if agent.agent_id in selected_ids]
     if len(selected) == observation.committed_host_count:
         selected = keep_host_indices(selected)

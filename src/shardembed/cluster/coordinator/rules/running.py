@@ -29,6 +29,7 @@ from shardembed.cluster.coordinator.rules.live_state import (
 )
 from shardembed.cluster.coordinator.rules.members import (
     find_refusal,
+    find_unprotected_domain,
     select_members,
 )
 from shardembed.cluster.coordinator.rules.returning import (
@@ -124,7 +125,12 @@ def decide_during_generation(
     ):
         return Stop("another plan may be faster")
     joining_ids = set(agent_ids) - member_ids
-    if len(agent_ids) <= len(member_ids):
+    exposed_domain, next_exposed_domain = (
+        find_unprotected_domain([agent for agent in ready if agent.agent_id in each])
+        for each in (member_ids, set(agent_ids))
+    )
+    protects_domain = joining_ids and exposed_domain and not next_exposed_domain
+    if len(agent_ids) <= len(member_ids) and not protects_domain:
         return Continue()
     # Hosts that start together join together.
     if any(
