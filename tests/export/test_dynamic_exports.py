@@ -206,6 +206,44 @@ def test_frozen_table_keeps_its_keys(tmp_path):
     assert np.array_equal(*(model.read_rows("item", KEYS) for model in models))
 
 
+@pytest.mark.parametrize("settings", [{}, {"num_embeddings": 1280}, {"ttl_steps": 6}])
+def test_frozen_steps_do_not_age_keys(tmp_path, settings):
+    """Two jobs freeze `item` and train `user`. Their 42 steps keep the phase of the sweeps."""
+    first_job = create_keyed_job(tmp_path, draw_keyed_samples(12), list_tables(ttl_steps=7))
+    run_reference(first_job, tmp_path / "model")
+    samples, tables = draw_keyed_samples(8, seed=1), list_tables(ttl_steps=7, lr=0.0)
+    tables[ITEM_INDEX] |= settings
+    run_reference(create_next_job(tmp_path, samples, tables), tmp_path / "expected")
+    for seed in 2, 3:
+        frozen_tables = list_tables(ttl_steps=7)
+        frozen_tables[ITEM_INDEX]["frozen"] = True
+        job = create_next_job(tmp_path, draw_keyed_samples(21, seed), frozen_tables)
+        run_reference(job, tmp_path / "model")
+    run_reference(create_next_job(tmp_path, samples, tables), tmp_path / "model")
+    model, expected = load_model(tmp_path / "model"), load_model(tmp_path / "expected")
+    assert set(model.list_keys("item")) == set(expected.list_keys("item"))
+    assert np.array_equal(model.read_rows("item", KEYS), expected.read_rows("item", KEYS))
+
+
+@pytest.mark.parametrize(
+    ("settings", "detail"),
+    [
+        ({"weight_dtype": "block16"}, "weight_dtype is block16 but float32 in the export"),
+        ({"initializer_scale": 4.0}, "the quantization step is"),
+    ],
+)
+def test_report_shows_that_weights_are_rounded(tmp_path, settings, detail):
+    def format_report(tables):
+        trainer = ReferenceTrainer(create_next_job(tmp_path, HELD_OUT, tables))
+        return WarmStart(trainer.job, trainer.layouts, trainer.dense_layout).report.format_lines()
+
+    train_sharded_export(tmp_path)
+    (totals,) = format_report(list_tables())
+    lines = format_report(list_tables(**settings))
+    assert lines[0] == totals and len(lines) == 3
+    assert lines[1].startswith(f"  weights 'user' rounded: {detail}")
+
+
 def test_static_table_cannot_continue_a_dynamic_one(tmp_path):
     train_sharded_export(tmp_path)
     job = create_next_job(tmp_path, HELD_OUT, list_tables(dynamic=False, hash=True))

@@ -24,6 +24,7 @@ from tests.support.dynamic_tables import (
     resolve_samples,
 )
 from tests.support.hosts import ThreadCluster, train_reference
+from tests.support.jobs import create_job
 from tests.support.planning import (
     SMALL_TABLES,
     build_cluster,
@@ -110,3 +111,14 @@ def test_hot_rows_are_those_of_the_most_frequent_keys(tmp_path, has_warm_start):
     plan = create_checked_plan(job, statistics, build_cluster(2)).plan
     assert len(plan.tables[0].hot_rows) == 3 and set(expected_rows) <= set(plan.tables[0].hot_rows)
     assert not collect_statistics(replace(job, plan=PlanConfig()), listing).tables[0].hot_rows
+
+
+def test_hot_rows_of_the_first_dynamic_table_are_those_of_a_cold_start(tmp_path):
+    samples, tables = draw_keyed_samples(6), list_tables(num_embeddings=5000)
+    options = {"train_data": [samples], "dense_feature_count": 0, "eval_sample_count": 0}
+    first_job = create_job(tmp_path / "first", tables=tables[1:2], **options)
+    run_reference(first_job, tmp_path / "model")
+    cold_job = create_keyed_job(tmp_path / "second", samples, tables, plan={"hot_rows": 3})
+    warm_job = replace(cold_job, warm_start=WarmStartConfig(path=str(tmp_path / "model")))
+    cold, warm = (collect_statistics(x, list_dataset(x, "train")) for x in (cold_job, warm_job))
+    assert list(warm.tables[0].hot_rows) == list(cold.tables[0].hot_rows) != []

@@ -30,11 +30,11 @@ from shardembed.system.threads import map_lazily
 
 MAX_SUMMARY_LINE_COUNT = 200
 
-Action = Literal["loaded", "grown", "resized", "initialized", "unused"]
+Action = Literal["loaded", "grown", "resized", "initialized", "unused", "rounded"]
 
 
 class WarmStartEntry(Struct, frozen=True):
-    kind: Literal["table", "dense tensor", "optimizer state"]
+    kind: Literal["table", "dense tensor", "optimizer state", "weights"]
     name: str
     action: Action
     detail: str = ""
@@ -64,7 +64,7 @@ def format_entries(title: str, entries: Sequence[WarmStartEntry]) -> list[str]:
     totals = ", ".join(
         f"{count} {kind}{'s' * (count != 1)} {action}"
         for (kind, action), count in counts.items()
-        if kind != "optimizer state"
+        if kind in ("table", "dense tensor")
     )
     return [f"{title}: {totals}"] + [
         f"  {entry.kind} {entry.name!r} {entry.action}: {entry.detail}"
@@ -102,6 +102,16 @@ def compare_table(table: TableConfig, stored: TableConfig | None) -> WarmStartEn
     if table.row_count < stored.row_count:
         return WarmStartEntry("table", table.name, "resized", f"{detail}, for the most recent IDs")
     return WarmStartEntry("table", table.name, "grown", detail)
+
+
+def describe_rounding(layout: TableLayout, stored: TableLayout) -> str | None:
+    """Return why a table cannot hold the `stored` weights exactly, or None."""
+    if layout.is_block16 and not stored.is_block16:
+        return "weight_dtype is block16 but float32 in the export"
+    step, stored_step = layout.weight_quantization_step, stored.weight_quantization_step
+    if step > stored_step:
+        return f"the quantization step is {step:.3g} but {stored_step:.3g} in the export"
+    return None
 
 
 def compare_dense_tensor(tensor: DenseTensor, stored: DenseTensor | None) -> WarmStartEntry:
@@ -266,6 +276,12 @@ class WarmStart:
             entry = compare_table(table, stored_tables.pop(table.name, None))
             self._has_state[table_index] = entry.action != "initialized"
             yield entry
+            if entry.action != "initialized" and (
+                detail := describe_rounding(
+                    self._layouts[table_index], self._readers[table.name].layout
+                )
+            ):
+                yield WarmStartEntry("weights", table.name, "rounded", detail)
         for name in stored_tables:
             yield WarmStartEntry("table", name, "unused", "not in the job")
         yield from dict.fromkeys(self._match_table_optimizers(job))

@@ -28,6 +28,7 @@ from shardembed.export_format.rows import (
 from shardembed.numerics.key_directory.buckets import (
     COUNTER_START,
     ENTRY_START,
+    ENTRY_WIDTH,
     NO_ROW,
     USAGE_START,
     WAY_COUNT,
@@ -134,6 +135,9 @@ class KeyTransfer:
         self._counter_map = build_range_map(
             [each for each in self._continued if each.table.admission_threshold > 1]
         )
+        frozen = [x for i, x in list_bucket_ranges(index.job).items() if index.job.tables[i].frozen]
+        self._frozen_map = RangeMap(frozen, [each.start for each in frozen])
+        self._stored_step_count = index.progress.step
         step_count = index.progress.clock_offset + index.progress.step
         self.clock_offset = step_count if self._continued or self._changed else 0
 
@@ -188,6 +192,8 @@ class KeyTransfer:
 
     def load_selected_buckets(self, rows: NDArray[np.int64], words: Buckets) -> None:
         """Write `rows` of the key table to `words`. The memory does not depend on the capacity."""
+        if not (self._continued or self._changed):  # The export may have no key table.
+            return
         region = get_table_region(self._key_index, self._layouts[self._key_index])
         ranges = list(self._readers[KEY_TABLE_NAME].iterate_block_ranges())
         for bounds in ranges if self._continued else ():
@@ -215,9 +221,15 @@ class KeyTransfer:
             load_buckets(*arrays, self.clock_offset, match.table, *position)
 
     def _read_buckets(self, bounds: tuple[int, int]) -> tuple[NDArray[np.int64], Buckets]:
+        """A frozen table records no use, so its timestamps advance by the steps of that job."""
         reader = self._readers[KEY_TABLE_NAME]
         values = reader.read_range(*bounds, 0, reader.layout.width, allows_view=True)
-        return reader.get_row_ids(*bounds), values.view(np.uint32)
+        row_ids, words = reader.get_row_ids(*bounds), values.view(np.uint32)
+        if (is_frozen := self._frozen_map.map_rows(row_ids) != NO_ROW).any():
+            words = words.copy()
+            timestamps = words[:, ENTRY_START + ENTRY_WIDTH - 1 : COUNTER_START : ENTRY_WIDTH]
+            timestamps[is_frozen[:, None] & (timestamps > 0)] += self._stored_step_count
+        return row_ids, words
 
     def _build_chunk(self, row_ids: NDArray[np.int64], words: Buckets) -> RowChunk:
         """Omit the empty buckets, which have their seeded value."""
