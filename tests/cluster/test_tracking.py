@@ -1,3 +1,4 @@
+import base64
 import time
 
 import pytest
@@ -8,6 +9,7 @@ from shardembed.models.evaluation.evaluation_result import LabelMetrics
 from shardembed.telemetry.events import EvaluatedEvent
 from shardembed.telemetry.monitoring import StatusCollector
 from shardembed.telemetry.status import JobStatus
+from tests.support.tracking_server import serve_tracking
 
 
 @pytest.fixture(autouse=True)
@@ -49,6 +51,29 @@ def test_job_finishes_although_mlflow_fails(harness, tmp_path):
     )
     harness.check_result(harness.start_train(1))
     assert "MLflow" in (harness.state_directory / "host-0/agent.log").read_text()
+
+
+def test_slow_server_stores_the_outcome_and_its_password_is_not_logged(harness, monkeypatch):
+    monkeypatch.setenv("no_proxy", "127.0.0.1")
+    harness.write_job(step_count=4, tracking={"experiment": "clicks"})
+    with serve_tracking(outcome_latency_seconds=6) as server:
+        url = f"http://trainer:secret-7351@127.0.0.1:{server.server_port}"
+        command = harness.start_train(2, f"--set=tracking.url={url}").wait_for_exit()
+    assert server.run_status == "FINISHED"
+    assert server.authorizations == {f"Basic {base64.b64encode(b'trainer:secret-7351').decode()}"}
+    logs = [path.read_text() for path in harness.state_directory.glob("*/agent.log")]
+    assert "secret-7351" not in "".join([*logs, command.stdout, command.stderr])
+
+
+def test_agent_prints_no_password_of_the_tracking_variable(harness, etcd, monkeypatch):
+    monkeypatch.setenv("no_proxy", "127.0.0.1")
+    harness.write_job(step_count=4, tracking={"experiment": "clicks"})
+    with serve_tracking() as server:
+        url = f"http://trainer:secret-7351@127.0.0.1:{server.server_port}"
+        monkeypatch.setenv("MLFLOW_TRACKING_URI", url)
+        command = harness.start_agent("host-0", etcd, 1).wait_for_exit()
+    assert server.run_status == "FINISHED"
+    assert "secret-7351" not in command.stdout + command.stderr
 
 
 def test_prometheus_has_the_latest_evaluation():

@@ -33,6 +33,7 @@ class LocalHost:
         self._start_time = 0.0
         self._restart_seconds = MIN_RESTART_SECONDS
         self.name = request.settings.name
+        self.has_tracking = request.job.tracking is not None
         self.directory = Path(request.settings.state_directory)
         self.process: subprocess.Popen[bytes] | None = None
         self.start_count = 0

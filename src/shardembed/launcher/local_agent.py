@@ -34,6 +34,7 @@ def exit_with_launcher(connection: socket.socket) -> None:
 
 def main() -> None:
     install_error_stream()
+    sys.stdout = sys.stderr  # Both are the log, in which a library must not print credentials.
     connection = socket.socket(fileno=os.dup(0))
     os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
     with connection.makefile("rb") as stream:

@@ -39,6 +39,7 @@ from shardembed.metadata.embedded import EmbeddedStore
 from shardembed.outages import retry_during_outage
 from shardembed.telemetry.outcome import Outcome
 from shardembed.telemetry.status import JobStatus, read_latest_status, write_status
+from shardembed.telemetry.tracking import CLOSE_TIMEOUT_SECONDS
 
 METADATA_FILE_NAME = "metadata.sqlite"
 POLL_SECONDS = 0.02
@@ -219,7 +220,8 @@ class Launcher:
                         host.process.terminate()
             for host in self._hosts:
                 if outcome := self._supervise_host(host):
-                    self._wait_for_agents(EXIT_TIMEOUT_SECONDS if outcome.is_job_ended else 0)
+                    if outcome.is_job_ended:
+                        self._wait_for_agents()
                     self._update_status()
                     return outcome
             if self._is_stopping and not any(host.process for host in self._hosts):
@@ -272,11 +274,15 @@ class Launcher:
             self._metadata.remove_member(host.name)
         return None
 
-    def _wait_for_agents(self, timeout: float) -> None:
-        deadline = time.monotonic() + timeout
+    def _wait_for_agents(self) -> None:
+        """With `[tracking]`, the coordinator stores the outcome before it exits."""
+        exit_deadline = time.monotonic() + EXIT_TIMEOUT_SECONDS
+        self._update_status()
         for host in self._hosts:
+            is_tracking = host.has_tracking and host.name == self.status.coordinator
+            deadline = exit_deadline + CLOSE_TIMEOUT_SECONDS * is_tracking
             # An agent that was restarted after the job ended would wait for the next run.
-            if host.process and host.start_count == 1:
+            if host.process and (host.start_count == 1 or is_tracking):
                 with contextlib.suppress(subprocess.TimeoutExpired):
                     host.process.wait(max(0.0, deadline - time.monotonic()))
 

@@ -2,6 +2,7 @@
 
 import importlib.util
 import logging
+import os
 import re
 import threading
 from collections.abc import Callable, Iterator, Mapping
@@ -108,6 +109,8 @@ class MlflowTracker:
     """It writes while `name` is the coordinator, in a thread whose failures only cause warnings."""
 
     def __init__(self, job: Job, name: str, get_status: Callable[[], JobStatus]) -> None:
+        # MLflow would print the server's URL, with its password, among the results.
+        os.environ["MLFLOW_SUPPRESS_PRINTING_URL_TO_STDOUT"] = "true"
         self._job, self._name, self._get_status = job, name, get_status
         self._run: MlflowRun | None = None
         self._end: tuple[JobStatus, Outcome] | None = None
