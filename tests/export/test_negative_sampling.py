@@ -65,3 +65,33 @@ def test_result_equals_that_of_a_weight_column(train_model):
     expected, _ = train_model(sample_weight="weight", eval_fraction=0.1)
     for key in ("model_digest", "train_loss", "eval_metrics"):
         assert summary[key] == expected[key]
+
+
+@pytest.mark.parametrize("change", ["first label", "weight transform", "label transform"])
+def test_warm_start_is_scored_with_the_labels_and_weights_of_the_job(train_model, tmp_path, change):
+    model_path = train_model()[1]
+    rows = pq.read_table(tmp_path / "sampled.parquet")
+    clicks, weights = rows["click"].to_numpy(), np.ones(len(rows))
+    data = {"train": "complete.parquet", "eval": "sampled.parquet", "label": ["click", "purchase"]}
+    if change == "first label":
+        data |= {"label": ["purchase", "click"], "eval_negative_sampling_rate": 0.5}
+        weights = np.where(rows["purchase"].to_numpy(), 1, 2)
+    elif change == "weight transform":
+        data |= {"sample_weight": "weight", "transforms": [{"name": "weight", "mean": -4}]}
+        weights = rows["weight"].to_numpy() + 4
+    else:
+        data["transforms"] = [{"name": "click", "input": "purchase", "std": 2}]
+        clicks = rows["purchase"].to_numpy() / 2
+    document = {
+        "data": data,
+        "training": {"batch_size": 1024, "max_steps": 0},
+        "model": {"name": "mlp", "hidden_sizes": [16]},
+        "tables": [{"name": "item", "num_embeddings": 4, "embedding_dim": 4}],
+        "warm_start": {"path": model_path, "dense_tensors": "initialize"},
+        "export": {"max_log_loss_increase": 1000, "max_data_shift": "off"},
+    }
+    summary = run_reference(load_job(write_job_file(tmp_path / "next.toml", document)))
+    scores = shardembed.load_model(model_path).predict(rows)[:, 0].astype(np.float64)
+    losses = -clicks.astype(np.float64) * np.log(scores) - (1.0 - clicks) * np.log1p(-scores)
+    expected = np.average(losses, weights=weights)
+    assert summary["warm_start_metrics"]["click"]["log_loss"] == pytest.approx(expected, rel=1e-4)

@@ -44,6 +44,7 @@ from shardembed.errors import (
     WorkerError,
 )
 from shardembed.export.gate.baseline import has_grouped_metric, list_input_formats
+from shardembed.export.gate.baseline_samples import SampleReader, has_same_targets
 from shardembed.export.gate.loss_statistics import MeanLoss, get_metric_loss, sum_label_losses
 from shardembed.export.inference.model import ExportedModel, download_weights
 from shardembed.export_format.directory import ExportDirectory
@@ -216,15 +217,23 @@ def score_export(share: ScoringShare, source: ExportDirectory, index: ExportInde
     max_invalid_rows = job.data.max_invalid_rows
     if len(formats) > 1:
         max_invalid_rows += math.ceil(INVALID_ROW_TOLERANCE * share.listing.sample_count)
-    reading_jobs = [
-        build_reading_job(job, index, replace(data, max_invalid_rows=max_invalid_rows))
+    target_job = None if has_same_targets(job, index.job) else permit_skipped_rows(job, listing)
+    readers = [
+        SampleReader(
+            build_reading_job(job, index, replace(data, max_invalid_rows=max_invalid_rows)),
+            target_job,
+        )
         for data in formats
     ]
-    return score_formats(model, reading_jobs, listing, position, find_skipped_rows(job, listing))
+    return score_formats(model, readers, listing, position, find_skipped_rows(job, listing))
 
 
 def build_reading_job(job: Job, index: ExportIndex, data: DataConfig) -> Job:
     """Return a job that reads the samples of `data` with the features of the export."""
+    if not has_same_targets(job, index.job):
+        data = replace(
+            data, sample_weight=None, negative_sampling_rate=1.0, eval_negative_sampling_rate=1.0
+        )
     return replace(
         index.job,
         data=replace(index.job.data, **{key: getattr(data, key) for key in SAMPLE_KEYS}),
@@ -235,11 +244,16 @@ def build_reading_job(job: Job, index: ExportIndex, data: DataConfig) -> Job:
     )
 
 
+def permit_skipped_rows(job: Job, listing: Listing) -> Job:
+    """Step 0 has checked the number of invalid rows."""
+    return replace(job, data=replace(job.data, max_invalid_rows=listing.sample_count))
+
+
 def find_skipped_rows(job: Job, listing: Listing) -> RowIndices:
-    """Return the rows that the evaluations of `job` skip. Step 0 has checked their number."""
+    """Return the rows that the evaluations of `job` skip."""
     if not job.data.max_invalid_rows:
         return np.empty(0, np.int64)
-    job = replace(job, data=replace(job.data, max_invalid_rows=listing.sample_count))
+    job = permit_skipped_rows(job, listing)
     return np.concatenate(
         [
             step * job.training.batch_size + np.flatnonzero(find_placeholders(batch))
@@ -250,19 +264,19 @@ def find_skipped_rows(job: Job, listing: Listing) -> RowIndices:
 
 def score_formats(
     model: Predictor,
-    reading_jobs: Sequence[Job],
+    readers: Sequence[SampleReader],
     listing: Listing,
     position: int,
     excluded_rows: RowIndices,
 ) -> ShareResult:
     """Score each format on its valid rows, and on those that it shares with each other format."""
-    scores = [score_listing(model, job, listing, position, excluded_rows) for job in reading_jobs]
+    scores = [score_listing(model, each, listing, position, excluded_rows) for each in readers]
     results = []
-    for job, (result, skipped_rows) in zip(reading_jobs, scores, strict=True):
+    for reader, (result, skipped_rows) in zip(readers, scores, strict=True):
         common_row_metrics = {
-            other_index: score_listing(model, job, listing, position, other_rows)[0].encoded_metrics
-            for other_index, (_, other_rows) in enumerate(scores)
-            if not result.error and not np.isin(other_rows, skipped_rows).all()
+            other_index: score_listing(model, reader, listing, position, rows)[0].encoded_metrics
+            for other_index, (_, rows) in enumerate(scores)
+            if not result.error and not np.isin(rows, skipped_rows).all()
         }
         results.append(replace(result, common_row_metrics=common_row_metrics))
     return replace(results[0], alternatives=tuple(results[1:]))
@@ -278,19 +292,24 @@ def replace_with_placeholders(job: Job, batch: SampleBatch, indices: RowIndices)
 
 
 def score_listing(
-    model: Predictor, job: Job, listing: Listing, position: int, excluded_rows: RowIndices
+    model: Predictor,
+    reader: SampleReader,
+    listing: Listing,
+    position: int,
+    excluded_rows: RowIndices,
 ) -> tuple[ShareResult, RowIndices]:
     """Return the result and the rows that it omits: `excluded_rows` and the invalid ones.
 
     `position` is that of the first sample of `listing` in the evaluation data.
     """
+    job = reader.job
     metrics = MetricAccumulator(model.label_names, model.raw_labels, job.export.gate_metrics)
     groups = None
     if has_grouped_metric(job):
         groups = GroupedScores(GroupReader(job, listing), len(model.label_names))
     skipped, skipped_rows, first_row_error = SkippedSampleQueue(job), [], ""
     try:
-        for decoded in iterate_batches(job, listing, "eval", skipped_samples=skipped):
+        for decoded in reader.iterate_batches(listing, skipped):
             rows = metrics.sample_count + np.arange(decoded.sample_count)
             start, stop = np.searchsorted(excluded_rows, (rows[0], rows[-1] + 1))
             batch = replace_with_placeholders(job, decoded, excluded_rows[start:stop] - rows[0])
