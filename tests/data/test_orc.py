@@ -1,3 +1,5 @@
+import datetime
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.orc
@@ -10,6 +12,7 @@ from shardembed.data.reading.extents import InputReader
 from shardembed.errors import InvalidInputError
 from shardembed.reference.trainer import run_reference
 from tests.support.jobs import write_job_file
+from tests.support.warehouse import read_row_numbers
 
 ROW_COUNT = 20_000
 
@@ -68,3 +71,11 @@ def test_truncated_file_is_named(create_job, tmp_path):
     path.write_bytes(path.read_bytes()[:-20])
     with pytest.raises(InvalidInputError, match=r"Cannot read .*rows\.orc"):
         list_dataset(create_job("rows.orc"), "train")
+
+
+def test_unused_timestamps_are_not_decoded(load_table_job, tmp_path):
+    time = datetime.datetime(9999, 12, 31)
+    row = {"time": time, "user": {"time": time, "id": 3}, "events": [{"time": time, "item": 4}]}
+    pyarrow.orc.write_table(pa.Table.from_pylist([row | {"label": 1}]), tmp_path / "rows.orc")
+    job = load_table_job("rows.orc", ["events.item"], dense_features=["user.id"])
+    assert read_row_numbers(job) == [3]
