@@ -21,10 +21,11 @@ They therefore only skip files. `filters.py` selects rows, from sqlglot's syntax
 At first the libraries got the filter's text. Of 335 random filters, pyiceberg's parser refused 62 (`NOT BETWEEN`, `1e-5`,
 a time with a space, a decimal of another scale), and `x >= 0.7` lost the files of a float32 column. Both now get a
 condition that is derived from the typed tree. It omits floats, whose bounds exclude NaN, and for deltalake struct fields.
+That still [dropped matching files](../bugs/pruning-drops-matching-files.md), so Delta's partitions are now tested here.
 
 pyiceberg reads through the product's storage layer, by a `FileIO`. deltalake has no such hook, and gets the
-endpoint, region and keys that boto3 has resolved. Its errors do not show an outage, so a failure is followed by a
-listing of the log through the product's client.
+endpoint, region and keys that boto3 has resolved. The [text of its errors](../bugs/table-clients-differ-from-file-client.md)
+shows an outage.
 
 ## Agreeing on a snapshot
 

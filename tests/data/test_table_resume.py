@@ -10,7 +10,7 @@ import pytest
 from shardembed.config.loader import load_job
 from shardembed.config.snapshot_pins import get_snapshot_pins
 from shardembed.data.listing import check_same_listing, list_dataset
-from shardembed.data.warehouse.tables import pin_snapshots
+from shardembed.data.warehouse.tables import pin_snapshots, read_table_files
 from shardembed.errors import InvalidInputError
 from tests.support.warehouse import create_rows, read_row_numbers
 
@@ -58,3 +58,22 @@ def test_single_pin_of_release_0_5_0_applies_to_all_entries(
     writer.append_rows(create_rows(1, 80))
     pins = {f"train/{source.table_id}": source.get_pin()}
     assert read_row_numbers(pin_snapshots(load_job(tmp_path / "job.toml"), pins)) == list(range(80))
+
+
+@pytest.mark.parametrize("create_writer", ["iceberg"], indirect=True)
+def test_renames_do_not_change_the_columns_of_imported_files(
+    create_writer, load_table_job, tmp_path
+):
+    writer = create_writer(())
+    pq.write_table(create_rows(1, 0), tmp_path / "imported.parquet")
+    writer.table.add_files([str(tmp_path / "imported.parquet")])
+    writer.rename_column("user.age", "years")
+    job = load_table_job(writer.source, ["item"], dense_features=["row", "user.years"])
+    stored = list_dataset(job, "train")
+    for name, new_name in [("row", "x"), ("score", "row"), ("x", "score"), ("item", "items")]:
+        writer.rename_column(name, new_name)
+    writer.add_integer_column("item")
+    writer.rename_column("user.country", "age")
+    read_table_files.cache_clear()
+    check_same_listing(stored, list_dataset(job, "train"))
+    assert read_row_numbers(job) == [row for row in range(40) for _ in range(2)]

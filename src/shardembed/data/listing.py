@@ -127,11 +127,17 @@ def find_entries(
     job: Job, patterns: Sequence[InputSource], on_progress: Callable[[], None] = lambda: None
 ) -> list[FileEntry]:
     """Return the files of each pattern in turn, in natural order or that of their table."""
-    entries, first_urls = [], dict[str, str]()
+    entries, first_locations = [], dict[str, FileLocation]()
     for pattern_index, pattern in enumerate(patterns):
         for file in find_source_files(job, pattern, on_progress):
-            url = locate_file(job, pattern, file.name).url
-            if (first_url := first_urls.get(file.real_path)) == url:
+            location = locate_file(job, pattern, file.name)
+            url, first = location.url, first_locations.get(file.real_path)
+            entries.append(FileEntry(pattern, pattern_index, *file))
+            # The statistics of a table cannot exclude every file without a matching row.
+            if first and location.selects_no_rows(on_progress):
+                continue
+            first_url = first.url if first and not first.selects_no_rows(on_progress) else None
+            if first_url == url:
                 hint = "" if isinstance(pattern, str) else " Join its filters with OR in one entry."
                 raise InvalidInputError(
                     f"{url} is listed twice, the second time by {pattern}.{hint}"
@@ -141,8 +147,7 @@ def find_entries(
                     f"{first_url} is listed twice, the second time as {url} by {pattern}. Remove "
                     "the symbolic link, or use a pattern that matches only one of the names."
                 )
-            first_urls[file.real_path] = url
-            entries.append(FileEntry(pattern, pattern_index, *file))
+            first_locations[file.real_path] = location
     return entries
 
 

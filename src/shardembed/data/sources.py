@@ -8,8 +8,14 @@ from shardembed.config.table_source import InputSource, TableSource
 from shardembed.data.formats.columnar import ColumnarSource
 from shardembed.data.formats.orc import OrcSource
 from shardembed.data.formats.parquet import ParquetSource
-from shardembed.data.input_files.files import COLUMNAR_FORMATS, FileFormat, get_file_format
+from shardembed.data.input_files.files import (
+    COLUMNAR_FORMATS,
+    FileFormat,
+    get_file_format,
+    translate_read_errors,
+)
 from shardembed.data.input_files.handles import InputHandle
+from shardembed.data.input_files.input_storage import create_handle
 from shardembed.data.input_files.patterns import FoundFile, find_files, join_url, split_pattern
 from shardembed.data.warehouse.tables import find_table_files, get_table_files
 
@@ -35,6 +41,14 @@ class FileLocation(NamedTuple):
         from shardembed.data.warehouse.table_parquet import TableParquetSource
 
         return TableParquetSource(handle, self.table_file, row_count)
+
+    def selects_no_rows(self, on_progress: Callable[[], None]) -> bool:
+        """Return whether this is a table's file without a row that is current and matches."""
+        if self.table_file is None:
+            return False
+        with translate_read_errors(self.url):
+            source = self.open_columnar(create_handle(self.url, on_progress))
+            return not source.get_extent_row_counts()
 
 
 def find_source_files(

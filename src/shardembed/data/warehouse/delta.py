@@ -2,12 +2,15 @@
 
 import contextlib
 import functools
+import itertools
+import os
+import threading
 from collections.abc import Iterator
-from decimal import Decimal
 from urllib.parse import unquote
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from deltalake import DeltaTable
 from deltalake.exceptions import DeltaError
 from msgspec.structs import replace
@@ -15,13 +18,21 @@ from numpy.typing import NDArray
 from sqlglot import exp
 
 from shardembed.config.table_source import TableSource
-from shardembed.data.input_files.files import translate_read_errors
+from shardembed.data.decoding.columns import is_binary
+from shardembed.data.input_files.files import InputUnavailableError, translate_read_errors
 from shardembed.data.input_files.input_storage import create_directory_reader
 from shardembed.data.input_files.patterns import join_url
-from shardembed.data.warehouse.filters import compile_filter, convert_for_pruning
+from shardembed.data.warehouse.filters import (
+    Predicate,
+    RowFilter,
+    compile_filter,
+    convert_for_pruning,
+)
+from shardembed.data.warehouse.library_outages import find_delta_error_number, format_delta_error
 from shardembed.data.warehouse.snapshot import TableColumn, TableFile, TableSchema, TableSnapshot
 from shardembed.errors import InvalidInputError
 from shardembed.filesystems.filesystem import resolve_filesystem
+from shardembed.outages import is_outage
 
 # The other features of the protocol change how rows must be read.
 SUPPORTED_READER_FEATURES = {
@@ -34,15 +45,32 @@ SUPPORTED_READER_FEATURES = {
     "variantType",
     "variantType-preview",
 }
+CA_FILE_VARIABLE = "SSL_CERT_FILE"
+
+environment_lock = threading.Lock()
 
 
-def get_storage_options(url: str) -> dict[str, str] | None:
+@contextlib.contextmanager
+def trust_ca_file(path: str | None) -> Iterator[None]:
+    """deltalake has no option for a CA. It reads this variable while it creates its client."""
+    with environment_lock, contextlib.ExitStack() as stack:
+        if path and path != (previous_path := os.environ.get(CA_FILE_VARIABLE)):
+            os.putenv(CA_FILE_VARIABLE, path)  # Python code keeps its value in `os.environ`.
+            if previous_path is None:
+                stack.callback(os.unsetenv, CA_FILE_VARIABLE)
+            else:
+                stack.callback(os.putenv, CA_FILE_VARIABLE, previous_path)
+        yield
+
+
+def load_table(url: str, version: int | None) -> DeltaTable:
     """deltalake has its own S3 client, which gets the settings that boto3 has resolved."""
     if not url.startswith("s3://"):
-        return None
+        return DeltaTable(url, version)
     from shardembed.filesystems.s3.client import describe_connection
 
-    connection = describe_connection(url.split("/")[2])
+    with translate_read_errors(url):
+        connection = describe_connection(url.split("/")[2])
     options = {
         "aws_endpoint_url": connection.endpoint_url,
         "aws_region": connection.region,
@@ -53,11 +81,11 @@ def get_storage_options(url: str) -> dict[str, str] | None:
         "aws_skip_signature": None if connection.keys else "true",
         "max_retries": "2",
     }
-    return {name: value for name, value in options.items() if value}
+    with trust_ca_file(connection.ca_file):
+        return DeltaTable(url, version, {name: value for name, value in options.items() if value})
 
 
 def list_log(url: str) -> list[str]:
-    """Raise an error that shows an outage, which those of deltalake do not."""
     with translate_read_errors(url):
         filesystem, path = resolve_filesystem(f"{url}/_delta_log")
         return [entry.name for entry in create_directory_reader(filesystem).list_children(path)]
@@ -67,15 +95,16 @@ def list_log(url: str) -> list[str]:
 def open_table(source: TableSource) -> Iterator[DeltaTable]:
     url = str(source.url).rstrip("/")
     try:
-        with translate_read_errors(url):
-            options = get_storage_options(url)
-        yield DeltaTable(url, source.version, options)
-    except (DeltaError, OSError, ValueError) as error:
+        yield load_table(url, source.version)
+    except (DeltaError, OSError, ValueError, pa.ArrowException) as error:
+        reason = format_delta_error(error)
+        if is_outage(cause := OSError(find_delta_error_number(error), reason)):
+            raise InputUnavailableError(f"Cannot reach the {source}: {reason}") from cause
         if not list_log(url):
             raise InvalidInputError(f"{url} is not a Delta table: it has no _delta_log.") from None
         subject = "the" if source.version is None else f"version {source.version} of the"
         raise InvalidInputError(
-            f"Cannot read {subject} {source}: {str(error).strip().rstrip('.')}. If its log has "
+            f"Cannot read {subject} {source}: {reason}. If its log has "
             "expired, start a new run, and raise the table's delta.logRetentionDuration."
         ) from None
 
@@ -99,7 +128,10 @@ def describe_column(field: pa.Field, mapping_mode: str) -> TableColumn:
 
 def get_relative_path(url: str, table: DeltaTable) -> str:
     """`url` is percent-decoded, and has no scheme if it is local."""
-    return url.removeprefix(unquote(table.table_uri).removeprefix("file://").rstrip("/") + "/")
+    root = table.table_uri.rstrip("/") + "/"
+    if url.startswith(root):  # In `file_uris`, a root on S3 remains encoded.
+        return url.removeprefix(root)
+    return url.removeprefix(unquote(root).removeprefix("file://"))
 
 
 def read_deletion_vectors(table: DeltaTable, paths: set[str]) -> dict[str, NDArray[np.uint8]]:
@@ -120,35 +152,53 @@ def list_set_bits(bitmap: NDArray[np.uint8]) -> NDArray[np.int64]:
 
 
 def format_literal(value: object) -> str:
-    return str(value) if isinstance(value, int | Decimal) else exp.Literal.string(value).sql()
+    return str(value) if isinstance(value, int) else exp.Literal.string(value).sql()
 
 
-def format_pruning_predicate(schema: TableSchema) -> str | None:
-    def format_predicate(name: str, operator: str, values: list) -> str | None:
-        if name not in schema.arrow_schema.names:  # deltalake fails on struct fields.
-            return None
-        literals = ", ".join(map(format_literal, values))
-        column = exp.to_identifier(name, quoted=True).sql()
-        return f"{column} {operator} ({literals})" if values else f"{column} {operator}"
+def format_pruning_predicate(predicate: Predicate) -> str | None:
+    """Return None unless the statistics in the log are bounds of the column's values.
 
-    if schema.row_filter is None:
+    Writers round those of a decimal through float64. Binary columns have no portable notation.
+    """
+    data_type = predicate.values.type
+    if not predicate.has_ordered_type or pa.types.is_decimal(data_type) or is_binary(data_type):
         return None
-    return convert_for_pruning(
-        schema.row_filter.condition, format_predicate, "({1} {0} {2})".format
-    )
+    literals = ", ".join(map(format_literal, predicate.values.to_pylist()))
+    term = f"{exp.to_identifier(predicate.column_name, quoted=True).sql()} "
+    return term + predicate.effective_operator + (f" ({literals})" if literals else "")
 
 
-def list_add_actions(table: DeltaTable, predicate: str | None) -> dict[str, dict]:
-    """Return the files that may match `predicate`, by their path relative to the table."""
-    urls = table.file_uris(file_pruning_predicate=predicate)
-    paths = {get_relative_path(url, table) for url in urls}
+def list_add_actions(table: DeltaTable, row_filter: RowFilter | None) -> dict[str, dict]:
+    """Return the files that may match `row_filter`, by their path relative to the table."""
     actions = pa.table(table.get_add_actions())
-    names = {"path", "modification_time", "partition", "deletion_vector"}
-    rows = actions.select(names.intersection(actions.column_names)).to_pylist()
-    selected = {path: row for row in rows if (path := unquote(row["path"])) in paths}
-    if other_paths := paths - selected.keys():
+    paths = list(map(unquote, actions["path"].to_pylist()))
+    column_names = {field.name for field in table.schema().fields}
+
+    def list_paths(predicate: str | None) -> set[str]:
+        urls = table.file_uris(file_pruning_predicate=predicate)
+        return {get_relative_path(url, table) for url in urls}
+
+    def select_paths(predicate: Predicate) -> set[str] | None:
+        name = predicate.column_name
+        if paths and name in table.metadata().partition_columns:  # As for the file's rows.
+            is_match = predicate.evaluate_rows(
+                {name: pc.struct_field(actions["partition"], [name])}
+            )
+            return set(itertools.compress(paths, is_match.to_pylist()))
+        text = format_pruning_predicate(predicate)
+        return list_paths(text) if text and name in column_names else None
+
+    def join_paths(operator: str, left: set[str], right: set[str]) -> set[str]:
+        return left & right if operator == "AND" else left | right
+
+    selected = row_filter and convert_for_pruning(row_filter.condition, select_paths, join_paths)
+    if other_paths := list_paths(None).difference(paths):
         raise ValueError(f"its file {min(other_paths)} is outside its directory, as in a clone")
-    return selected
+    is_selected = [selected is None or path in selected for path in paths]
+    names = {"path", "modification_time", "partition", "deletion_vector"}
+    actions = actions.select(names.intersection(actions.column_names))
+    rows = actions.filter(pa.array(is_selected, pa.bool_())).to_pylist()
+    return dict(zip(itertools.compress(paths, is_selected), rows, strict=True))
 
 
 def load_snapshot(source: TableSource) -> TableSnapshot:
@@ -166,7 +216,7 @@ def load_snapshot(source: TableSource) -> TableSnapshot:
             compile_filter(source.filter, arrow_schema),
         )
         partition_names = table.metadata().partition_columns
-        actions = list_add_actions(table, format_pruning_predicate(schema))
+        actions = list_add_actions(table, schema.row_filter)
         bitmaps = read_deletion_vectors(
             table, {path for path, action in actions.items() if action.get("deletion_vector")}
         )

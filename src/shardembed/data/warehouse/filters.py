@@ -54,10 +54,18 @@ class Predicate(NamedTuple):
         if self.operator == "IS NULL":
             result = column.is_null()
         elif self.operator == "IN":
-            result = pc.if_else(column.is_valid(), pc.is_in(column, self.values), None)
+            values = self.values
+            if pa.types.is_floating(values.type):  # `is_in` compares bits, but -0.0 equals 0.0.
+                column, values = (pc.add(x, pa.scalar(0, x.type)) for x in (column, values))
+            result = pc.if_else(column.is_valid(), pc.is_in(column, values), None)
         else:
             result = COMPARISONS[self.operator](column, self.values[0])
         return pc.invert(result) if self.is_negated else result
+
+    @property
+    def effective_operator(self) -> str:
+        """A key of NEGATIONS. It is equivalent only with `has_ordered_type`."""
+        return NEGATIONS[self.operator] if self.is_negated else self.operator
 
     @property
     def has_ordered_type(self) -> bool:
@@ -93,19 +101,12 @@ class RowFilter(NamedTuple):
 
 def convert_for_pruning(
     condition: Condition,
-    convert_predicate: Callable[[str, str, list], T | None],
+    convert_predicate: Callable[[Predicate], T | None],
     join_terms: Callable[[str, T, T], T],
 ) -> T | None:
-    """Return a library's condition that holds for all rows that match, or None for all files.
-
-    `convert_predicate` gets the column's name, a key of NEGATIONS and the literals.
-    """
+    """Return a term that holds for all rows that match. None holds for all files."""
     if isinstance(condition, Predicate):
-        if not condition.has_ordered_type:
-            return None
-        name, operator, values, is_negated = condition
-        operator = NEGATIONS[operator] if is_negated else operator
-        return convert_predicate(name, operator, values.to_pylist())
+        return convert_predicate(condition)
     left = convert_for_pruning(condition.left, convert_predicate, join_terms)
     right = convert_for_pruning(condition.right, convert_predicate, join_terms)
     if left is not None and right is not None:

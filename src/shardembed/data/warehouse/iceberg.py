@@ -3,16 +3,15 @@
 import contextlib
 import errno
 import functools
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Mapping
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
-import requests
 from msgspec.structs import replace
 from numpy.typing import NDArray
-from pyiceberg import exceptions, expressions
+from pyiceberg import expressions
 from pyiceberg.catalog import load_catalog
 from pyiceberg.expressions import BooleanExpression
 from pyiceberg.expressions.visitors import residual_evaluator_of
@@ -24,27 +23,25 @@ from pyiceberg.schema import Schema
 from pyiceberg.table import FileScanTask, ManifestGroupPlanner, StaticTable
 from pyiceberg.table.deletion_vector import deletion_vectors_from_puffin_file
 from pyiceberg.table.metadata import TableMetadata
-from pyiceberg.table.name_mapping import MappedField
 from pyiceberg.table.puffin import PuffinFile
 from pyiceberg.transforms import IdentityTransform
 from pyiceberg.types import ListType, NestedField, StructType
 
 from shardembed.config.table_source import TableSource
 from shardembed.data.input_files.files import InputUnavailableError
-from shardembed.data.warehouse.filters import RowFilter, compile_filter, convert_for_pruning
+from shardembed.data.warehouse.filters import (
+    Predicate,
+    RowFilter,
+    compile_filter,
+    convert_for_pruning,
+)
+from shardembed.data.warehouse.iceberg_names import find_stored_names
 from shardembed.data.warehouse.iceberg_storage import StorageFileIO, convert_location
+from shardembed.data.warehouse.library_outages import is_catalog_outage
 from shardembed.data.warehouse.snapshot import TableColumn, TableFile, TableSchema, TableSnapshot
 from shardembed.errors import InvalidInputError, ShardembedError
 
 IO_PROPERTIES = {PY_IO_IMPL: f"{StorageFileIO.__module__}.{StorageFileIO.__name__}"}
-CATALOG_OUTAGE_ERRORS = (
-    exceptions.ServerError,
-    exceptions.ServiceUnavailableError,
-    requests.ConnectionError,
-    requests.Timeout,
-    ConnectionError,
-    TimeoutError,
-)
 EXPRESSION_TYPES: dict[str, Callable[..., BooleanExpression]] = {
     "=": expressions.EqualTo,
     "!=": expressions.NotEqualTo,
@@ -76,10 +73,10 @@ def translate_library_errors(source: TableSource) -> Iterator[None]:
         yield
     except ShardembedError:
         raise
-    except CATALOG_OUTAGE_ERRORS as error:
-        cause = OSError(errno.EIO, str(error))
-        raise InputUnavailableError(f"Cannot reach the catalog of the {source}: {error}") from cause
     except Exception as error:  # The errors of pyiceberg and its catalogs have no common base.
+        if is_catalog_outage(error):
+            message = f"Cannot reach the catalog of the {source}: {error}"
+            raise InputUnavailableError(message) from OSError(errno.EIO, str(error))
         reason = f"{type(error).__name__}: {error}".rstrip(".")
         raise InvalidInputError(f"Cannot read the {source}: {reason}.") from None
 
@@ -103,18 +100,17 @@ def pin_source(source: TableSource) -> TableSource:
     )
 
 
-def describe_column(field: NestedField, mapped_fields: Collection[MappedField]) -> TableColumn:
-    """`mapped_fields` has the names in files that were imported without field IDs."""
-    matches = [each for each in mapped_fields if each.field_id == field.field_id]
-    data_type, children = field.field_type, [child for each in matches for child in each.fields]
+def describe_column(field: NestedField, stored_names: Mapping[int, list[str]]) -> TableColumn:
+    """`stored_names` has the names in files that were imported without field IDs."""
+    data_type = field.field_type
     if isinstance(data_type, ListType):
-        data_type, children = data_type.element_type, children[0].fields if children else []
+        data_type = data_type.element_type
     fields = data_type.fields if isinstance(data_type, StructType) else ()
     return TableColumn(
         field.name,
         field.field_id,
-        tuple(name for each in matches for name in each.names),
-        tuple(describe_column(child, children) for child in fields),
+        tuple(stored_names.get(field.field_id, ())),
+        tuple(describe_column(child, stored_names) for child in fields),
         field.initial_default,
     )
 
@@ -167,7 +163,13 @@ def describe_file(
 
 
 def convert_filter(row_filter: RowFilter | None) -> BooleanExpression:
-    def convert_predicate(name: str, operator: str, values: list) -> BooleanExpression:
+    def convert_predicate(predicate: Predicate) -> BooleanExpression | None:
+        name, operator = predicate.column_name, predicate.effective_operator
+        # pyiceberg assumes that a required field has no nulls, even in an optional struct.
+        is_nested_null_test = "." in name and operator == "IS NULL"
+        if not predicate.has_ordered_type or is_nested_null_test:
+            return None
+        values = predicate.values.to_pylist()
         return EXPRESSION_TYPES[operator](name, *([values] if operator.endswith("IN") else values))
 
     def join_terms(operator: str, *terms: BooleanExpression) -> BooleanExpression:
@@ -189,11 +191,11 @@ def load_snapshot(source: TableSource) -> TableSnapshot:
         schema_id = next(each for each in schema_ids if each is not None)
         if metadata.schema_by_id(schema_id) is None:
             raise InvalidInputError(f"The {source} has no schema {schema_id}.")
+        stored_names = find_stored_names(metadata, schema_id)
         metadata = metadata.model_copy(update={"current_schema_id": schema_id})
-        mapping, arrow_schema = metadata.name_mapping(), schema_to_pyarrow(metadata.schema())
-        fields = metadata.schema().fields
+        arrow_schema, fields = schema_to_pyarrow(metadata.schema()), metadata.schema().fields
         schema = TableSchema(
-            tuple(describe_column(field, mapping.root if mapping else ()) for field in fields),
+            tuple(describe_column(field, stored_names) for field in fields),
             arrow_schema,
             compile_filter(source.filter, arrow_schema),
         )

@@ -105,17 +105,20 @@ class Connection(NamedTuple):
     endpoint_url: str | None  # None for AWS itself.
     region: str
     keys: Any  # None for anonymous requests.
+    ca_file: str | None
 
 
 def describe_connection(bucket: str) -> Connection:
     """Return the settings for a library that cannot use this client."""
     with translate_client_errors():
-        credentials, client = create_session().get_credentials(), get_client()
+        session, client = create_session(), get_client()
+        credentials = session.get_credentials()
         keys = credentials and credentials.get_frozen_credentials()
-    if not client.meta.endpoint_url.endswith(".amazonaws.com"):
-        return Connection(client.meta.endpoint_url, client.meta.region_name, keys)
+    url, ca_file = client.meta.endpoint_url, session._session.get_config_variable("ca_bundle")
+    if not url.endswith(".amazonaws.com") or url.endswith(".vpce.amazonaws.com"):
+        return Connection(url, client.meta.region_name, keys, ca_file)
     reply = send_request(lambda client: client.head_bucket(Bucket=bucket))
-    return Connection(None, reply.get("BucketRegion", client.meta.region_name), keys)
+    return Connection(None, reply.get("BucketRegion", client.meta.region_name), keys, ca_file)
 
 
 def split_path(path: str) -> dict[str, str]:
