@@ -173,6 +173,12 @@ def convert_elements(values: pa.Array, convert: Callable[[pa.Array], pa.Array]) 
     return pa.LargeListArray.from_arrays(compute_list_offsets(values), elements)
 
 
+def replace_elements(lists: pa.Array, elements: pa.Array) -> pa.Array:
+    """Return `lists` with `elements` instead of `lists.flatten()`. A null list remains null."""
+    mask = lists.is_null() if lists.null_count else None
+    return pa.LargeListArray.from_arrays(compute_list_offsets(lists), elements, mask=mask)
+
+
 def count_list_elements(values: pa.Array) -> NDArray[np.int64]:
     """Return the length of each list. A scalar counts as 1, and null as 0."""
     counts = pc.list_value_length(values) if is_any_list(values.type) else values.is_valid()

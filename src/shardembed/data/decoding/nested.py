@@ -75,6 +75,36 @@ def select_leaves(names: Iterable[str], paths: Iterable[Sequence[str]]) -> list[
     return [index for index, item in enumerate(prefixes) if not source_names.isdisjoint(item)]
 
 
+def select_parent_leaves(names: Iterable[str], paths: Sequence[Sequence[str]]) -> set[int]:
+    """Return a leaf of the innermost stored struct above each of `names` that is not stored."""
+    leaves: dict[str, int] = {}
+    for index in sorted(range(len(paths)), key=lambda each: len(paths[each])):
+        for prefix in list_prefixes(paths[index]):
+            leaves.setdefault(prefix, index)
+    missing_names = (name for name in names if get_vector_name(name) not in leaves)
+    parents = (find_parent_name(name, leaves) for name in missing_names if name not in leaves)
+    return {leaves[parent] for parent in parents if parent}
+
+
+def find_parent_name(name: str, available: Collection[str]) -> str | None:
+    """Return the innermost of the `available` columns of which `name` would be a field."""
+    prefixes = reversed(list_prefixes(name.split("."))[:-1])
+    return next((prefix for prefix in prefixes if prefix in available), None)
+
+
+def repeat_value(batch: pa.RecordBatch, name: str, value: pa.Scalar) -> pa.Array:
+    """Return the column `name`, which `batch` lacks. A field has `value` once in each struct."""
+    if "." in name:
+        pairs = zip(batch.schema.names, batch.columns, strict=True)
+        fields = dict(field for pair in pairs for field in iterate_fields(*pair))
+        parent = fields.get(find_parent_name(name, fields) or "")
+        if parent is not None and pa.types.is_struct(columns.get_element_type(parent.type)):
+            structs = parent.flatten() if columns.is_any_list(parent.type) else parent
+            values = pa.repeat(value, 1).take(pc.if_else(structs.is_valid(), 0, None))
+            return values if structs is parent else columns.replace_elements(parent, values)
+    return pa.repeat(value, batch.num_rows)
+
+
 def create_empty_record_batch(schema: pa.Schema) -> pa.RecordBatch:
     return pa.record_batch([pa.nulls(0, field.type) for field in schema], schema.names)
 
@@ -90,10 +120,11 @@ def iterate_fields(name: str, values: pa.Array) -> Iterator[tuple[str, pa.Array]
             yield from iterate_fields(f"{name}.{field.name}", child)
     elif columns.is_any_list(values.type) and pa.types.is_struct(values.type.value_type):
         offsets = columns.compute_list_offsets(values)
+        mask = values.is_null() if values.null_count else None
         for field_name, elements in itertools.islice(
             iterate_fields(name, values.flatten()), 1, None
         ):
-            yield field_name, pa.LargeListArray.from_arrays(offsets, elements)
+            yield field_name, pa.LargeListArray.from_arrays(offsets, elements, mask=mask)
 
 
 def append_struct_fields(batch: pa.RecordBatch) -> pa.RecordBatch:
@@ -115,9 +146,8 @@ def find_null_fields(names: Iterable[str], batch: pa.RecordBatch) -> dict[str, p
     """
     available, fields = set(batch.schema.names), {}
     for name in names:
-        parents = [each for each in list_prefixes(name.split(".")) if each in available]
-        if parents and parents[-1] != name:
-            values = batch.column(batch.schema.names.index(parents[-1]))
+        if name not in available and (parent_name := find_parent_name(name, available)):
+            values = batch.column(batch.schema.names.index(parent_name))
             elements = values.flatten() if columns.is_any_list(values.type) else values
             is_untyped = len(values) and not pa.types.is_struct(elements.type)
             if pa.types.is_null(elements.type) or (

@@ -6,6 +6,8 @@ from urllib.parse import unquote
 
 import pyarrow as pa
 
+from shardembed.data.decoding.nested import get_vector_name, repeat_value
+
 NULL_PARTITION_VALUES = ("__HIVE_DEFAULT_PARTITION__", "")
 
 
@@ -24,7 +26,11 @@ def select_path_constants(
 ) -> dict[str, Any]:
     """Return the values of `names` that apply to the file at `path` unless it stores them."""
     values = {**defaults, **parse_hive_partitions(path)}
-    return {name: value for name, value in values.items() if name in names}
+    selected = {name: value for name, value in values.items() if name in names}
+    for name in names if values else ():  # The value of a vector applies to each element.
+        if (vector_name := get_vector_name(name)) in values:
+            selected.setdefault(name, values[vector_name])
+    return selected
 
 
 def format_constant(value: Any) -> str | None:
@@ -41,8 +47,10 @@ def format_constants(values: Mapping[str, Any]) -> tuple[tuple[str, str | None],
 
 
 def append_constant_columns(
-    batch: pa.RecordBatch, values: Mapping[str, str | None]
+    batch: pa.RecordBatch, values: Mapping[str, str | pa.Scalar | None]
 ) -> pa.RecordBatch:
+    stored_batch = batch
     for name, value in values.items():
-        batch = batch.append_column(name, pa.repeat(pa.scalar(value, pa.string()), batch.num_rows))
+        scalar = value if isinstance(value, pa.Scalar) else pa.scalar(value, pa.string())
+        batch = batch.append_column(name, repeat_value(stored_batch, name, scalar))
     return batch

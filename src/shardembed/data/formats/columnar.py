@@ -91,6 +91,12 @@ class ColumnarSource(abc.ABC):
         values = select_path_constants(self.path, names, defaults)
         return {name: values[name] for name in self.select_missing_names(values)}
 
+    def find_typed_constants(
+        self, names: Collection[str], defaults: Mapping[str, Any]
+    ) -> dict[str, pa.Scalar]:
+        """Return those results of `find_constants` whose type a table's schema states."""
+        return {}
+
     def find_groups(self, start: int, stop: int) -> range:
         first = bisect.bisect_right(self.group_starts, start) - 1
         return range(first, bisect.bisect_left(self.group_starts, stop))
@@ -99,15 +105,19 @@ class ColumnarSource(abc.ABC):
 class LeafSelector:
     """Finds the leaf indices of columns, once for consecutive files of the same paths."""
 
-    def __init__(self, column_names: list[str]) -> None:
-        self.column_names = set(column_names)
+    def __init__(self, column_names: list[str], includes_parents: bool = False) -> None:
+        """`includes_parents` adds the structs that give a missing field its nulls and lengths."""
+        self.column_names, self.includes_parents = set(column_names), includes_parents
         self.cached: tuple[list[list[str]], list[int]] | None = None
 
     def select_leaves(self, source: ColumnarSource) -> list[int]:
         cached = self.cached  # Other threads may replace it.
         paths = source.get_column_paths()
         if cached is None or cached[0] != paths:
-            self.cached = cached = (paths, nested.select_leaves(self.column_names, paths))
+            leaves = nested.select_leaves(self.column_names, paths)
+            if self.includes_parents and (names := nested.select_nested_names(self.column_names)):
+                leaves = sorted(nested.select_parent_leaves(names, paths).union(leaves))
+            self.cached = cached = (paths, leaves)
         return cached[1]
 
 
@@ -115,7 +125,7 @@ class FooterCache:
     """The footers of recently read files, with the leaf indices of the job's columns."""
 
     def __init__(self, column_names: list[str]) -> None:
-        self.leaf_selector = LeafSelector(column_names)
+        self.leaf_selector = LeafSelector(column_names, includes_parents=True)
         self.footers: dict[tuple[str, int, int], tuple[ColumnarSource, list[int]]] = {}
 
     def open_file(

@@ -44,6 +44,8 @@ class ParquetLayout(NamedTuple):
 class ParquetSource(ColumnarSource):
     """The footer of a Parquet file. The file is open only during a read."""
 
+    int96_unit = "ns"  # It overflows outside the years 1678 to 2261.
+
     def __init__(self, url: str, handle: InputHandle | None = None) -> None:
         super().__init__(handle or create_handle(url))
         with self.handle.open_file() as file:
@@ -162,6 +164,7 @@ class ParquetSource(ColumnarSource):
             buffer_size=buffer_bytes,
             pre_buffer=not buffer_bytes and self.filesystem.type_name not in ("local", "s3"),
             page_checksum_verification=True,
+            coerce_int96_timestamp_unit=self.int96_unit,
             arrow_extensions_enabled=True,  # Distinguishes UUIDs from other 16-byte values.
         )
         return reader

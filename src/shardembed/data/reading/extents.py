@@ -66,7 +66,7 @@ class InputReader:
         self.decoder = SampleDecoder(job, has_labels, skips_unseen_ids)
         self.column_names = list(dict.fromkeys([*job.get_column_names(has_labels), *extra_columns]))
         self.footers = FooterCache(self.column_names)
-        self.extra_leaf_selector = LeafSelector(list(extra_columns))
+        self.extra_leaf_selector = LeafSelector(list(extra_columns), includes_parents=True)
         self.page_decoder = PageDecoder(self.decoder)
         # With it, a row whose value of `evaluation.group_column` is invalid is an invalid row.
         self.group_decoder: GroupDecoder | None = None
@@ -160,12 +160,12 @@ class InputReader:
 
     def get_partition_values(
         self, file: InputFile, source: ColumnarSource | TextSource
-    ) -> dict[str, str | None]:
+    ) -> dict[str, str | pa.Scalar | None]:
         """The listing has only the columns of the job that made it, which may be another one."""
         values = dict(file.partition_values)
         names = [name for name in self.column_names if name not in values]
         constants = source.find_constants(names, self.job.data.column_defaults)
-        return values | dict(format_constants(constants))
+        return {**values, **dict(format_constants(constants))}
 
     def read_raw_rows(
         self, file: InputFile, start: int, stop: int, needs_job_columns: bool = True
@@ -177,9 +177,11 @@ class InputReader:
             nonlocal start
             if location.is_columnar:
                 source, leaves = self.footers.open_file(handle, file, location.open_columnar)
+                partition_values = self.get_partition_values(file, source)
                 if not needs_job_columns:  # A batch needs a stored column for its row count.
                     leaves = self.extra_leaf_selector.select_leaves(source) or leaves
-                partition_values = self.get_partition_values(file, source)
+                    defaults = self.job.data.column_defaults
+                    partition_values |= source.find_typed_constants(self.extra_columns, defaults)
                 rows = source.read_rows(leaves, start, stop, self.uses_threads)
             else:
                 if (url := location.url) not in self.block_indices:

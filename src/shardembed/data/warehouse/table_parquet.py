@@ -1,5 +1,6 @@
 """A Parquet file as its table defines it: with the table's column names, and only current rows."""
 
+import contextlib
 import functools
 import itertools
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
@@ -11,6 +12,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from shardembed.data.decoding import nested
+from shardembed.data.decoding.columns import is_any_list, is_any_string, normalize_text
 from shardembed.data.decoding.decode import RawRows
 from shardembed.data.formats.parquet import ParquetLayout, ParquetSource
 from shardembed.data.input_files.handles import InputHandle
@@ -53,13 +55,26 @@ def iterate_defaults(columns: Iterable[TableColumn], prefix: str = "") -> Iterat
         yield from iterate_defaults(column.children, f"{prefix}{column.name}.")
 
 
+def convert_constant(value: Any, data_type: pa.DataType) -> pa.Scalar:
+    if isinstance(value, str) and not is_any_string(data_type):
+        return normalize_text(pa.array([value]))[0].cast(data_type)
+    return pa.scalar(value, data_type)
+
+
 class SchemaMapping:
     """The renaming of stored schemas, which consecutive files and batches have in common."""
 
     def __init__(self, schema: TableSchema) -> None:
         self._columns = schema.columns
         self.defaults = dict(iterate_defaults(schema.columns))
+        self.top_level_names = {column.name for column in schema.columns}
+        self._arrow_schema = schema.arrow_schema
         self._schemas: dict[bytes, pa.Schema] = {}
+
+    @functools.cached_property
+    def column_types(self) -> dict[str, pa.DataType]:
+        batch = nested.append_struct_fields(nested.create_empty_record_batch(self._arrow_schema))
+        return {field.name: field.type for field in batch.schema}
 
     def rename_schema(self, stored: pa.Schema) -> pa.Schema:
         # Arrow's equality ignores field IDs.
@@ -74,6 +89,8 @@ get_schema_mapping = functools.lru_cache(16)(SchemaMapping)
 
 class TableParquetSource(ParquetSource):
     """Row numbers count only the selected rows, except in `group_starts` and its users."""
+
+    int96_unit = "us"  # That of both formats. Spark writes INT96, also for the year 9999.
 
     def __init__(self, handle: InputHandle, file: TableFile, row_count: int | None = None) -> None:
         """If the listed `row_count` shows that all rows are selected, none is tested again."""
@@ -104,12 +121,38 @@ class TableParquetSource(ParquetSource):
         return pa.record_batch(arrays, schema=schema)
 
     def find_constants(self, names: Collection[str], defaults: Mapping[str, Any]) -> dict[str, Any]:
+        missing_names = self.select_missing_names(names)
         values = {**self._mapping.defaults, **defaults, **self._file.constants}
+        for name in self._mapping.defaults.keys() & missing_names:
+            if not self._has_parent(name) and name not in (*defaults, *self._file.constants):
+                values[name] = None  # The initial default of a field does not fill a null struct.
         return {
             name: values[name if name in values else nested.get_vector_name(name)]
-            for name in self.select_missing_names(names)
+            for name in missing_names
             if name in values or nested.get_vector_name(name) in values
         }
+
+    def _has_parent(self, name: str) -> bool:
+        """Return False for a field of a struct that is null in all rows of this file."""
+        if name in self._mapping.top_level_names:
+            return True
+        parent_name = nested.find_parent_name(name, self._mapping.defaults)
+        if parent_name is None or parent_name in self._stored_names:
+            return True
+        return self._mapping.defaults[parent_name] is not None and self._has_parent(parent_name)
+
+    def find_typed_constants(
+        self, names: Collection[str], defaults: Mapping[str, Any]
+    ) -> dict[str, pa.Scalar]:
+        scalars, types = {}, self._mapping.column_types
+        for name, value in self.find_constants(types.keys() & names, defaults).items():
+            data_type = types[name]
+            parent_name = nested.find_parent_name(name, self._stored_names)
+            if parent_name and is_any_list(types[parent_name]):  # `repeat_value` adds the lists.
+                data_type = data_type.value_type
+            with contextlib.suppress(pa.ArrowException):  # `column_defaults` may have any type.
+                scalars[name] = convert_constant(value, data_type)
+        return scalars
 
     def get_extent_row_counts(self) -> list[int]:
         row_counts = super().get_extent_row_counts()
@@ -156,21 +199,21 @@ class TableParquetSource(ParquetSource):
     def _evaluate_filter(self, row_filter: RowFilter) -> NDArray[np.bool_]:
         """The result has one element if the partition determines all columns of the filter."""
         types = row_filter.column_types
-        constants = {**self.find_constants(types, {}), **self._file.constants}
-        scalars = {
-            name: pa.scalar(constants[name], types[name]) for name in types & constants.keys()
-        }
-        leaves = nested.select_leaves(types.keys() - scalars.keys(), self.layout.column_paths)
+        names = types.keys() - self._file.constants.keys()
+        scalars = self.find_typed_constants(names, {})
+        scalars |= {x: pa.scalar(self._file.constants[x], types[x]) for x in types.keys() - names}
+        paths = self.layout.column_paths
+        leaves = nested.select_parent_leaves(scalars.keys() & names, paths)
+        leaves.update(nested.select_leaves(names - scalars.keys(), paths))
 
-        def select_rows(columns: Mapping[str, pa.Array], row_count: int) -> NDArray[np.bool_]:
-            repeated = {name: pa.repeat(value, row_count) for name, value in scalars.items()}
-            return row_filter.select_rows({**columns, **repeated}).to_numpy(zero_copy_only=False)
+        def select_rows(batch: pa.RecordBatch) -> NDArray[np.bool_]:
+            fields = nested.append_struct_fields(batch)
+            columns = dict(zip(fields.schema.names, fields.columns, strict=True))
+            columns |= {name: nested.repeat_value(batch, name, scalars[name]) for name in scalars}
+            return row_filter.select_rows(columns).to_numpy(zero_copy_only=False)
 
         if not leaves:
-            return select_rows({}, 1)
-        results = []
-        for rows in super().read_rows(leaves, 0, self.group_starts[-1], False):
-            batch = nested.append_struct_fields(rows.batch)
-            columns = dict(zip(batch.schema.names, batch.columns, strict=True))
-            results.append(select_rows(columns, batch.num_rows))
+            return select_rows(pa.record_batch({"": pa.nulls(1)}))
+        batches = super().read_rows(sorted(leaves), 0, self.group_starts[-1], False)
+        results = [select_rows(rows.batch) for rows in batches]
         return np.concatenate(results)

@@ -28,6 +28,7 @@ from shardembed.config.validation import validate_data
 from shardembed.data.batch import SampleBatch, slice_batch
 from shardembed.data.decoding.decode import RawRows, check_columns
 from shardembed.data.decoding.ids import log_unseen_ids
+from shardembed.data.decoding.nested import append_struct_fields
 from shardembed.data.formats.columnar import MAX_BATCH_ROW_COUNT
 from shardembed.data.input_files.files import InputFile, translate_read_errors
 from shardembed.data.listing import Listing, get_patterns, list_dataset, list_files, sort_listing
@@ -127,7 +128,7 @@ class Scorer:
         return ExportedModel(ExportDirectory(self._path), self._index)
 
     def read_kept_schema(self, file: InputFile) -> pa.Schema:
-        rows = next(iter(self._reader.read_raw_rows(file, 0, 1)))
+        rows = next(iter(self._reader.read_raw_rows(file, 0, 1, needs_job_columns=False)))
         return select_columns(rows, self._kept_names).schema
 
     def score_rows(self, task: ScoringTask) -> list[ScoredRows]:
@@ -173,8 +174,11 @@ class Scorer:
 
 def select_columns(rows: RawRows, names: list[str]) -> pa.Table:
     """The fields of a text file, which are read as bytes, become strings."""
-    check_columns(names, rows.batch.schema.names, rows.source)
-    table = pa.table({name: rows.batch[name] for name in names})
+    batch = rows.batch
+    if not set(names).issubset(batch.schema.names):
+        batch = append_struct_fields(batch)
+    check_columns(names, batch.schema.names, rows.source)
+    table = pa.table({name: batch[name] for name in names})
     if rows.line_numbers is None:
         return table
     with translate_read_errors(rows.source):
