@@ -10,7 +10,7 @@ import pytest
 from shardembed.errors import AbortedError, InvalidInputError, InvalidJobError, PeerError
 from shardembed.transport import rpc as rpc_module
 from shardembed.transport import server as server_module
-from shardembed.transport.event_loop import start_coroutine
+from shardembed.transport.event_loop import ACCEPT_LOOP, BULK_LOOP, get_event_loop, start_coroutine
 from shardembed.transport.frames import MAX_MESSAGE_BYTES, compute_stream_id, encode_header
 from shardembed.transport.handlers import MAX_THREAD_COUNT
 from shardembed.transport.handshake import MAGIC, NONCE_BYTES, Hello
@@ -73,7 +73,8 @@ def test_concurrent_calls_return_their_own_replies(server, client, call, monkeyp
 
     with ThreadPoolExecutor(8) as executor:
         payload_bytes = sum(executor.map(check_call, range(40)))
-    connections = [channel.stream.connection for channel in client._idle_channels[server.address]]
+    (pool,) = client._pools[server.address].values()
+    connections = [channel.stream.connection for channel in pool.idle_channels]
     connections += server._tasks
 
     def count_sent_bytes():
@@ -215,3 +216,30 @@ def test_idle_unauthenticated_connections_do_not_block_clients(server, client, m
         connections = [stack.enter_context(open_connection(server)) for _ in range(10)]
         assert client.call(server.address, "echo", b"alive")[0] == b"alive"
         assert len(read_until_closed(connections[0])) <= len(MAGIC) + NONCE_BYTES
+
+
+@pytest.mark.parametrize("loop_name", [ACCEPT_LOOP, BULK_LOOP])
+def test_control_call_waits_for_no_handshake_and_no_bulk_call(client, loop_name):
+    is_released = threading.Event()
+    with start_servers(1) as (server,), ThreadPoolExecutor(1) as executor:
+        server.register_method("echo", echo_request)
+        server.register_method("read", echo_request, is_bulk=True)
+        call_in_event_loop(client, server.address, "echo", b"")
+        client.call(server.address, "read", b"")
+        with client._pools[server.address]["read"]._lock:
+            get_event_loop(loop_name).call_soon_threadsafe(is_released.wait)
+            transfer = executor.submit(client.call, server.address, "read", b"rows")
+            try:
+                assert call_in_event_loop(client, server.address, "echo", b"beat")[0] == b"beat"
+            finally:
+                is_released.set()
+        assert transfer.result()[0] == b"rows"
+
+
+def test_one_connection_serves_control_and_bulk_calls(client):
+    with start_servers(1) as (server,):
+        server.register_method("echo", echo_request)
+        server.register_method("read", echo_request, is_bulk=True)
+        for method in ("read", "echo", "echo", "read", "read", "echo"):
+            assert call_in_event_loop(client, server.address, method, b"header")[0] == b"header"
+        assert len(server._tasks) == 1

@@ -1,4 +1,7 @@
-"""The one thread of a process that waits for all idle connections and all control calls."""
+"""The threads of a process that wait for all idle connections and all control calls.
+
+Handshakes and bulk methods have loops of their own, so that no heartbeat queues behind them.
+"""
 
 import asyncio
 import os
@@ -12,16 +15,19 @@ Result = TypeVar("Result")
 
 SWITCH_INTERVAL_SECONDS = 0.0005
 
-# By process ID, because a forked process has no thread for its parent's loop.
-loops: dict[int, asyncio.AbstractEventLoop] = {}
+CONTROL_LOOP, ACCEPT_LOOP, BULK_LOOP = "event loop", "accept loop", "bulk loop"
+
+# By process ID and name, because a forked process has no thread for its parent's loop.
+loops: dict[tuple[int, str], asyncio.AbstractEventLoop] = {}
 lock = threading.Lock()
 
 
-def get_event_loop() -> asyncio.AbstractEventLoop:
+def get_event_loop(name: str = CONTROL_LOOP) -> asyncio.AbstractEventLoop:
+    key = os.getpid(), name
     with lock:
-        if (loop := loops.get(os.getpid())) is None:
-            loop = loops[os.getpid()] = asyncio.new_event_loop()
-            threading.Thread(target=loop.run_forever, name="event loop", daemon=True).start()
+        if (loop := loops.get(key)) is None:
+            loop = loops[key] = asyncio.new_event_loop()
+            threading.Thread(target=loop.run_forever, name=name, daemon=True).start()
         return loop
 
 
@@ -30,9 +36,11 @@ def shorten_switch_interval() -> None:
     sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
 
 
-def start_coroutine(coroutine: Coroutine[Any, Any, Result]) -> Future[Result]:
-    """Run `coroutine`, which must not block, in the event loop."""
-    return asyncio.run_coroutine_threadsafe(coroutine, get_event_loop())
+def start_coroutine(
+    coroutine: Coroutine[Any, Any, Result], loop_name: str = CONTROL_LOOP
+) -> Future[Result]:
+    """Run `coroutine`, which must not block, in an event loop."""
+    return asyncio.run_coroutine_threadsafe(coroutine, get_event_loop(loop_name))
 
 
 def run_blocking(coroutine: Coroutine[Any, Any, Result]) -> Result:

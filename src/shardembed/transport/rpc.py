@@ -3,7 +3,6 @@
 import select
 import socket
 import threading
-from collections import defaultdict
 from collections.abc import Callable
 from typing import Protocol
 
@@ -35,15 +34,61 @@ class Caller(Protocol):
     ) -> tuple[bytes, memoryview]: ...
 
 
+class ChannelPool:
+    """The connections of one client to one address. Thread-safe."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self.idle_channels: list[CallChannel] = []
+        self._active_channels: set[CallChannel] = set()
+
+    def take_idle_channel(self) -> CallChannel | None:
+        with self._lock:
+            while self.idle_channels:
+                channel = self.idle_channels.pop()
+                if not is_readable(channel.stream.connection):  # The server may have closed it.
+                    self._active_channels.add(channel)
+                    return channel
+                channel.stream.connection.close()
+        return None
+
+    def add_active_channel(self, channel: CallChannel) -> None:
+        with self._lock:
+            self._active_channels.add(channel)
+
+    def release_channel(self, channel: CallChannel, is_reusable: bool) -> None:
+        channel.stream.unregister()
+        with self._lock:
+            self._active_channels.discard(channel)
+            if is_reusable and len(self.idle_channels) < MAX_IDLE_CONNECTIONS_PER_ADDRESS:
+                self.idle_channels.append(channel)
+                return
+        channel.stream.connection.close()
+
+    def close_idle_channels(self) -> None:
+        with self._lock:
+            channels, self.idle_channels = self.idle_channels, []
+        for channel in channels:
+            channel.stream.connection.close()
+
+    def interrupt_calls(self) -> None:
+        with self._lock:
+            for channel in self._active_channels:
+                interrupt_socket(channel.stream.connection)
+
+
 class RpcClient:
-    """Thread-safe. Each concurrent call has its own connection, which later calls reuse."""
+    """Thread-safe. Each concurrent call has its own connection, which later calls reuse.
+
+    The blocking calls of each method have their own pool, so that a transfer shares neither a lock
+    nor a connection with the event loop's calls, such as heartbeats.
+    """
 
     def __init__(self, job_id: str, token: str | None) -> None:
         self._job_id = job_id
         self._token = token
-        self._lock = threading.Lock()
-        self._idle_channels: defaultdict[str, list[CallChannel]] = defaultdict(list)
-        self._active_channels: set[CallChannel] = set()
+        # By address and method. That of the event loop's calls is "".
+        self._pools: dict[str, dict[str, ChannelPool]] = {}
         self.is_closed = False
 
     def call(
@@ -73,12 +118,11 @@ class RpcClient:
 
     def close(self) -> None:
         """Fail current and later calls with AbortedError."""
-        with self._lock:
-            self.is_closed = True
-            for channel in self._active_channels:
-                interrupt_socket(channel.stream.connection)
-            for address in list(self._idle_channels):
-                self._close_idle_channels(address)
+        self.is_closed = True
+        for pools in list(self._pools.values()):
+            for pool in list(pools.values()):
+                pool.interrupt_calls()
+                pool.close_idle_channels()
 
     async def _run_call(
         self,
@@ -91,8 +135,10 @@ class RpcClient:
         on_stream: Callable[[Stream], object] | None = None,
     ) -> tuple[bytes, memoryview]:
         channel, is_reusable = None, False
+        pools = self._pools.setdefault(address, {})
+        pool = pools.setdefault(request.method if is_blocking else "", ChannelPool())
         try:
-            channel = idle_channel = self._take_idle_channel(address) if is_pooled else None
+            channel = idle_channel = pool.take_idle_channel() if is_pooled else None
             if channel is None:
                 family, socket_address = (
                     resolve_address(address)
@@ -100,6 +146,9 @@ class RpcClient:
                     else await resolve_in_event_loop(address)
                 )
                 channel = CallChannel(Stream(socket.socket(family)), self._job_id)
+                pool.add_active_channel(channel)
+            if self.is_closed:
+                raise ConnectionAbortedError
             channel.stream.set_mode(is_blocking, timeout)
             if on_stream:
                 on_stream(channel.stream)
@@ -113,53 +162,24 @@ class RpcClient:
             if self.is_closed:
                 raise AbortedError(f"{description} was canceled") from error
             # If the host has rebooted, each of its idle connections would fail one more call.
-            with self._lock:
-                self._close_idle_channels(address)
+            for each in list(pools.values()):
+                each.close_idle_channels()
             reason = f"no progress for {timeout:g} s" if isinstance(error, TimeoutError) else error
             raise UnreachableError(f"{description} failed: {reason}") from error
         finally:
             if channel:
-                self._release_channel(address, channel, is_reusable)
+                pool.release_channel(channel, is_reusable and not self.is_closed)
         if reply.error:
             raise decode_error(reply.error)
         return reply.header, reply_payload
-
-    def _take_idle_channel(self, address: str) -> CallChannel | None:
-        with self._lock:
-            while self._idle_channels[address]:
-                channel = self._idle_channels[address].pop()
-                if not is_readable(channel.stream.connection):  # The server may have closed it.
-                    self._active_channels.add(channel)
-                    return channel
-                channel.stream.connection.close()
-        return None
 
     async def _connect_channel(
         self, channel: CallChannel, socket_address: tuple, timeout: float
     ) -> None:
         stream = channel.stream
-        with self._lock:
-            if self.is_closed:
-                raise ConnectionAbortedError
-            self._active_channels.add(channel)
         await stream.connect(socket_address)
         if self.is_closed:  # An interruption before connect() has no effect.
             raise ConnectionAbortedError
         await Handshake(stream, self._token, timeout).request_connection(Hello(self._job_id))
         limit_send_buffer(stream.connection)  # Bulk calls share the link's queue with the mesh.
         stream.set_timeout(timeout)
-
-    def _release_channel(self, address: str, channel: CallChannel, is_reusable: bool) -> None:
-        channel.stream.unregister()
-        with self._lock:
-            self._active_channels.discard(channel)
-            idle_channels = self._idle_channels[address]
-            is_full = len(idle_channels) >= MAX_IDLE_CONNECTIONS_PER_ADDRESS
-            if is_reusable and not is_full and not self.is_closed:
-                idle_channels.append(channel)
-            else:
-                channel.stream.connection.close()
-
-    def _close_idle_channels(self, address: str) -> None:
-        for channel in self._idle_channels.pop(address, ()):
-            channel.stream.connection.close()

@@ -11,7 +11,14 @@ from typing import Protocol
 from shardembed.errors import InvalidJobError
 from shardembed.system.linux import raise_open_file_limit
 from shardembed.transport.calls import CallChannel, Envelope
-from shardembed.transport.event_loop import get_event_loop, run_blocking, start_coroutine
+from shardembed.transport.event_loop import (
+    ACCEPT_LOOP,
+    BULK_LOOP,
+    CONTROL_LOOP,
+    get_event_loop,
+    run_blocking,
+    start_coroutine,
+)
 from shardembed.transport.handlers import Handler, MethodTable
 from shardembed.transport.handshake import (
     HANDSHAKE_TIMEOUT_SECONDS,
@@ -76,7 +83,7 @@ def create_listener(address: str, token: str | None) -> tuple[socket.socket, str
 
 
 class Server:
-    """The event loop serves all connections. A thread takes one only during a bulk call."""
+    """The event loops serve all connections. A thread takes one only during a bulk call."""
 
     def __init__(self, address: str, job_id: str, token: str | None) -> None:
         raise_open_file_limit()
@@ -88,13 +95,14 @@ class Server:
         self.methods = MethodTable(self.address)
         self._lock = threading.Lock()
         self._meshes: dict[str, MeshListener] = {}
-        # Only the event loop accesses the following.
+        self._loop, *_ = map(get_event_loop, (ACCEPT_LOOP, CONTROL_LOOP, BULK_LOOP))
+        # Only that loop accesses the following.
         self._mesh_added = asyncio.Event()
         self._tasks: dict[socket.socket, asyncio.Task[None]] = {}
         # The connections that are not yet authenticated, oldest first.
         self._unauthenticated_connections: dict[socket.socket, None] = {}
         self._is_closed = False
-        get_event_loop().call_soon_threadsafe(self._start_accepting)
+        self._loop.call_soon_threadsafe(self._start_accepting)
 
     def register_method(self, name: str, handler: Handler, is_bulk: bool = False) -> None:
         self.methods.register_method(name, handler, is_bulk)
@@ -103,7 +111,7 @@ class Server:
         with self._lock:
             if self._meshes.setdefault(generation, mesh) is not mesh:
                 raise ValueError(f"generation {generation!r} already has a mesh")
-        get_event_loop().call_soon_threadsafe(self._wake_handshakes)
+        self._loop.call_soon_threadsafe(self._wake_handshakes)
 
     def unregister_mesh(self, generation: str, mesh: MeshListener) -> None:
         with self._lock:
@@ -112,12 +120,12 @@ class Server:
 
     def close(self) -> None:
         """Close the port and all RPC connections. Running handlers are not awaited."""
-        start_coroutine(self._close_sockets()).result()
+        start_coroutine(self._close_sockets(), ACCEPT_LOOP).result()
 
     async def _close_sockets(self) -> None:
         if not self._is_closed:
             self._is_closed = True
-            get_event_loop().remove_reader(self._listener.fileno())
+            self._loop.remove_reader(self._listener.fileno())
             interrupt_socket(self._listener)  # A forked process may share it.
             self._listener.close()
             for connection in self._tasks:
@@ -129,7 +137,7 @@ class Server:
 
     def _start_accepting(self) -> None:
         if not self._is_closed:
-            get_event_loop().add_reader(self._listener.fileno(), self._accept_connections)
+            self._loop.add_reader(self._listener.fileno(), self._accept_connections)
 
     def _accept_connections(self) -> None:
         for _ in range(LISTEN_BACKLOG):
@@ -139,8 +147,8 @@ class Server:
                 return
             except OSError as error:  # No descriptor is available.
                 logger.warning("cannot accept a connection on %s: %s", self.address, error)
-                get_event_loop().remove_reader(self._listener.fileno())
-                get_event_loop().call_later(ACCEPT_RETRY_SECONDS, self._start_accepting)
+                self._loop.remove_reader(self._listener.fileno())
+                self._loop.call_later(ACCEPT_RETRY_SECONDS, self._start_accepting)
                 return
             self._tasks[connection] = asyncio.create_task(self._serve_connection(connection))
             self._unauthenticated_connections[connection] = None
@@ -175,14 +183,31 @@ class Server:
         stream = channel.stream
         stream.set_timeout(None)
         limit_send_buffer(stream.connection)
+        request = await channel.receive_envelope()
+        stream.unregister()
         while True:
-            request = await channel.receive_envelope()
-            if pool := self.methods.get_bulk_pool(request.method):
-                stream.set_mode(is_blocking=True, timeout=BULK_TIMEOUT_SECONDS)
-                await pool.run_function(run_blocking, self._answer_call(channel, request, True))
-                stream.set_mode(is_blocking=False, timeout=None)
-            else:
-                await self._answer_call(channel, request, False)
+            is_bulk = self.methods.get_bulk_pool(request.method) is not None
+            calls = self._answer_calls(channel, request, is_bulk)
+            task = start_coroutine(calls, BULK_LOOP if is_bulk else CONTROL_LOOP)
+            request = await asyncio.wrap_future(task)
+
+    async def _answer_calls(
+        self, channel: CallChannel, request: Envelope, is_bulk: bool
+    ) -> Envelope:
+        """Answer `request` and the next calls of its kind. Return the first of the other kind."""
+        stream = channel.stream
+        try:
+            while bool(pool := self.methods.get_bulk_pool(request.method)) == is_bulk:
+                if pool:
+                    stream.set_mode(is_blocking=True, timeout=BULK_TIMEOUT_SECONDS)
+                    await pool.run_function(run_blocking, self._answer_call(channel, request, True))
+                    stream.set_mode(is_blocking=False, timeout=None)
+                else:
+                    await self._answer_call(channel, request, False)
+                request = await channel.receive_envelope()
+            return request
+        finally:
+            stream.unregister()
 
     async def _answer_call(self, channel: CallChannel, request: Envelope, may_block: bool) -> None:
         payload = await channel.receive_payload()
