@@ -229,14 +229,14 @@ def test_restarted_hosts_read_relocated_rows_from_their_own_disks(cluster, decod
     cluster.train(1, 1.0)
     cluster.train(3, 0.3)
     cluster.stop_hosts(*range(4))
-    remote_reads, read_range = [], RemoteDirectory.read_range
+    remote_reads, read_ranges = [], RemoteDirectory.read_ranges
 
-    def record_read(self, name, offset, byte_count):
-        remote_reads.append((name, byte_count))
-        return read_range(self, name, offset, byte_count)
+    def record_read(self, name, ranges):
+        remote_reads.extend((name, byte_count) for _, byte_count in ranges)
+        return read_ranges(self, name, ranges)
 
     with pytest.MonkeyPatch.context() as monkeypatch:
-        monkeypatch.setattr(RemoteDirectory, "read_range", record_read)
+        monkeypatch.setattr(RemoteDirectory, "read_ranges", record_read)
         cluster.begin_relocation(range(4))
     assert decoded_rows.total() == len(cluster.locations)
     segments = cluster.coordinator.manifest.segments

@@ -1,4 +1,4 @@
-"""Reads neighboring small chunks of a segment together.
+"""Reads several chunks of a segment with one call per piece.
 
 A segment has a chunk for each shard, and with relocation also for the shards of other hosts. A
 request for each would dominate a restore. See journal/design/fault-campaign.md.
@@ -8,12 +8,15 @@ import itertools
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from shardembed.checkpoint.files import compute_checksum
+from shardembed.checkpoint.files import ByteRange, compute_checksum
 from shardembed.checkpoint.format.chunks import ChunkEntry
 from shardembed.checkpoint.format.records import Segment
 from shardembed.checkpoint.redundancy.file_reader import FileReader
 
 MAX_COALESCED_BYTES = 2**20
+# Without a full copy, a read has that much per data stripe, up to this.
+MAX_STRIPED_BYTES = 2**23
+MAX_COALESCED_CHUNK_COUNT = 1024
 # The unused bytes between two chunks. At 1 Gbit/s they take about as long as a call to a peer.
 MAX_GAP_BYTES = 2**14
 
@@ -28,18 +31,27 @@ class ChunkTask(NamedTuple):
         return self.entry.offset + self.entry.byte_count
 
 
+def get_max_read_bytes(segment: Segment) -> int:
+    stripe_count = segment.file.data_stripe_count if segment.file.pieces[0].is_missing else 1
+    return min(MAX_STRIPED_BYTES, max(1, stripe_count) * MAX_COALESCED_BYTES)
+
+
 def coalesce_tasks(tasks: Iterable[ChunkTask]) -> list[list[ChunkTask]]:
     """Group the tasks of one segment into the arguments of `read_chunks`."""
     reads: list[list[ChunkTask]] = []
+    read_bytes = 0
     for task in tasks:
+        gap_bytes = task.entry.offset - reads[-1][-1].stop_offset if reads else -1
+        read_bytes += min(gap_bytes, MAX_GAP_BYTES) + task.entry.byte_count
         if (
-            reads
-            and 0 <= task.entry.offset - reads[-1][-1].stop_offset <= MAX_GAP_BYTES
-            and task.stop_offset - reads[-1][0].entry.offset <= MAX_COALESCED_BYTES
+            gap_bytes >= 0
+            and read_bytes <= get_max_read_bytes(task.segment)
+            and len(reads[-1]) < MAX_COALESCED_CHUNK_COUNT
         ):
             reads[-1].append(task)
         else:
             reads.append([task])
+            read_bytes = task.entry.byte_count
     return reads
 
 
@@ -50,15 +62,19 @@ def interleave_reads(segment_reads: Iterable[list[list[ChunkTask]]]) -> list[lis
 
 def read_chunks(reader: FileReader, tasks: list[ChunkTask]) -> list[memoryview]:
     """Return the verified content of each task's chunk."""
-    start, checksums = tasks[0].entry.offset, [task.entry.checksum for task in tasks]
+    ranges: list[ByteRange] = []
+    locations: list[tuple[int, slice]] = []  # Of each chunk in `ranges`.
+    for task in tasks:
+        is_near = bool(ranges) and task.entry.offset - sum(ranges[-1]) <= MAX_GAP_BYTES
+        start = ranges.pop()[0] if is_near else task.entry.offset
+        locations.append((len(ranges), slice(task.entry.offset - start, task.stop_offset - start)))
+        ranges.append((start, task.stop_offset - start))
+    checksums = [task.entry.checksum for task in tasks]
 
-    def split_content(content: memoryview) -> list[memoryview]:
-        return [content[task.entry.offset - start : task.stop_offset - start] for task in tasks]
+    def split_contents(contents: list[memoryview]) -> list[memoryview]:
+        return [contents[index][part] for index, part in locations]
 
-    def is_valid(content: memoryview) -> bool:
-        return list(map(compute_checksum, split_content(content))) == checksums
+    def is_valid(contents: list[memoryview]) -> bool:
+        return list(map(compute_checksum, split_contents(contents))) == checksums
 
-    byte_count = tasks[-1].stop_offset - start
-    return split_content(
-        reader.read_valid_range(tasks[0].segment.file, start, byte_count, is_valid)
-    )
+    return split_contents(reader.read_valid_ranges(tasks[0].segment.file, ranges, is_valid))

@@ -4,13 +4,13 @@ import contextlib
 import fcntl
 import os
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import numpy as np
 
 from shardembed.checkpoint.errors import CorruptFileError
-from shardembed.checkpoint.files import BLOCK_BYTES, ByteArray, Bytes
+from shardembed.checkpoint.files import BLOCK_BYTES, ByteArray, ByteRange, Bytes
 from shardembed.faults import reach_fault_point
 from shardembed.system.arena import round_up
 from shardembed.system.buffers import acquire_buffer
@@ -115,18 +115,32 @@ class CommitDirectory:
         sync_directory(self.path)
 
     def read_range(self, name: str, offset: int, byte_count: int) -> memoryview:
+        return self.read_ranges(name, [(offset, byte_count)])
+
+    def read_ranges(self, name: str, ranges: Sequence[ByteRange]) -> memoryview:
+        """Return the concatenation of `ranges`."""
         path = self.path / name
         reach_fault_point("commit.read", path=path)
-        skipped_count = offset % ALIGNMENT_BYTES
         with open(path, "rb", buffering=0) as file:
-            if offset + byte_count > (size := os.fstat(file.fileno()).st_size):
-                raise CorruptFileError(f"{path} has {size} bytes, not {offset + byte_count}")
-            buffer = acquire_buffer(round_up(skipped_count + byte_count, ALIGNMENT_BYTES))
+            end = max(offset + byte_count for offset, byte_count in ranges)
+            if end > (size := os.fstat(file.fileno()).st_size):
+                raise CorruptFileError(f"{path} has {size} bytes, not {end}")
+            # Each range is read to the next aligned address, and moved to the end of the previous.
+            start = stop = ranges[0][0] % ALIGNMENT_BYTES
+            capacity = round_up(start + sum(count for _, count in ranges), ALIGNMENT_BYTES)
+            buffer = acquire_buffer(capacity + 2 * ALIGNMENT_BYTES * (len(ranges) > 1)).data
             set_direct_io(file.fileno(), True)
-            read_count = os.preadv(file.fileno(), [buffer.data], offset - skipped_count)
-        if read_count < skipped_count + byte_count:
-            raise CorruptFileError(f"{path} ends before byte {offset + byte_count}")
-        return buffer[skipped_count : skipped_count + byte_count].data
+            for index, (offset, byte_count) in enumerate(ranges):
+                skipped_count = offset % ALIGNMENT_BYTES
+                target = buffer[round_up(stop, ALIGNMENT_BYTES) if index else 0 :]
+                target = target[: round_up(skipped_count + byte_count, ALIGNMENT_BYTES)]
+                read_count = os.preadv(file.fileno(), [target], offset - skipped_count)
+                if read_count < skipped_count + byte_count:
+                    raise CorruptFileError(f"{path} ends before byte {offset + byte_count}")
+                if index:
+                    buffer[stop : stop + byte_count] = target[skipped_count:][:byte_count]
+                stop += byte_count
+        return buffer[start:stop]
 
     def list_files(self) -> dict[str, int]:
         sizes = {}

@@ -15,6 +15,7 @@ from shardembed.system.threads import map_ahead
 
 Bytes = bytes | memoryview
 ByteArray = NDArray[np.uint8]
+ByteRange = tuple[int, int]  # An offset and a size.
 
 MAGIC = b"SHEMBED1"
 # The magic, the payload's size, and the payload's XXH3-64 hash XOR that of the file name.

@@ -2,6 +2,8 @@
 
 import copy
 import functools
+import math
+import time
 from collections.abc import Collection, Iterable
 
 from shardembed.checkpoint.activity import ActivityCounter
@@ -37,6 +39,9 @@ from shardembed.checkpoint.redundancy.suspension import CommitSuspension
 from shardembed.checkpoint.redundancy.writer import RedundantWriter
 from shardembed.redundancy.groups import RedundancyGroup
 from shardembed.system.cancellation import Cancellation
+
+# A reader pings a host that has failed a read this often, to choose between its routes.
+ROUTE_SECONDS = 10.0
 
 
 class HostFiles:
@@ -89,15 +94,24 @@ class HostFiles:
             raise CommitUnavailableError(message) from error
 
     def create_reader(self) -> FileReader:
-        """A host that fails a direct read is then read on any route, as a last resort."""
+        """A host that fails a short read is then a last resort, on any route if it needs one."""
+        routes: dict[str, tuple[Locations, float]] = {}  # By address, with the time of the ping.
 
         def get_store(locations: Locations, read_timeout: float, address: str) -> FileStore:
             if address == SNAPSHOT_ADDRESS:
                 return self.local_snapshots.directory
             return locations.get_store(address, read_timeout)
 
+        def get_slow_store(address: str) -> FileStore:
+            """A routed read loads the control loops, so a slow host is still read directly."""
+            locations, ping_time = routes.get(address, (self.locations, -math.inf))
+            if address != SNAPSHOT_ADDRESS and time.monotonic() - ping_time > ROUTE_SECONDS:
+                locations = self.locations.find_route(address)
+                routes[address] = locations, time.monotonic()
+            return get_store(locations, READ_TIMEOUT_SECONDS, address)
+
         return FileReader(
-            functools.partial(get_store, self.locations.route_calls(), READ_TIMEOUT_SECONDS),
+            get_slow_store,
             self.locations.address,
             self.maintainer.report_corruption,
             functools.partial(get_store, self.locations, FAST_READ_TIMEOUT_SECONDS),

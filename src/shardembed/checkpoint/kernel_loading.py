@@ -8,7 +8,7 @@ from shardembed.checkpoint.files import BLOCK_BYTES
 from shardembed.checkpoint.format.chunk_kernels import ShardTarget, place_rows
 from shardembed.checkpoint.format.chunks import decode_chunk, list_needed_positions
 from shardembed.checkpoint.redundancy.blocks import BlockStream
-from shardembed.checkpoint.redundancy.stripes import encode_block
+from shardembed.checkpoint.redundancy.stripes import decode_rows, encode_block
 from shardembed.checkpoint.relocation.slot_assignment import SLOT, fill_slots
 from shardembed.checkpoint.relocation.slot_loader import copy_rows_to_slots
 from shardembed.checkpoint.relocation.slot_permutation import load_permutation_kernels
@@ -21,6 +21,7 @@ from shardembed.export_format.rows import RowChunk
 from shardembed.jit.compilation import load_kernel
 from shardembed.jit.simd import LANE_COUNT
 from shardembed.numerics.row_format import decode_block16_rows, store_block16_rows
+from shardembed.numerics.seeding import seed_block16_rows
 from shardembed.storage.plan import Shard
 from shardembed.storage.row_keys import build_row_keys
 from shardembed.storage.shards import LocalShard
@@ -55,7 +56,8 @@ def load_checkpoint_kernels() -> None:
     round_chunk(layout, RowChunk(0, 0, rows, weights, state), "")
     load_kernel(decode_block16_rows, weights, rows, weights)
     load_kernel(store_block16_rows, weights, weights, rows, 0, 0.0)
-    encode_block(output[:2], 2, 3)
+    seed_block16_rows(layout, weights, rows[:0], rows[:0], 0, weights)
+    decode_rows(dict(enumerate(encode_block(output[:2], 2, 3)[:2])), 0, output[:2])
     no_versions, no_holders = np.zeros(0, np.uint16), np.zeros(0, np.int16)
     fill_slots(np.zeros((1, 2), np.int64), no_versions, no_holders, np.zeros(0, SLOT))
     load_permutation_kernels(tracker.arrays.shards)

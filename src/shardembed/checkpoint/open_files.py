@@ -2,9 +2,10 @@
 
 import contextlib
 import os
+from collections.abc import Sequence
 
 from shardembed.checkpoint.directory import CommitDirectory
-from shardembed.checkpoint.files import ManagedFileStore
+from shardembed.checkpoint.files import ByteRange, ManagedFileStore
 from shardembed.checkpoint.redundancy.retention import select_job_files
 from shardembed.system.linux import raise_open_file_limit
 
@@ -25,8 +26,8 @@ class OpenDirectory(CommitDirectory):
     def list_files(self) -> dict[str, int]:
         return self._sizes
 
-    def read_range(self, name: str, offset: int, byte_count: int) -> memoryview:
-        return super().read_range(self._descriptor_paths.get(name, name), offset, byte_count)
+    def read_ranges(self, name: str, ranges: Sequence[ByteRange]) -> memoryview:
+        return super().read_ranges(self._descriptor_paths.get(name, name), ranges)
 
 
 def retain_open_files(store: ManagedFileStore, stack: contextlib.ExitStack) -> ManagedFileStore:

@@ -14,6 +14,7 @@ from shardembed.numerics.codec import FLOAT32_HEADER
 from shardembed.numerics.key_directory.buckets import USAGE_FIELD_COUNT, TableUsage, add_usage
 from shardembed.numerics.row_format import decode_block16_rows, store_block16_rows
 from shardembed.numerics.rows import initialize_rows, permute_rows
+from shardembed.numerics.seeding import seed_block16_rows
 from shardembed.storage.key_store import KeyStore
 from shardembed.storage.plan import Plan, Shard
 from shardembed.storage.pre_images import PreImageLog
@@ -82,18 +83,22 @@ class LocalShard:
             row_ids = self.get_row_ids(np.arange(start, stop))
             initialize_rows(self.layout, row_ids, self.shard.column_start, self.weights[start:stop])
             self.state[start:stop] = 0
-            return
-        stride = max(1, SEEDED_VALUE_COUNT // self.shard.column_count)
-        for first in range(start, stop, stride):
-            self.reset_rows(np.arange(first, min(first + stride, stop)))
+        else:
+            self.reset_rows(np.arange(start, stop))
 
     def reset_rows(self, rows: NDArray[np.int64]) -> None:
         """Give local rows their seeded values."""
         if not len(rows):
             return
-        values = np.empty((len(rows), self.shard.column_count), np.float32)
-        initialize_rows(self.layout, self.get_row_ids(rows), self.shard.column_start, values)
-        self.write_weights(rows, values)
+        shard, rows, row_ids = self.shard, self._list_rows(rows), self.get_row_ids(rows)
+        if self.weight_header == FLOAT32_HEADER:
+            values = np.empty((len(rows), shard.column_count), np.float32)
+            initialize_rows(self.layout, row_ids, shard.column_start, values)
+            self.weights[rows] = values
+        else:
+            stride = min(len(rows), max(1, SEEDED_VALUE_COUNT // shard.column_count))
+            scratch = np.empty((stride, shard.column_count), np.float32)
+            seed_block16_rows(self.layout, self.weights, rows, row_ids, shard.column_start, scratch)
         self.state[rows] = 0
 
     def _list_rows(self, rows: slice | NDArray[np.int64]) -> NDArray[np.int64]:

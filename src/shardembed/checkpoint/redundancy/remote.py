@@ -2,7 +2,7 @@
 
 import contextlib
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from typing import Literal
 
@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from shardembed.checkpoint.directory import CommitDirectory, DurableFile
 from shardembed.checkpoint.errors import CorruptFileError
-from shardembed.checkpoint.files import BLOCK_BYTES, STORE_ERRORS, Bytes
+from shardembed.checkpoint.files import BLOCK_BYTES, STORE_ERRORS, ByteRange, Bytes, verify_file
 from shardembed.checkpoint.format.names import parse_file_name
 from shardembed.checkpoint.format.records import Count
 from shardembed.checkpoint.redundancy.stripes import MAX_TRANSFER_BYTES
@@ -30,10 +30,12 @@ FAST_READ_TIMEOUT_SECONDS = 2
 
 
 class FileRequest(Struct, frozen=True, array_like=True):
-    operation: Literal["append", "finish", "discard", "read", "ping"]
+    operation: Literal["append", "finish", "discard", "read", "verify", "ping"]
     name: str
     offset: Count = 0
     byte_count: Count = 0
+    # If set, a read returns the concatenation of these, which has `byte_count` bytes.
+    ranges: tuple[tuple[Count, Count], ...] = ()
 
 
 class DiskResult(Struct, frozen=True):
@@ -88,11 +90,13 @@ class FileService:
         self._lock = threading.Lock()
         self._generation = -1
         self._incoming: dict[str, IncomingFile] = {}
+        # By name. Every member of a generation may ask for the same piece.
+        self._verifications: dict[str, Future[bytes]] = {}
 
     def set_generation(self, generation: int) -> None:
         """Accept writes of `generation` only, and discard the unfinished files of others."""
         with self._lock:
-            self._generation = generation
+            self._generation, self._verifications = generation, {}
             names = list(self._incoming)
         for name in names:
             self._discard_file(name)
@@ -101,16 +105,20 @@ class FileService:
         if request.operation == "ping":
             return DiskResult(), b""
         name = parse_file_name(request.name)
-        if name is None or name.job_tag != self._job_tag or request.byte_count > MAX_TRANSFER_BYTES:
+        ranges = request.ranges or ((request.offset, request.byte_count),)
+        is_too_large = request.operation != "verify" and (
+            sum(byte_count for _, byte_count in ranges) > MAX_TRANSFER_BYTES
+        )
+        if name is None or name.job_tag != self._job_tag or is_too_large:
             raise PeerError(f"invalid file request: {request}")
         content: Bytes = b""
         try:
             if request.operation == "read":
                 if incoming := self._incoming.get(request.name):  # Its writer reads it back.
                     incoming.wait_for_write()
-                content = self._directory.read_range(
-                    request.name, request.offset, request.byte_count
-                )
+                content = self._directory.read_ranges(request.name, ranges)
+            elif request.operation == "verify":
+                self._verify_file(request.name, request.byte_count)
             elif request.operation == "discard":
                 self._discard_file(request.name)
             else:
@@ -119,6 +127,14 @@ class FileService:
             return DiskResult(str(error) or repr(error)), b""
         self._report_activity()
         return DiskResult(), content
+
+    def _verify_file(self, name: str, size: int) -> None:
+        arguments = self._directory, name, size, lambda _: self._report_activity()
+        with self._lock:
+            if name not in self._verifications:
+                self._verifications[name] = start_thread("commit-check", verify_file, *arguments)
+            verification = self._verifications[name]
+        verification.result()
 
     def _write_file(self, request: FileRequest, generation: int, payload: memoryview) -> None:
         with self._lock:
@@ -166,10 +182,19 @@ class RemoteDirectory:
         return RemoteFile(self, name)
 
     def read_range(self, name: str, offset: int, byte_count: int) -> memoryview:
-        content = self.send_request(FileRequest("read", name, offset, byte_count))
+        return self.read_ranges(name, [(offset, byte_count)])
+
+    def read_ranges(self, name: str, ranges: Sequence[ByteRange]) -> memoryview:
+        """Return the concatenation of `ranges`."""
+        byte_count = sum(count for _, count in ranges)
+        content = self.send_request(FileRequest("read", name, 0, byte_count, tuple(ranges)))
         if len(content) != byte_count:
             raise PeerError(f"{self._address} sent {len(content)} of {byte_count} bytes of {name}")
         return content
+
+    def verify_file(self, name: str, size: int) -> None:
+        """Let the other host compare its file with the checksum in the trailer."""
+        self.send_request(FileRequest("verify", name, 0, size))
 
     def is_reachable(self) -> bool:
         try:

@@ -1,37 +1,31 @@
-"""Cuts a file into data stripes and computes its parity stripes, in one pass without the GIL.
+"""Converts between a file and its stripes, in one pass without the GIL.
 
-The code is that of `erasure_code`, whose library decodes it.
-See journal/design/commit-redundancy.md.
+The code is that of `erasure_code`. See journal/design/commit-redundancy.md.
 """
-
-import functools
 
 import numpy as np
 from numpy.typing import NDArray
 
+from shardembed.checkpoint.redundancy.erasure_code import POLYNOMIAL
 from shardembed.jit import simd
-from shardembed.jit.compilation import kernel
+from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.simd import WIDE_LANE_COUNT
 
-POLYNOMIAL = 0x11D
+NO_STRIPE = -1
 
 
-@functools.cache
-def list_terms(data_stripe_count: int, stripe_count: int) -> NDArray[np.int64]:
-    """Return for each parity stripe and each bit, highest first, a count and that many indices.
-
-    They are those of the data stripes whose coefficient has that bit.
-    """
-    powers = [1]
-    while len(powers) < 255:
-        powers.append(powers[-1] << 1 ^ POLYNOMIAL * (powers[-1] >> 7))
-    terms = []
-    for parity_index in range(data_stripe_count, stripe_count):
-        inverses = [powers[-powers.index(parity_index ^ j)] for j in range(data_stripe_count)]
-        for bit in reversed(range(8)):
-            indices = [index for index, inverse in enumerate(inverses) if inverse >> bit & 1]
-            terms += [len(indices), *indices]
-    return np.array(terms, np.int64)
+@inline_kernel
+def sum_terms(vectors: int, terms: NDArray[np.int64], position: int) -> tuple[simd.Vector, int]:
+    """Combine the blocks at `vectors` by the row of `terms` at `position`. Also return its end."""
+    lanes = simd.get_wide_lanes()
+    total = simd.convert(lanes, np.int8)
+    for _ in range(8):  # Horner's rule in GF(2^8).
+        total = total + total ^ total >> 7 & POLYNOMIAL % 256
+        for term in range(position + 1, position + 1 + terms[position]):
+            address = vectors + terms[term] * WIDE_LANE_COUNT
+            total ^= simd.load_block(lanes, address, np.int8, WIDE_LANE_COUNT)
+        position += 1 + terms[position]
+    return total, position
 
 
 @kernel
@@ -59,13 +53,42 @@ def encode_rows(
                 values = simd.load_block(lanes, address, np.int8, count)
                 simd.store(cached + index * WIDE_LANE_COUNT, values)
                 simd.store_prefix(target + index * stride, values, count)
-            position = 0
+            position = np.int64(0)
             for index in range(data_stripe_count, len(stripes)):
-                total = simd.convert(lanes, np.int8)
-                for _ in range(8):  # Horner's rule in GF(2^8).
-                    total = total + total ^ total >> 7 & POLYNOMIAL % 256
-                    for term in range(position + 1, position + 1 + terms[position]):
-                        address = cached + terms[term] * WIDE_LANE_COUNT
-                        total ^= simd.load_block(lanes, address, np.int8, WIDE_LANE_COUNT)
-                    position += 1 + terms[position]
+                total, position = sum_terms(cached, terms, position)
                 simd.store_prefix(target + index * stride, total, count)
+
+
+@kernel
+def decode_columns(
+    sources: NDArray[np.int64],
+    source_indices: NDArray[np.int64],
+    terms: NDArray[np.int64],
+    start: int,
+    stop: int,
+    unit_bytes: int,
+    target: int,
+    scratch: NDArray[np.uint8],
+) -> None:
+    """Write the columns `[start, stop)` of the data stripes into the rows at the address `target`.
+
+    `sources` has the address of column 0 of as many stripes. Each data stripe has its index there
+    in `source_indices`, or NO_STRIPE and a row of `terms`. `scratch` has a block for each.
+    """
+    lanes, cached = simd.get_wide_lanes(), simd.get_address(scratch)
+    while start < stop:
+        row, column = divmod(start, unit_bytes)
+        count = min(stop - start, unit_bytes - column, WIDE_LANE_COUNT)
+        for index in range(len(sources)):
+            values = simd.load_block(lanes, sources[index] + start, np.int8, count)
+            simd.store(cached + index * WIDE_LANE_COUNT, values)
+        position = np.int64(0)
+        for index in range(len(sources)):
+            if source_indices[index] == NO_STRIPE:
+                values, position = sum_terms(cached, terms, position)
+            else:
+                address = cached + source_indices[index] * WIDE_LANE_COUNT
+                values = simd.load_block(lanes, address, np.int8, WIDE_LANE_COUNT)
+            address = target + (row * len(sources) + index) * unit_bytes + column
+            simd.store_prefix(address, values, count)
+        start += count

@@ -11,8 +11,13 @@ import numpy as np
 
 from shardembed.checkpoint.files import BLOCK_BYTES, TRAILER, ByteArray
 from shardembed.checkpoint.format.records import StoredFile
-from shardembed.checkpoint.redundancy.erasure_code import decode_stripes, decode_xor_stripes
-from shardembed.checkpoint.redundancy.stripe_kernels import encode_rows, list_terms
+from shardembed.checkpoint.redundancy.erasure_code import (
+    decode_xor_stripes,
+    list_decoding_terms,
+    list_encoding_terms,
+)
+from shardembed.checkpoint.redundancy.stripe_kernels import NO_STRIPE, decode_columns, encode_rows
+from shardembed.jit.simd import WIDE_LANE_COUNT
 from shardembed.system.buffers import acquire_buffer
 
 # Larger than a chunk, so that only manifests and indices are read in several calls.
@@ -47,7 +52,7 @@ def encode_block(block: ByteArray, data_stripe_count: int, stripe_count: int) ->
     row_count = len(block) // (data_stripe_count * unit_bytes)
     split, code = (
         row_count * unit_bytes,
-        (data_stripe_count, list_terms(data_stripe_count, stripe_count)),
+        (data_stripe_count, list_encoding_terms(data_stripe_count, stripe_count)),
     )
     encode_rows(block.ctypes.data, row_count, unit_bytes, *code, stripes, 0)
     if len(last_row := block[data_stripe_count * split :]):
@@ -72,6 +77,27 @@ def locate_range(file: StoredFile, offset: int, byte_count: int) -> StripeRange:
     return StripeRange([1 + index for index in indices], start, max(start, stop))
 
 
+def decode_rows(stripes: Mapping[int, ByteArray], start: int, content: ByteArray) -> None:
+    """Fill the rows in `content` from as many `stripes` as have data, by their index from 0.
+
+    They begin at the column `start` of those rows. Other columns remain undefined.
+    """
+    indices, unit_bytes = tuple(sorted(stripes)), UNIT_BYTES["cauchy"]
+    parts, count = [np.ascontiguousarray(stripes[index]) for index in indices], len(indices)
+    stop, column_count = start + len(parts[0]), len(content) // count
+    if stop > column_count or any(len(part) != stop - start for part in parts):
+        raise ValueError(f"stripes of {list(map(len, parts))} bytes for {len(content)} bytes")
+    sources = np.array([part.ctypes.data - start for part in parts], np.int64)
+    source_indices = [indices.index(i) if i in stripes else NO_STRIPE for i in range(count)]
+    code = np.array(source_indices), list_decoding_terms(indices)
+    scratch, target = np.empty(count * WIDE_LANE_COUNT, np.uint8), content.ctypes.data
+    split = column_count - column_count % unit_bytes
+    decode_columns(sources, *code, start, min(stop, split), unit_bytes, target, scratch)
+    if stop > split:
+        last_row = max(0, start - split), stop - split, column_count - split, target + count * split
+        decode_columns(sources + split, *code, *last_row, scratch)
+
+
 def assemble_range(
     file: StoredFile, offset: int, byte_count: int, parts: Mapping[int, ByteArray]
 ) -> ByteArray:
@@ -82,18 +108,19 @@ def assemble_range(
     piece_indices, start, stop = locate_range(file, offset, byte_count)
     rows_start = start - start % unit_bytes
     rows_stop = min(stop + -stop % unit_bytes, -(-file.byte_count // count))
-    data_stripes = acquire_buffer(count * (rows_stop - rows_start)).reshape(count, -1)
-    output = data_stripes[:, start - rows_start : stop - rows_start]
+    content = acquire_buffer(count * (rows_stop - rows_start))
     stripes = {piece_index - 1: part for piece_index, part in parts.items()}
-    if parts.keys() == set(piece_indices):
-        for index, stripe in stripes.items():
-            output[index] = stripe
-    elif file.code == "xor":
-        decode_xor_stripes(stripes, output)
+    if file.code == "cauchy" and len(stripes) == count:
+        decode_rows(stripes, start - rows_start, content)
+        return content[offset - count * rows_start :][:byte_count]
+    data_stripes = acquire_buffer(len(content)).reshape(count, -1)
+    output = data_stripes[:, start - rows_start : stop - rows_start]
+    if parts.keys() >= set(piece_indices):
+        for index in piece_indices:
+            output[index - 1] = parts[index]
     else:
-        decode_stripes(stripes, len(file.pieces) - 1 - count, output)
+        decode_xor_stripes(stripes, output)
     split = data_stripes.shape[1] // unit_bytes * unit_bytes
-    content = acquire_buffer(data_stripes.size)
     rows = content[: count * split].reshape(-1, count, unit_bytes)
     rows[:] = data_stripes[:, :split].reshape(count, -1, unit_bytes).swapaxes(0, 1)
     content[count * split :] = data_stripes[:, split:].ravel()
