@@ -5,7 +5,6 @@ import threading
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from concurrent.futures import Future
-from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -25,6 +24,7 @@ from shardembed.checkpoint.format.chunks import (
 )
 from shardembed.checkpoint.format.records import Segment
 from shardembed.checkpoint.redundancy.file_reader import FileReader
+from shardembed.checkpoint.retained_state import LoadProgress, RetainedState
 from shardembed.checkpoint.snapshot.buffer_sizes import get_shard_row_bytes
 from shardembed.checkpoint.snapshot.tracker import (
     SEEDED_VERSION,
@@ -43,13 +43,6 @@ CORE_COUNT = get_core_count()
 # The threads that load chunks wait for disks and peers about as long as they compute.
 THREAD_COUNT = min(max(8, 2 * CORE_COUNT), 32)
 RANGE_BYTES = 2**24
-
-
-class RetainedState(NamedTuple):
-    """The state that a surviving host has in memory: the commit `sequence` and later changes."""
-
-    tracker: RowTracker
-    sequence: int
 
 
 def translate_versions(previous: RowTracker, tracker: RowTracker) -> NDArray[np.int32]:
@@ -138,9 +131,28 @@ class RowLoader:
         self._is_stale = {
             i: np.ones(local.shard.row_count, np.bool_) for i, local in shards.items()
         }
-        previous_shards = set(retained_state.tracker.shards if retained_state else ())
+        previous_shards = retained_state.list_shards() if retained_state else set()
         # The shards whose stale rows have not been reset.
         self._retained = {i for i, local in shards.items() if local in previous_shards}
+        self._has_retained_versions = False
+        progress = (retained_state and retained_state.progress) or LoadProgress()
+        # The shards in which each row that has its seeded value is stale.
+        self._incomplete = {
+            i for i in shards if i not in self._retained or shards[i] in progress.incomplete_shards
+        }
+        # By retained shard, the stale rows that may have neither a stored nor their seeded value.
+        self._is_undefined = {
+            i: self._is_stale[i].copy() if i in self._incomplete else self._is_stale[i]
+            for i in self._retained
+        }
+        # A chunk that was loaded may have the previous value of a row that another segment had.
+        previous_names = retained_state.tracker.segment_versions if retained_state else {}
+        has_same_segments = previous_names.keys() <= tracker.segment_versions.keys()
+        self._loaded_chunks = {
+            i: set(progress.loaded_chunks.get(local, ()) if has_same_segments else ())
+            for i, local in shards.items()
+        }
+        self._unfinished_counts = {i: local.shard.row_count for i, local in shards.items()}
         self._uninitialized_counts = [
             0 if local in previous_shards else local.shard.row_count for local in tracker.shards
         ]
@@ -159,7 +171,7 @@ class RowLoader:
         shards = self._tracker.shards
         self._start_phase(self._seed_range, self._is_stale.keys() - self._retained)
         if self._retained_state:
-            self._apply_retained_state(self._retained_state.tracker)
+            self._apply_retained_state(self._retained_state.tracker, self._cancellation)
             if not any(is_stale.any() for is_stale in self._is_stale.values()):
                 # The files of the others may be deleted during a preload.
                 segments = list(filter(self._is_after_retained_state, segments))
@@ -180,7 +192,7 @@ class RowLoader:
             if entry.region.column_count < self._layouts[entry.region.table_index].width
         }
         split = {i for i in self._retained if shards[i].shard.table_index in split_tables}
-        self._process_ranges(self._reset_range, split)
+        self._process_ranges(self._reset_range, split, self._cancellation)
         self._retained -= split
         self._overwritten = {
             index
@@ -201,6 +213,32 @@ class RowLoader:
             self._cancellation.cancel(error)  # `completion` is waiting for these chunks.
             raise
         self._cancellation.get_result(completion)
+
+    def save_progress(self, progress: LoadProgress) -> list[LocalShard]:
+        """After a fenced `load_segments`, give each row the version that it has in memory.
+
+        Return the shards that have not been initialized.
+        """
+        tracker, cancellation = self._tracker, Cancellation()
+        if self._retained_state and not self._has_retained_versions:
+            self._apply_retained_state(self._retained_state.tracker, cancellation)
+
+        def save_range(index: int, rows: slice) -> None:
+            self._hash_loaded_rows(index, rows)
+            versions = tracker.versions[index][rows]
+            is_seeded = versions == SEEDED_VERSION
+            if index in self._overwritten:
+                versions[self._is_stale[index][rows] & ~is_seeded] = tracker.dirty_version
+            if index in self._is_undefined:
+                versions[self._is_undefined[index][rows] & is_seeded] = tracker.dirty_version
+
+        uninitialized = {i for i in self._is_stale if self._uninitialized_counts[i]}
+        unfinished = {i for i, count in self._unfinished_counts.items() if count} - uninitialized
+        self._process_ranges(save_range, unfinished, cancellation)
+        progress.incomplete_shards.update(tracker.shards[i] for i in unfinished & self._incomplete)
+        for index in unfinished - self._overwritten:
+            progress.loaded_chunks[tracker.shards[index]] = self._loaded_chunks[index]
+        return [tracker.shards[index] for index in uninitialized]
 
     def _group_reads(
         self, pairs: Sequence[tuple[Segment, list[ChunkEntry]]], shard_indices: Collection[int]
@@ -225,7 +263,7 @@ class RowLoader:
 
         def run_phase() -> None:
             try:
-                self._process_ranges(process, ordered_indices, is_ready)
+                self._process_ranges(process, ordered_indices, self._cancellation, is_ready)
             except BaseException as error:
                 self._cancellation.cancel(error)  # Other phases may be waiting for this one.
                 raise
@@ -245,44 +283,48 @@ class RowLoader:
         self,
         process: Callable[[int, slice], None],
         shard_indices: Iterable[int],
+        cancellation: Cancellation,
         is_ready: Callable[[int], bool] = lambda index: True,
     ) -> None:
         def process_range(task: tuple[int, slice]) -> None:
-            self._cancellation.wait_until(lambda: is_ready(task[0]))
-            with self._cancellation.access_rows():
+            cancellation.wait_until(lambda: is_ready(task[0]))
+            with cancellation.access_rows():
                 process(*task)
             self._report_activity()
 
         tasks = list_row_ranges(self._tracker.shards, shard_indices)
-        map_in_threads(process_range, tasks, CORE_COUNT, self._cancellation)
+        map_in_threads(process_range, tasks, CORE_COUNT, cancellation)
 
-    def _apply_retained_state(self, previous: RowTracker) -> None:
+    def _apply_retained_state(self, previous: RowTracker, cancellation: Cancellation) -> None:
         """Keep rows that are seeded or in a segment of both commits, and mark the others stale."""
         tracker = self._tracker
-        previous.drop_foreign_rows()
+        with cancellation.access_rows():
+            previous.drop_foreign_rows()
         new_versions = translate_versions(previous, tracker)
         previous_indices = {local: index for index, local in enumerate(previous.shards)}
 
         def copy_range(index: int, rows: slice) -> None:
             previous_index = previous_indices[tracker.shards[index]]
             versions = new_versions.take(previous.versions[previous_index][rows])
-            is_stale = self._is_stale[index][rows] = versions < 0
+            is_stale = self._is_undefined[index][rows] = versions < 0
+            if index in self._incomplete:
+                is_stale = self._is_stale[index][rows] = versions <= SEEDED_VERSION
             tracker.versions[index][rows] = np.maximum(versions, SEEDED_VERSION)
             tracker.hashes[index][rows] = previous.hashes[previous_index][rows] * ~is_stale
 
-        self._process_ranges(copy_range, self._retained)
+        self._process_ranges(copy_range, self._is_undefined, cancellation)
+        self._has_retained_versions = True
 
     def _reset_range(self, index: int, rows: slice) -> None:
         is_seeded = self._tracker.versions[index][rows] == SEEDED_VERSION
-        reset = np.flatnonzero(self._is_stale[index][rows] & is_seeded) + rows.start
+        reset = np.flatnonzero(self._is_undefined[index][rows] & is_seeded) + rows.start
         self._tracker.shards[index].reset_rows(reset)
 
     def _is_after_retained_state(self, segment: Segment) -> bool:
         if (state := self._retained_state) is None:
             return True
         # A preload can include segments of a commit that was not yet confirmed.
-        is_loaded = segment.name in state.tracker.segment_versions
-        return segment.sequence > state.sequence and not is_loaded
+        return segment.sequence > state.sequence and not state.has_segment(segment.name)
 
     def _iterate_tasks(
         self, segment: Segment, entries: list[ChunkEntry], candidates: Collection[int]
@@ -294,16 +336,18 @@ class RowLoader:
                 for index in self._shard_indices.get(entry.region.table_index, ())
                 if index in candidates
                 and may_overlap(region, self._tracker.shards[index].shard)
-                and self._needs_chunk(index, segment, region)
+                and self._needs_chunk(index, segment, entry)
             ]
             if shard_indices:
                 yield ChunkTask(segment, entry, shard_indices)
 
-    def _needs_chunk(self, index: int, segment: Segment, region: Shard) -> bool:
+    def _needs_chunk(self, index: int, segment: Segment, entry: ChunkEntry) -> bool:
         """Return whether a chunk can have a row for a shard that no newer chunk has given it."""
         if self._is_after_retained_state(segment):
             return True
-        shard, rows = self._tracker.shards[index].shard, slice(None)
+        if (segment.name, entry.offset) in self._loaded_chunks[index]:
+            return False
+        shard, region, rows = self._tracker.shards[index].shard, entry.region, slice(None)
         if region.row_multiplier == shard.row_multiplier:
             start = max(0, region.position_start - shard.position_start)
             rows = slice(start, region.position_stop - shard.position_start)
@@ -314,7 +358,7 @@ class RowLoader:
 
     def _load_chunks(self, tasks: list[ChunkTask]) -> None:
         is_needed = any(
-            self._needs_chunk(index, task.segment, task.entry.region)
+            self._needs_chunk(index, task.segment, task.entry)
             for task in tasks
             for index in task.shard_indices
         )
@@ -330,6 +374,7 @@ class RowLoader:
             for index in shard_indices:
                 if content is not None:
                     self._copy_chunk(index, segment, entry, content)
+                self._loaded_chunks[index].add((segment.name, entry.offset))
         with self._lock:
             self._pending_chunk_counts.subtract(shard_indices)
         if any(map(self._is_loaded, shard_indices)):
@@ -365,9 +410,7 @@ class RowLoader:
             rows = decode_chunk(local.layout, entry, content, segment.name, positions)
             place_rows(rows, target, version)
 
-    def _finish_range(self, index: int, rows: slice) -> None:
-        if index in self._retained:
-            self._reset_range(index, rows)
+    def _hash_loaded_rows(self, index: int, rows: slice) -> None:
         tracker = self._tracker
         local, versions = tracker.shards[index], tracker.versions[index][rows]
         is_loaded = self._is_stale[index][rows] & (versions != SEEDED_VERSION)
@@ -376,8 +419,16 @@ class RowLoader:
             selection = slice(loaded[0], loaded[-1] + 1) if is_range else loaded
             weights, state = local.read_weights(selection), local.state[selection]
             tracker.hashes[index][loaded] = hash_local_rows(local, loaded, weights, state)
-        live_bytes = np.bincount(versions) * get_shard_row_bytes(local)
+
+    def _finish_range(self, index: int, rows: slice) -> None:
+        if index in self._retained:
+            self._reset_range(index, rows)
+        self._hash_loaded_rows(index, rows)
+        tracker = self._tracker
+        row_bytes = get_shard_row_bytes(tracker.shards[index])
+        live_bytes = np.bincount(tracker.versions[index][rows]) * row_bytes
         digest = int(tracker.hashes[index][rows].sum())
         with self._lock:
             tracker.arrays.live_bytes[: len(live_bytes)] += live_bytes
             tracker.digest = (tracker.digest + digest) % DIGEST_MODULUS
+            self._unfinished_counts[index] -= rows.stop - rows.start

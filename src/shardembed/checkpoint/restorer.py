@@ -3,6 +3,7 @@
 from collections.abc import Callable, Collection, Iterable, Sequence
 
 from shardembed.checkpoint.assignment import drop_absent_pieces
+from shardembed.checkpoint.commit_loader import CommitLoader
 from shardembed.checkpoint.errors import (
     CommitUnavailableError,
     CorruptFileError,
@@ -24,9 +25,8 @@ from shardembed.checkpoint.local_snapshots import (
 from shardembed.checkpoint.redundancy.file_reader import FileReader
 from shardembed.checkpoint.relocation.all_to_all import AllToAll, MessageHeader
 from shardembed.checkpoint.relocation.slot_assignment import start_reassignment
-from shardembed.checkpoint.relocation.slot_loader import load_commit
 from shardembed.checkpoint.relocation.slot_map import PendingSlotMap, read_own_slot_map
-from shardembed.checkpoint.restore import RetainedState
+from shardembed.checkpoint.retained_state import RetainedState
 from shardembed.checkpoint.snapshot.buffer_sizes import get_resident_bytes
 from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.checkpoint.tracked_rows import TrackedRows
@@ -58,7 +58,8 @@ class ShardRestorer:
         self._all_to_all = all_to_all
         self._buffer_fraction = buffer_fraction
         self._get_view = get_view
-        self._preloaded: RetainedState | None = None
+        # The rows in memory while `rows` has no committer.
+        self._retained_state: RetainedState | None = None
         self._latest_tracker: RowTracker | None = None  # Also that of a load that failed.
 
     def restore_shards(
@@ -87,17 +88,19 @@ class ShardRestorer:
                 slots = SlotLayout(plan, store.layouts, host_index)
                 slot_map = self._find_slot_map(view, slots, reader, cancellation)
             wait_for_preload()
-        retained_state = self._take_retained_state(get_next_sequence(view.head) - 1)
-        spare_bytes = self._get_spare_bytes(store) if retained_state else 0
-        store.assign_shards(plan, host_index, spare_bytes)
+        sequence = get_next_sequence(view.head) - 1
+        self._retain_rows(sequence)
         if is_full:
-            retained_state = None
-        elif not wait_for_preload:
+            self._retained_state = None
+        spare_bytes = self._get_spare_bytes(store) if self._retained_state else 0
+        store.assign_shards(plan, host_index, spare_bytes)
+        if not is_full and not wait_for_preload:
             slot_map = self._find_slot_map(view, store.slots, reader, cancellation)
         on_allocated(slot_map)
         tracker = self._load_shards(
-            store, view.segments, slot_map, retained_state, reader, cancellation, on_replicable
+            store, view.segments, sequence, slot_map, reader, cancellation, on_replicable
         )
+        self._retained_state = None
         self._rows.create_committer(tracker, view, host_index)
         return tracker.digest
 
@@ -113,21 +116,21 @@ class ShardRestorer:
         self._files.local_snapshots.record_attempt()
         segments, host_index = snapshot.append_segments(view), snapshot.context.host_index
         local_segments = segments[len(view.segments) :]
-        retained_state = self._take_retained_state(view.head.sequence)
-        if retained_state and retained_state.sequence == view.head.sequence:
-            # A tracker that has a segment of the chain also has the changes of the earlier ones.
-            versions = retained_state.tracker.segment_versions
-            sequences = [item.sequence for item in local_segments if item.name in versions]
-            retained_state = retained_state._replace(sequence=max([view.head.sequence, *sequences]))
+        self._retain_rows(sequence := view.head.sequence)
         store.assign_shards(plan, host_index)
         reader = self._files.create_reader()
         try:
             slot_map = read_own_slot_map(reader, segments, store.slots) if store.slots else None
             if store.slots and slot_map is None:
                 raise CorruptFileError("it has no slot map for this plan")
-            tracker = self._load_shards(
-                store, segments, slot_map, retained_state, reader, cancellation
-            )
+            if (state := self._retained_state) and state.sequence == sequence:
+                # A tracker that has a segment of the chain also has the changes of earlier ones.
+                sequences = [
+                    each.sequence for each in local_segments if state.has_segment(each.name)
+                ]
+                self._retained_state = state._replace(sequence=max([sequence, *sequences]))
+            tracker = self._load_shards(store, segments, sequence, slot_map, reader, cancellation)
+            self._retained_state = None
             if tracker.digest != snapshot.digest:
                 raise DigestMismatchError(f"the digest is {tracker.digest}, not {snapshot.digest}")
         except (CommitUnavailableError, CorruptFileError, DigestMismatchError) as error:
@@ -166,31 +169,26 @@ class ShardRestorer:
         A restore then reads only later ones. It waits for this load, which therefore fails instead
         of waiting for a piece at `absent_addresses`.
         """
-        retained_state = self._take_retained_state(sequence)
+        self._retain_rows(sequence)
         reader = self._files.create_reader()
         for address in absent_addresses:
             segments = [drop_absent_pieces(segment, address, ()) for segment in segments]
         store.assign_shards(plan, host_index)
         slot_map = read_own_slot_map(reader, segments, store.slots) if store.slots else None
-        tracker = self._load_shards(store, segments, slot_map, retained_state, reader, cancellation)
-        self._preloaded = RetainedState(tracker, sequence)
+        self._load_shards(store, segments, sequence, slot_map, reader, cancellation)
 
     def return_rows(self, store: ShardStore, segments: Sequence[Segment], sequence: int) -> int:
         """After the last commit, `sequence`, return relocated rows to their shards.
 
         Return the digest of the rows.
         """
-        reader = self._files.create_reader()
-        retained_state = self._take_retained_state(sequence)
-        tracker = self._load_shards(
-            store, segments, None, retained_state, reader, self._rows.cancellation
-        )
-        self._preloaded = RetainedState(tracker, sequence)
-        return tracker.digest
+        reader, cancellation = self._files.create_reader(), self._rows.cancellation
+        self._retain_rows(sequence)
+        return self._load_shards(store, segments, sequence, None, reader, cancellation).digest
 
     def discard_rows(self) -> None:
         """Make the next restore load every row, since any may be corrupt. Call between restores."""
-        self._preloaded = self._rows.committer = None
+        self._retained_state = self._rows.committer = None
         self._files.local_snapshots.delete_snapshots()
 
     def _begin_restore(self, generation: int) -> HostView:
@@ -201,16 +199,13 @@ class ShardRestorer:
             raise AbortedError(f"generation {generation} is not current on this host")
         return view
 
-    def _take_retained_state(self, sequence: int) -> RetainedState | None:
-        """Return the rows in memory, if the commit `sequence` can be loaded on top of them.
-
-        If the caller's load fails, no row is known to be intact, and the next one loads all.
-        """
-        state, committer = self._preloaded, self._rows.committer
-        self._preloaded = self._rows.committer = None
+    def _retain_rows(self, sequence: int) -> None:
+        """Keep the rows in memory, if the commit `sequence` can be loaded on top of them."""
+        state, committer = self._retained_state, self._rows.committer
         if committer:
             state = RetainedState(committer.tracker, get_next_sequence(committer.view.head) - 1)
-        return state if state and state.sequence <= sequence else None
+        self._rows.committer = None
+        self._retained_state = state if state and state.sequence <= sequence else None
 
     def _get_snapshot_budget(self, store: ShardStore) -> int:
         fraction = store.limit_buffer_fraction(self._buffer_fraction)
@@ -245,13 +240,18 @@ class ShardRestorer:
         self,
         store: ShardStore,
         segments: Sequence[Segment],
+        sequence: int,
         slot_map: PendingSlotMap | None,
-        retained_state: RetainedState | None,
         reader: FileReader,
         cancellation: Cancellation,
         on_replicable: Callable[[], None] = lambda: None,
     ) -> RowTracker:
-        """Two trackers together never use more memory than the plan has for one."""
+        """Load the commit `sequence` on top of the retained rows, which it then replaces.
+
+        If it fails, the next load continues it. Two trackers together never use more memory than
+        the plan has for one.
+        """
+        retained_state, self._retained_state = self._retained_state, None
         if previous := self._latest_tracker:
             previous.release_snapshot_pages()
         names = [segment.name for segment in segments]
@@ -260,18 +260,16 @@ class ShardRestorer:
         tracker.allocate_buffer(budget, previous.buffer if previous else None)
         self._latest_tracker = tracker
         population = None if previous else start_thread("commit-prepare", tracker.populate_pages)
+        count_block = self._files.activity.count_block
+        loader = CommitLoader(
+            tracker, store, slot_map, retained_state, reader, cancellation, count_block
+        )
         try:
-            load_commit(
-                tracker,
-                store,
-                segments,
-                slot_map,
-                retained_state,
-                reader,
-                cancellation,
-                self._files.activity.count_block,
-                on_replicable,
-            )
+            loader.load_commit(segments, on_replicable)
+            self._retained_state = RetainedState(tracker, sequence)
+        except Exception:
+            self._retained_state = loader.save_progress(sequence)
+            raise
         finally:
             if previous:
                 previous.release_row_pages()

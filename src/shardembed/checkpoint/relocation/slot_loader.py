@@ -21,7 +21,6 @@ from shardembed.checkpoint.redundancy.file_reader import FileReader
 from shardembed.checkpoint.relocation.row_numbers import RowNumbering
 from shardembed.checkpoint.relocation.slot_assignment import split_by_key
 from shardembed.checkpoint.relocation.slot_map import (
-    PendingSlotMap,
     SlotMap,
     compute_layout_checksum,
 )
@@ -29,12 +28,11 @@ from shardembed.checkpoint.relocation.slot_permutation import SlotPermutation
 from shardembed.checkpoint.restore import (
     CORE_COUNT,
     THREAD_COUNT,
-    RetainedState,
-    RowLoader,
     list_row_ranges,
     read_index,
     translate_versions,
 )
+from shardembed.checkpoint.retained_state import LoadProgress, RetainedState
 from shardembed.checkpoint.snapshot.buffer_sizes import get_shard_row_bytes
 from shardembed.checkpoint.snapshot.dirty_rows import prefetch_row
 from shardembed.checkpoint.snapshot.tracker import SEEDED_VERSION, RowTracker
@@ -96,11 +94,17 @@ class SlotLoader:
         tracker: RowTracker,
         store: ShardStore,
         table_indices: Collection[int],
-        previous: RowTracker | None,
+        retained_state: RetainedState | None,
         cancellation: Cancellation,
+        initialize_range: Callable[[LocalShard, int, int], None],
         report_activity: Callable[[], object],
     ) -> None:
         assert tracker.slot_contents
+        previous = retained_state.tracker if retained_state else None
+        self._retained_state, self._initialize_shard_range = retained_state, initialize_range
+        # Per local slot, whether it still lacks the row of the slot map. None without a map.
+        self._is_missing: NDArray[np.bool_] | None = None
+        self._is_initialized = False
         self._tracker, self._store, self._previous = tracker, store, previous
         self._cancellation, self._report_activity = cancellation, report_activity
         self._layout = layout = tracker.slot_contents.layout
@@ -117,8 +121,9 @@ class SlotLoader:
         # Per shard of `previous` that no other loader writes, `tracker`'s version of each row.
         self._old_versions: dict[LocalShard, NDArray[np.int32]] = {}
         self._has_same_slots = False
-        if previous:
+        if retained_state and previous:
             usable = {*store.dropped_shards, *(tracker.held_shards[i] for i in self.slot_ranges)}
+            usable &= retained_state.list_shards()
             new_versions = translate_versions(previous, tracker)
             self._old_versions = {
                 local: new_versions.take(versions)
@@ -129,29 +134,39 @@ class SlotLoader:
                 self._has_same_slots = old.layout.host_index == layout.host_index and (
                     compute_layout_checksum(old.layout) == compute_layout_checksum(layout)
                 )
+        self._retained = {
+            index for index in self.slot_ranges if tracker.held_shards[index] in self._old_versions
+        }
 
     def load_rows(
         self, slot_map: Future[SlotMap], segments: Sequence[Segment], reader: FileReader
     ) -> None:
         tracker, cancellation, previous = self._tracker, self._cancellation, self._previous
         targets: dict[tuple[str, int], ChunkTargets] = {}
-        retained = {i for i in self.slot_ranges if tracker.held_shards[i] in self._old_versions}
-        added = self.slot_ranges.keys() - retained
+        added = self.slot_ranges.keys() - self._retained
         initialization = start_thread("restore", self._visit_ranges, self._initialize_range, added)
         permutation = None
         if previous and previous.slot_contents and not self._has_same_slots:
             permutation = SlotPermutation(previous, tracker, self._old_versions)
-        self._apply_slot_map(cancellation.get_result(slot_map))
-        versions = self._slot_map.versions
-        if permutation:
-            permutation.plan_copies(self._slot_map, self._is_stale)
+        versions = cancellation.get_result(slot_map).versions
+        reach_fault_point("restore.slot_map", host_index=self._layout.host_index)
+        with cancellation.access_rows():
+            is_missing = self._apply_slot_map(slot_map.result())
+            if permutation:
+                permutation.plan_copies(self._slot_map, self._is_stale)
 
         def prepare_slots() -> None:
             cancellation.get_result(initialization)
+            with cancellation.access_rows():
+                for slots in map(self.slot_ranges.__getitem__, added):
+                    is_missing[slots] &= versions[slots] != SEEDED_VERSION
+                self._is_initialized = True
             if permutation:
                 permutation.move_rows(cancellation, self._report_activity)
+                with cancellation.access_rows():
+                    np.logical_and(is_missing, self._is_stale, is_missing)
                 reach_fault_point("restore.permuted", host_index=self._layout.host_index)
-            self._visit_ranges(self._reset_range, retained)
+            self._visit_ranges(self._reset_range, self._retained)
 
         def list_reads(task: tuple[Segment, NDArray[np.int32]]) -> list[list[ChunkTask]]:
             segment, slots = task
@@ -184,7 +199,31 @@ class SlotLoader:
             tracker.arrays.live_bytes[: len(live_bytes)] += live_bytes
             tracker.digest = (tracker.digest + int(tracker.hashes[index].sum())) % DIGEST_MODULUS
 
-    def _apply_slot_map(self, slot_map: SlotMap) -> None:
+    def save_progress(self, progress: LoadProgress) -> list[LocalShard]:
+        """Like `RowLoader.save_progress`, after a fenced `load_rows`."""
+        tracker, shards = self._tracker, self._tracker.held_shards
+        if (is_missing := self._is_missing) is None:
+            is_missing = self._apply_slot_map(self._describe_retained_slots())
+            if (state := self._retained_state) and state.progress:
+                retained_shards = {shards[index] for index in self._retained}
+                progress.incomplete_shards |= state.progress.incomplete_shards & retained_shards
+        for index, slots in self.slot_ranges.items():
+            np.putmask(tracker.versions[index], is_missing[slots], tracker.dirty_version)
+        added = self.slot_ranges.keys() - self._retained
+        return [] if self._is_initialized else [shards[index] for index in added]
+
+    def _describe_retained_slots(self) -> SlotMap:
+        """Return a map of the committed rows in memory. A foreign one needs the same slots."""
+        old = self._previous.slot_contents if self._previous and self._has_same_slots else None
+        entries = old.entries if old else self._layout.list_initial_entries()
+        versions = np.full(len(entries), -1, np.int32)
+        for index in self._retained:
+            versions[self.slot_ranges[index]] = self._old_versions[self._tracker.held_shards[index]]
+        entries = np.where(versions < 0, np.int32(NO_ROW), entries)
+        return SlotMap(entries, np.maximum(versions, SEEDED_VERSION))
+
+    def _apply_slot_map(self, slot_map: SlotMap) -> NDArray[np.bool_]:
+        """Give the tracker the entries and versions of `slot_map`. Return `_is_missing`."""
         tracker, contents = self._tracker, self._tracker.slot_contents
         assert contents
         self._slot_map, is_empty = slot_map, slot_map.entries == NO_ROW
@@ -195,6 +234,8 @@ class SlotLoader:
         self._is_stale = ~is_empty
         if self._previous:
             self._retain_slots(self._previous)
+        self._is_missing = self._is_stale.copy()
+        return self._is_missing
 
     def _retain_slots(self, previous: RowTracker) -> None:
         """Keep the hash of each slot that is not stale."""
@@ -203,9 +244,9 @@ class SlotLoader:
         previous_indices = {local: index for index, local in enumerate(previous.held_shards)}
         is_foreign = None if self._has_same_slots else new.find_foreign_rows()
         was_foreign = old.find_foreign_rows() if old and not self._has_same_slots else None
-        for index, slots in self.slot_ranges.items():
-            if (old_index := previous_indices.get(local := tracker.held_shards[index])) is None:
-                continue
+        for index in self._retained:
+            local, slots = tracker.held_shards[index], self.slot_ranges[index]
+            old_index = previous_indices[local]
             is_kept = self._old_versions[local] == tracker.versions[index]
             if old and self._has_same_slots:
                 is_kept &= old.entries[slots] == new.entries[slots]
@@ -227,13 +268,15 @@ class SlotLoader:
 
     def _initialize_range(self, index: int, rows: slice) -> None:
         is_pool = index >= len(self._tracker.shards)
-        initialize = self._store.populate_range if is_pool else self._store.initialize_range
+        initialize = self._store.populate_range if is_pool else self._initialize_shard_range
         initialize(self._tracker.held_shards[index], rows.start, rows.stop)
 
     def _reset_range(self, index: int, rows: slice) -> None:
         is_reset = self._tracker.versions[index][rows] == SEEDED_VERSION
         is_reset &= self._is_stale[self.slot_ranges[index]][rows]
         self._tracker.held_shards[index].reset_rows(rows.start + np.flatnonzero(is_reset))
+        assert self._is_missing is not None
+        self._is_missing[self.slot_ranges[index]][rows] &= ~is_reset
 
     def _find_chunks(
         self, segment: Segment, slots: NDArray[np.int32], reader: FileReader
@@ -282,52 +325,5 @@ class SlotLoader:
         with self._cancellation.access_rows():
             if not copy_rows_to_slots(rows, tracker.arrays.shards, indices, targets.slots):
                 raise CorruptFileError(f"a slot map puts a row of {layout.name} in another class")
-            tracker.row_hashes[targets.slots] = hashes
-
-
-def load_commit(
-    tracker: RowTracker,
-    store: ShardStore,
-    segments: Sequence[Segment],
-    slot_map: PendingSlotMap | None,
-    retained_state: RetainedState | None,
-    reader: FileReader,
-    cancellation: Cancellation,
-    report_activity: Callable[[], object],
-    on_shards_loaded: Callable[[], None],
-) -> None:
-    """Load the rows of `slot_map` into their slots, and meanwhile all others into their shards."""
-    previous = retained_state.tracker if retained_state else None
-    slot_loader = slot_map and SlotLoader(
-        tracker, store, slot_map.table_indices, previous, cancellation, report_activity
-    )
-    row_loader = RowLoader(
-        tracker,
-        store.layouts,
-        reader,
-        cancellation,
-        store.initialize_range,
-        retained_state,
-        report_activity,
-        slot_loader.slot_ranges if slot_loader else (),
-    )
-
-    def load_shards() -> None:
-        row_loader.load_segments(segments)
-        on_shards_loaded()
-
-    loads = [load_shards]
-    if slot_loader and slot_map:
-        loads.append(lambda: slot_loader.load_rows(slot_map.task, segments, reader))
-
-    def run_load(load: Callable[[], None]) -> None:
-        try:
-            load()
-        except BaseException as error:
-            cancellation.cancel(error)  # Ends the other load.
-            raise
-
-    map_in_threads(run_load, loads, len(loads))
-    if slot_loader:
-        slot_loader.add_totals()
-    store.free_dropped_shards()
+            assert self._is_missing is not None
+            tracker.row_hashes[targets.slots], self._is_missing[targets.slots] = hashes, False

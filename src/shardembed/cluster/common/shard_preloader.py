@@ -117,7 +117,7 @@ class ShardPreloader:
             preload.ended.set_result(None)
 
     def cancel_preload(self) -> None:
-        """After a canceled preload, all rows are loaded again."""
+        """The next load keeps the rows that the preload has loaded."""
         if preload := self._preload:
             preload.cancellation.cancel()
             reach_fault_point("cluster.preload_canceled")

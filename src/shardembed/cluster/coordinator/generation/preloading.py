@@ -65,7 +65,7 @@ def request_preloads(
             host.control_rpc.call(
                 addresses[host_index], PRELOAD_METHOD, request, None, host.timeouts.wait_seconds
             )
-        except ShardembedError:  # Then its next preload or its restore loads all rows.
+        except ShardembedError:  # Then its next preload or its restore loads the other rows.
             return False
         return True
 
