@@ -31,6 +31,20 @@ Digests change in 0.5.0, so an old marker would match no retry. The keys of the 
 therefore derived when it is read. An ancestor of 0.4.0 has no ID, but its hash and its parent's digest give its result key.
 Matching every withdrawal of its digest instead would also withhold the descendants of the restored model.
 
+## One identity and one outcome
+
+In 0.5.0, five places inferred which run had made a model, from a digest, a step count or a hash of files, and
+[each was wrong somewhere](../bugs/inferred-run-identity.md). A run now has a `RunIdentity`: its keys and its name. The output's log and
+markers record both, and so does the outcome in the metadata store. `find_run_outcome` compares them for the start, the publication, a
+rerun after the deadline, a late agent and the choice of a commit at `commit.url`.
+
+| Variation | Outcome |
+|---|---|
+| An equal name alone means "already done", with status 0 | A name that stays in the job file would skip every night silently. So a name only refuses, and status 0 still needs an equal key |
+| A name may publish only once | A cold start with late rows or a corrected setting could not replace its own result, which harms nothing. It is refused only after another name has replaced it |
+| Record the end of a run at `commit.url` | A second write after the publication, and a crash between them. A named run asks the output instead. An unnamed one has ended with its `end_reason` or its deadline, because its retry cannot be told from the next night |
+| A retry that gains a name is the unnamed run | A new name is the only way to train a withdrawn day again, so the two cannot be told apart. It remains a new run |
+
 ## Identifying files
 
 The listing already hashes each Parquet file's footer and the columns that the job reads, divided among all hosts.

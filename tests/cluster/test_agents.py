@@ -76,7 +76,7 @@ def test_restarted_agent_does_not_undo_a_rollback(harness, etcd):
     expected_digest = harness.start_command(*arguments).get_summary()["model_digest"]
     harness.check_result(harness.start_agent("a", etcd, 1))
     harness.start_command("rollback", output).wait_for_exit()
-    assert "rolled back" in harness.start_agent("a", etcd, 1).wait_for_exit().stderr
+    assert "rolled back" in harness.start_agent("a", etcd, 1).wait_for_exit(3).stderr
     assert len(harness.read_events("training_started")) == 1
     assert expected_digest in (output / "model.json").read_text()
 

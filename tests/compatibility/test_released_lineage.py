@@ -194,3 +194,43 @@ def test_rollback_closes_an_output_to_earlier_releases(tmp_path):
     assert read_index(tmp_path / "nights").version == 1
     restore_previous_export(tmp_path / "nights")
     assert read_index(tmp_path / "nights").version == 2
+
+
+def test_names_of_release_0_5_identify_their_runs_on_other_files(tmp_path):
+    job_path, output = extract_release("0.5.0", tmp_path), tmp_path / "nights"
+    rows = pq.read_table(tmp_path / "train")
+    for day in range(3):
+        pq.write_table(rows.slice(16 * day, 16), tmp_path / f"{day}.parquet")
+
+    def run_night(name, day, *overrides):
+        overrides = [*allow_repeats(name), f"data.train={day}.parquet", *overrides]
+        return run_reference(load_job(job_path, overrides), output)["model_digest"]
+
+    for day in 0, 1:  # The first publication evicts the withdrawn export.
+        with pytest.raises(InvalidJobError, match='"night-4" was rolled back'):
+            run_night("night-4", 2, "warm_start.path=nights")
+        assert run_night(f"cold-{day}", day) == read_index(output).model_digest
+        with pytest.raises(InvalidJobError, match="a later one has replaced it"):
+            run_night("night-2", 2)
+
+
+@pytest.mark.parametrize("changes_code", [False, True])
+def test_nights_of_release_0_4_with_a_sequence_are_recognized(tmp_path, changes_code):
+    """0.4.1 has trained days 1 to 4 in turn, each from the one before, and withdrawn the last."""
+    with tarfile.open(Path(__file__).with_name("sequence-nights-0.4.1.tar.xz")) as archive:
+        archive.extractall(tmp_path, filter="data")
+
+    def run_night(day):
+        overrides = [f"data.train=day_{day}.parquet", "warm_start.path=model"]
+        return run_reference(load_job(tmp_path / "job.toml", overrides), tmp_path / "model")
+
+    if changes_code:
+        path = tmp_path / "ranker.py"
+        path.write_text(path.read_text().replace(".sum(1)", ".sum(dim=1)"))
+    for _ in range(2):  # Before and after the first night of this release.
+        index = read_index(tmp_path / "model")
+        assert run_night(2)["model_digest"] == index.model_digest
+        with pytest.raises(InvalidJobError, match="was rolled back"):
+            run_night(4)
+        assert read_index(tmp_path / "model") == index
+        assert run_night(5)["model_digest"] == read_index(tmp_path / "model").model_digest

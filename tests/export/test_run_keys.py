@@ -181,3 +181,52 @@ def test_run_name_stays_text_and_is_required_for_repeated_files(tmp_path):
         assert load_job(job_path, allow_repeats(name)).training.run_name == name
     with pytest.raises(InvalidJobError, match=r'requires training.run_name.*run_name = "'):
         load_job(job_path, ["data.allow_repeated_files=true"])
+
+
+@pytest.mark.parametrize("is_index_deleted", [False, True])
+def test_rollback_holds_for_a_name_with_other_files_and_settings(nights, is_index_deleted):
+    training = {"run_name": "day 1"}
+    running = train_unpublished(nights, nights.write_job(training=training), "running")
+    nights.run_night(sample_count=256, training=training)
+    restored_id = restore_previous_export(nights.output_directory)["export_id"]
+    if is_index_deleted:
+        (nights.output_directory / "model.json").unlink()
+        restore_previous_export(nights.output_directory, restored_id)
+    assert "it was rolled back" in offer_result(nights, running).message
+    nights.run_night(sample_count=256, training={"run_name": "day 2"})  # It evicts that export.
+    check_refused(nights, nights.write_job(sample_count=256, training=training), "seed=3")
+
+
+def test_retry_with_late_rows_replaces_no_night_of_another_name(nights):
+    def write_cold_job(name):
+        return nights.write_job(sample_count=256, warm_start=None, training={"run_name": name})
+
+    for name in "day 1", "day 1", "day 2":
+        assert (
+            nights.run_job(write_cold_job(name))["model_digest"] == nights.read_published_digest()
+        )
+    check_refused(nights, write_cold_job("day 1"), match="a later one has replaced it")
+
+
+def test_retry_reports_how_its_own_night_ended(nights):
+    job_path = nights.write_job(sample_count=256, training=DEADLINE)
+    publish_other_weights(nights, train_unpublished(nights, job_path, "first"), "deadline")
+    assert nights.run_night(sample_count=256)["stop_reason"] == "completed"
+    assert nights.run_job(job_path)["stop_reason"] == "deadline"
+
+
+def test_model_without_a_step_is_no_result_of_a_night(nights):
+    index = train_unpublished(nights, nights.write_job(training=DEADLINE), "first")
+    decision = offer_result(nights, index, stop_reason="deadline", committed_step=0)
+    assert decision.exit_status == 3 and "before its first step" in decision.message
+
+
+def test_published_run_is_evaluated_on_data_that_is_added(tmp_path):
+    nights = JobSequence(tmp_path)
+    job_path = nights.write_job(sample_count=256, data={"eval": None})
+    digest = nights.run_job(job_path)["model_digest"]
+    summary = nights.run_job(job_path, "data.eval=night-0-eval.parquet")
+    assert (summary["model_digest"], summary["eval_sample_count"]) == (digest, 3000)
+    history = describe_history(nights.output_directory)
+    nights.run_job(job_path, "data.eval=night-0-eval.parquet")
+    assert len(history) == 1 and describe_history(nights.output_directory) == history

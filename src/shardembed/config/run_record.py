@@ -15,3 +15,12 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     job_fingerprint: str = ""
     deadline: Deadline | None = None
     commit_location_id: str | None = None  # Of `commit.url`.
+
+
+class RunIdentity(Struct, frozen=True):
+    """What all attempts of a run share, and by which an output records it. See `run_outcome`."""
+
+    result_keys: tuple[str, ...]
+    run_keys: tuple[str, ...] = ()
+    work_keys: tuple[str, ...] = ()
+    run_name: str | None = None

@@ -94,7 +94,8 @@ class PublishedResult(Struct, frozen=True, array_like=True):
     model_digest: str
     result_key: str | None  # See `get_result_key`.
     retry_key: str | None = None  # Unused. Release 0.4.1 wrote it.
-    run_key: str | None = None  # Set only for a finished run.
+    run_key: str | None = None  # Set only for a finished run, like `run_name`.
+    run_name: str | None = None
 
 
 class Publication(Struct, frozen=True):
@@ -111,6 +112,7 @@ class Publication(Struct, frozen=True):
     revoked_marker_names: tuple[str, ...] = ()
     # Whether a release before 0.5.0 has withdrawn models, and no later one has published since.
     has_unkeyed_markers: bool = False
+    has_run_names: bool = False  # In the log and the markers. False before release 0.5.1.
 
 
 class FormatHeader(Struct, frozen=True):

@@ -6,6 +6,7 @@ import msgspec
 import xxhash
 from msgspec import Struct
 
+from shardembed.config.run_record import RunIdentity
 from shardembed.config.table_source import TableSelection
 from shardembed.data.statistics.records import InputStatistics
 
@@ -23,6 +24,7 @@ class Ancestor(Struct, frozen=True, array_like=True):
     run_key: str | None = None  # None for an import, and before release 0.4.0.
     run_name: str | None = None
     result_key: str = ""  # See `compute_result_key`. Each unfinished export has a key of its own.
+    stop_reason: str | None = None  # That of its summary. None before release 0.5.1.
 
 
 class TrainedFiles(Struct, frozen=True):
@@ -64,6 +66,10 @@ class Provenance(Struct, frozen=True, omit_defaults=True):
     has_oldest_warm_start: bool = False
     initial_values_hash: str | None = None  # Of the dense tensors of a factory's cold start.
     input_statistics: InputStatistics | None = None  # None if the run began before release 0.5.0.
+    # The hashes of the model code of the last ancestor before release 0.5.0, and the
+    # `training_hash` that this run would have had with that code.
+    released_source_hashes: dict[str, str] = {}
+    released_training_hash: str | None = None
     # Only in commits. An export has both in its lineage file.
     own_files: TrainedFiles | None = None
     inherited_files: tuple[TrainedFiles, ...] = ()
@@ -75,11 +81,17 @@ class Provenance(Struct, frozen=True, omit_defaults=True):
     inherited_window: TrainedFiles | None = None
 
     def list_run_keys(self) -> list[str]:
-        """Return `run_key`, and the key that the same run had before release 0.5.0."""
-        return [str(self.run_key)] + [self.training_hash] * (self.run_name is None)
+        """Return `run_key`, and the keys that the same run had before release 0.5.0."""
+        released_keys = filter(None, (self.training_hash, self.released_training_hash))
+        return [str(self.run_key), *(released_keys if self.run_name is None else ())]
 
     def list_result_keys(self) -> list[str]:
         return [compute_result_key(key, self.ancestors) for key in self.list_run_keys()]
+
+    def get_identity(self) -> RunIdentity:
+        run_keys = tuple(self.list_run_keys())
+        work_keys = (str(self.work_key), *run_keys[1:])
+        return RunIdentity(tuple(self.list_result_keys()), run_keys, work_keys, self.run_name)
 
 
 class ProvenanceSection(Struct, frozen=True):

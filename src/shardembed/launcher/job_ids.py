@@ -53,7 +53,9 @@ from shardembed.data.warehouse.tables import pin_snapshots
 from shardembed.errors import InvalidInputError, InvalidJobError
 from shardembed.export.gate.quality_gate import describe_inactive_gate
 from shardembed.export.lineage.run import read_published_index
-from shardembed.export.publishing.history import list_unreplaced_ids
+from shardembed.export.lineage.run_outcome import find_run_outcome
+from shardembed.export.publishing.ancestry import list_lineage
+from shardembed.export.publishing.history import list_unreplaced_ids, read_output_state
 from shardembed.export_format.directory import ExportDirectory
 from shardembed.export_format.index import InvalidExportError
 from shardembed.outages import is_outage
@@ -190,24 +192,46 @@ def select_same_model_code(
         return [commit for commit in commits if has_same_code(commit.manifest, pool)]
 
 
-def select_input_job(job: Job, current_job: Job, commit: StoredCommit) -> Job:
-    """An unfinished run of the same selections keeps its snapshots, if those have not expired."""
+def has_run_ended(commit: StoredCommit, output: str | None) -> bool:
+    """Only a name shows that a command after the deadline is a retry, and not the next night."""
+    stored_job, cluster_state = commit.manifest.job, decode_cluster_state(commit.manifest)
+    provenance, deadline = cluster_state.provenance, cluster_state.deadline
+    if commit.head.step >= count_steps(stored_job, commit.manifest):
+        return True
+    if provenance and provenance.run_name and output:
+        state, run = read_output_state(ExportDirectory(output)), provenance.get_identity()
+        return find_run_outcome(run, list_lineage(state.published), state.publication) is not None
+    is_overdue = stored_job.training.stop_at_deadline and deadline and deadline.time <= time.time()
+    return bool(is_overdue or (provenance and provenance.end_reason))
+
+
+def select_input_job(
+    job: Job, current_job: Job, commit: StoredCommit, output: str | None
+) -> Job | None:
+    """A run of the same selections keeps its snapshots until it has ended.
+
+    Return None if they have expired, because the agents of that commit's job would read them.
+    """
     stored_job = commit.manifest.job
     selections, stored_selections = (
         [(key, source.table_id, source.filter) for key, source in list_table_sources(each)]
         for each in (current_job, stored_job)
     )
-    is_unfinished = commit.head.step < count_steps(stored_job, commit.manifest)
-    if selections and selections == stored_selections and is_unfinished:
-        with contextlib.suppress(InvalidInputError):
-            pinned_job = expand_dense_vectors(pin_snapshots(job, get_snapshot_pins(stored_job)))
-            find_entries(pinned_job, get_patterns(pinned_job, "train"))
-            return pinned_job
-    return current_job
+    if not selections:
+        return current_job
+    try:
+        pinned_job = expand_dense_vectors(pin_snapshots(job, get_snapshot_pins(stored_job)))
+        find_entries(pinned_job, get_patterns(pinned_job, "train"))
+    except InvalidInputError as error:
+        if is_outage(error):
+            raise
+        return None
+    is_continued = selections == stored_selections and not has_run_ended(commit, output)
+    return pinned_job if is_continued else current_job
 
 
 def find_resumable_commit(
-    job: Job, commits: Iterable[StoredCommit], cores: Sequence[int]
+    job: Job, commits: Iterable[StoredCommit], cores: Sequence[int], output: str | None
 ) -> StoredCommit | None:
     """Prefer the commit of the same job to that of one that ends at another step."""
     unpinned_job = job
@@ -217,7 +241,7 @@ def find_resumable_commit(
         commit
         for commit in commits
         if commit.manifest.job.training.run_name == job.training.run_name
-        for input_job in [select_input_job(unpinned_job, job, commit)]
+        if (input_job := select_input_job(unpinned_job, job, commit, output))
         if find_difference(input_job, commit.manifest) is None
         if commit.head.step <= count_steps(job, commit.manifest)
         if has_same_warm_start(job, commit)
@@ -266,7 +290,7 @@ def list_committed_job_ids(location: str | Path) -> list[str]:
     return list(list_latest_heads(find_stores(location)))
 
 
-def choose_job_id(job: Job, url: str, cores: Sequence[int] = ()) -> str:
+def choose_job_id(job: Job, url: str, cores: Sequence[int] = (), output: str | None = None) -> str:
     """A new state directory continues the commits of the same settings, input and code.
 
     `cores` are those of a pinned host.
@@ -276,7 +300,7 @@ def choose_job_id(job: Job, url: str, cores: Sequence[int] = ()) -> str:
         names = list_store(store)  # Before the heads, which another job may be writing.
         heads = list_shared_heads(store)
         commits = read_intact_commits([store], heads.values())
-        commit = find_resumable_commit(job, commits.values(), cores)
+        commit = find_resumable_commit(job, commits.values(), cores, output)
         if commit and has_same_end(job, commit.manifest):
             return commit.head.job_id
         # Only its manifest shows whether a job is the one to resume.

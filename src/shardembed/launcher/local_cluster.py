@@ -28,7 +28,7 @@ from shardembed.cluster.common.job_metadata import JobMetadata
 from shardembed.cluster.common.settings import AgentSettings, Timeouts
 from shardembed.cluster.common.size_limits import check_process_memory
 from shardembed.config.job import Job
-from shardembed.config.snapshot_pins import list_table_sources
+from shardembed.config.snapshot_pins import PROPOSAL_PREFIX, list_table_sources
 from shardembed.data.dense_vectors import expand_dense_vectors
 from shardembed.errors import RESUMABLE_EXIT_STATUS, InvalidJobError, RecoverableError
 from shardembed.launcher.agent_failures import AgentFailures
@@ -93,7 +93,11 @@ def check_shared_job_id(url: str, state_directory: Path) -> None:
 
 
 def acquire_job_id(
-    job: Job, state_directory: Path, stack: contextlib.ExitStack, cores: Sequence[int] = ()
+    job: Job,
+    state_directory: Path,
+    stack: contextlib.ExitStack,
+    cores: Sequence[int] = (),
+    output: str | None = None,
 ) -> tuple[str, tuple[int, str] | None]:
     """Return the job ID, reserved until `stack` closes, and the run's token at `commit.url`."""
     job_id, run_token = read_job_id(state_directory), None
@@ -106,7 +110,7 @@ def acquire_job_id(
 
         if job_id == LOCAL_JOB_ID:
             check_shared_job_id(url, state_directory)
-        job_id = job_id or choose_job_id(job, url, cores)
+        job_id = job_id or choose_job_id(job, url, cores, output)
         run_token = stack.enter_context(JobLease(url, job_id, state_directory).acquire_lease())
     job_id = job_id or create_local_job_id()
     load_disk_id(state_directory, job_id)
@@ -356,7 +360,9 @@ def run_local_cluster(
                 if not list_table_sources(job):  # The agents expand it in their snapshot.
                     job = retry_during_outage(lambda: expand_dense_vectors(job), *retry_arguments)
                 job_id, run_token = retry_during_outage(
-                    lambda: acquire_job_id(job, directory, stack, assign_cores(cluster)[0]),
+                    lambda: acquire_job_id(
+                        job, directory, stack, assign_cores(cluster)[0], cluster.output
+                    ),
                     *retry_arguments,
                 )
         except RecoverableError as error:
@@ -365,6 +371,8 @@ def run_local_cluster(
         store = EmbeddedStore(cluster.state_directory / METADATA_FILE_NAME)
         metadata = JobMetadata(stack.enter_context(contextlib.closing(store)), job_id)
         metadata.clear_requests()
+        for key in store.list_prefix(metadata.prefix + PROPOSAL_PREFIX):
+            store.transact({}, {}, [key])  # An agent that was killed has not withdrawn it.
         hosts = create_hosts(job, job_id, run_token, cluster, stack)
         launcher = Launcher(cluster, hosts, metadata, on_status)
         if cluster.metrics_address:

@@ -8,6 +8,7 @@ from msgspec import Struct, field
 from msgspec.structs import force_setattr, replace
 
 from shardembed.config.redaction import redact_text
+from shardembed.config.run_record import RunIdentity
 from shardembed.errors import (
     RESUMABLE_EXIT_STATUS,
     InvalidInputError,
@@ -38,6 +39,7 @@ class Outcome(Struct, frozen=True, kw_only=True):
     # For a completed job, a hash of the job and the output location.
     completed_fingerprint: str = ""
     settings_hash: str = ""  # See `cluster.common.late_agents`.
+    run_identity: RunIdentity | None = None  # Of a run that has ended. None before release 0.5.1.
     is_input_error: bool = False  # Exit status 2 has two error types.
     # If any, the job with these fingerprints could not start. Agents with none of them continue.
     refused_fingerprints: tuple[str, ...] = ()

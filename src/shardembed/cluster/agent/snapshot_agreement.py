@@ -2,6 +2,7 @@
 
 Every commit head has the snapshots. Before the first, each agent has a proposal in the metadata
 store until it exits, so a launch that has failed pins nothing.
+`train` deletes those of killed agents.
 See journal/design/warehouse-tables.md.
 """
 
@@ -13,7 +14,7 @@ import msgspec
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.job_metadata import JobMetadata
 from shardembed.config.job import Job
-from shardembed.config.snapshot_pins import get_snapshot_pins, list_table_sources
+from shardembed.config.snapshot_pins import PROPOSAL_PREFIX, get_snapshot_pins, list_table_sources
 from shardembed.config.table_source import SnapshotPin
 from shardembed.data.dense_vectors import expand_dense_vectors
 from shardembed.data.warehouse.tables import pin_snapshots
@@ -24,7 +25,7 @@ from shardembed.metadata.store import MetadataUnavailableError
 class SnapshotAgreement:
     def __init__(self, host: Host, metadata: JobMetadata) -> None:
         self._host, self._metadata = host, metadata
-        self._prefix = f"{metadata.prefix}snapshots/"
+        self._prefix = metadata.prefix + PROPOSAL_PREFIX
         self._guard_key = self._prefix + "guard"  # The first proposal writes it.
         self._key = self._prefix + host.member.disk_id
         self._has_proposal = False

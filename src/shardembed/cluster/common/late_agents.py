@@ -12,8 +12,11 @@ from shardembed.cluster.common.identity import hash_value
 from shardembed.config.identity import describe_arithmetic
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_text
+from shardembed.config.run_record import RunIdentity
 from shardembed.errors import RESUMABLE_EXIT_STATUS
-from shardembed.export.lineage.publication_decision import describe_replacement
+from shardembed.export.lineage.publication_decision import find_finished_conflict
+from shardembed.export.publishing.history import OutputState, read_output_state
+from shardembed.export_format.directory import ExportDirectory
 from shardembed.export_format.inspection import has_model
 from shardembed.telemetry.outcome import Outcome
 
@@ -38,6 +41,13 @@ def is_same_job(outcome: Outcome, settings_hash: str, completed_fingerprint: str
     return is_completed and (has_same_settings or not is_deadline)
 
 
+def find_released_identity(state: OutputState, model_digest: str | None) -> RunIdentity:
+    """Before release 0.5.1, an outcome had only the digest."""
+    log = [each for each in state.publication.publication_log if each.model_digest == model_digest]
+    result_keys = tuple(each.result_key for each in log if each.result_key)
+    return RunIdentity(result_keys, tuple(each.run_key for each in log if each.run_key))
+
+
 def find_final_outcome(outcome: Outcome, output: str | None) -> Outcome | None:
     """Return the `outcome` of an unchanged job, if the job has nothing left to publish."""
     if not outcome.completed_fingerprint:
@@ -45,10 +55,11 @@ def find_final_outcome(outcome: Outcome, output: str | None) -> Outcome | None:
     digest = outcome.summary.model_digest if outcome.summary else None
     if outcome.exit_status or output is None:
         return outcome
-    if has_model(output, digest):
-        return replace(outcome, message="")
-    refusal = describe_replacement(output, digest)
-    return replace(outcome, message=refusal) if refusal else None
+    state = read_output_state(ExportDirectory(output))
+    run = outcome.run_identity or find_released_identity(state, digest)
+    if decision := find_finished_conflict(run, output, state):
+        return replace(outcome, exit_status=decision.exit_status, message=decision.message)
+    return replace(outcome, message="") if has_model(output, digest) else None
 
 
 def is_failure_unresolved(

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from shardembed.config.job import Job
+from shardembed.config.run_record import RunIdentity
 from shardembed.errors import QualityGateError
 from shardembed.export.gate.baseline import Baseline, read_recorded_evaluation, starts_as_export
 from shardembed.export.gate.input_checks import find_input_change
@@ -16,7 +17,8 @@ from shardembed.export.gate.quality_gate import (
 )
 from shardembed.export.lineage.repeated_samples import find_repeated_samples
 from shardembed.export.lineage.run import read_optional
-from shardembed.export.lineage.start_decision import NAME_REMEDY, is_run_withdrawn
+from shardembed.export.lineage.run_outcome import find_run_outcome, is_run_withdrawn
+from shardembed.export.lineage.start_decision import NAME_REMEDY
 from shardembed.export.publishing.ancestry import (
     get_result_key,
     get_result_marker_name,
@@ -31,7 +33,6 @@ from shardembed.export_format.index import ExportIndex, InvalidExportError
 from shardembed.export_format.location import check_output_location, raise_unavailable
 from shardembed.export_format.model_identity import (
     ModelIdentity,
-    get_marker_name,
     identify_model,
     is_same_model,
 )
@@ -70,6 +71,16 @@ def withhold_model(reason: str, is_final: bool) -> PublicationDecision:
         "publishes it without this check."
     )
     return PublicationDecision(False, message, QualityGateError.exit_status, is_final, reason)
+
+
+def keep_later_result(url: str) -> PublicationDecision:
+    message = f"The model was not published, because {url} has a later result of this run."
+    return PublicationDecision(False, message)
+
+
+def withhold_withdrawn_model(url: str) -> PublicationDecision:
+    reason = f"it was rolled back in {url}. To publish it again, {NAME_REMEDY}"
+    return withhold_model(reason, is_final=False)
 
 
 def has_export(ancestors: tuple[Ancestor, ...], index: ExportIndex) -> bool:
@@ -136,7 +147,8 @@ def is_model_withdrawn(candidate: Candidate, state: OutputState) -> bool:
     marker_names = identify_model(digest, candidate.job, candidate.dense_layout).get_marker_names()
     has_key = any(e.run_key and e.model_digest == digest for e in publication.publication_log)
     is_marked = not set(marker_names[has_key:]).isdisjoint(publication.marker_names)
-    return is_run_withdrawn(provenance, publication) or (is_marked and not provenance.run_name)
+    is_withdrawn = is_run_withdrawn(provenance.get_identity(), publication)
+    return is_withdrawn or (is_marked and not provenance.run_name)
 
 
 def is_replaceable(provenance: Provenance, step: int, state: OutputState) -> bool:
@@ -158,20 +170,18 @@ def is_replaceable(provenance: Provenance, step: int, state: OutputState) -> boo
 def find_conflict(candidate: Candidate, url: str, state: OutputState) -> PublicationDecision | None:
     """Return why the lineage forbids `candidate` to replace `state` of the output `url`."""
     job, provenance, summary = candidate.job, candidate.provenance, candidate.summary
-    step, result_keys = summary.committed_step or 0, provenance.list_result_keys()
-    lineage, published = list_lineage(state.published), state.published
+    step, run, published = summary.committed_step or 0, provenance.get_identity(), state.published
+    outcome = find_run_outcome(run, list_lineage(published), state.publication)
     is_repeated = published is not None and (
-        (lineage[0].result_key in result_keys and published.progress.step <= step)
+        (outcome == "published" and published.progress.step <= step)
         or is_same_model(str(summary.model_digest), job, candidate.dense_layout, published)
     )
     # A run without steps can return to the key of one of its own ancestors.
     is_successor = published is not None and has_export(provenance.ancestors, published)
-    if not (is_repeated or is_successor) and any(a.result_key in result_keys for a in lineage):
-        message = f"The model was not published, because {url} has a later result of this run."
-        return PublicationDecision(False, message)
+    if not (is_repeated or is_successor) and outcome in ("published", "continued"):
+        return keep_later_result(url)
     if not is_repeated and is_model_withdrawn(candidate, state):
-        reason = f"it was rolled back in {url}. To publish it again, {NAME_REMEDY}"
-        return withhold_model(reason, is_final=False)
+        return withhold_withdrawn_model(url)
     conflict = describe_withdrawn_ancestor(url, state, provenance)
     if not (conflict or is_repeated or is_replaceable(provenance, step, state)):
         moment = "started" if job.warm_start else "finished"
@@ -186,18 +196,19 @@ def find_conflict(candidate: Candidate, url: str, state: OutputState) -> Publica
     return withhold_model(conflict, is_final=False) if conflict else None
 
 
-def describe_replacement(url: str, model_digest: str | None) -> str | None:
-    """Return why a job that has ended with status 0 must leave the output as it is, or None."""
-    state = read_output_state(ExportDirectory(url))
-    if get_marker_name(str(model_digest)) in state.publication.marker_names:
-        reason = f"it was rolled back in {url}"
-    elif state.published and state.published.model_digest != model_digest:
-        if all(each.model_digest != model_digest for each in state.publication.publication_log):
-            return None
-        reason = f"{url} has a model that was published after this job had finished"
-    else:
-        return None
-    return f"The model was not published, because {reason}. `shardembed export` publishes it."
+def find_finished_conflict(
+    run: RunIdentity, url: str, state: OutputState
+) -> PublicationDecision | None:
+    """Return why a run whose result `url` has had must leave it as it is, or None."""
+    match find_run_outcome(run, list_lineage(state.published), state.publication):
+        case "continued":
+            return keep_later_result(url)
+        case "withdrawn":
+            return withhold_withdrawn_model(url)
+        case "replaced":
+            reason = f"{url} has a model that was published after this job had finished"
+            return withhold_model(f"{reason}. To replace it, {NAME_REMEDY}", is_final=False)
+    return None
 
 
 def describe_early_stop(candidate: Candidate, published: ExportIndex | None) -> str | None:
@@ -255,6 +266,9 @@ def decide_replacement(
 
 
 def decide_publication(candidate: Candidate, output_url: str | None) -> PublicationDecision:
+    summary = candidate.summary
+    if summary.stop_reason == "deadline" and not summary.committed_step:
+        return withhold_model("training.deadline ended the job before its first step", False)
     evaluations = (candidate.evaluation, candidate.baseline)
     evaluation_hash = candidate.provenance.evaluation_hash
     if reason := find_gate_failure(candidate.job, *evaluations, evaluation_hash):

@@ -13,16 +13,23 @@ from numpy.typing import NDArray
 from shardembed.compatibility.migration import is_later_export, migrate_provenance
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_text
+from shardembed.config.run_record import RunIdentity
 from shardembed.data.statistics.counts import EncodedCounts, add_host_counts, create_statistics
 from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
 from shardembed.export.gate.input_baselines import add_export_baselines
 from shardembed.export.lineage.repeated_files import find_repeated_file, identify_files
-from shardembed.export.lineage.run_key import RunInputs, build_provenance, hash_initial_values
+from shardembed.export.lineage.run_key import (
+    RunInputs,
+    build_provenance,
+    get_released_source_hashes,
+    hash_initial_values,
+)
 from shardembed.export.lineage.start_decision import (
     SAME_RUN,
     StartFacts,
     decide_start,
     describe_refusal,
+    find_result,
 )
 from shardembed.export.publishing.ancestry import get_result_key, list_lineage
 from shardembed.export.publishing.history import OutputState, read_output_state
@@ -37,7 +44,13 @@ from shardembed.export_format.directory import ExportDirectory
 from shardembed.export_format.index import INDEX_FILE_NAME, ExportIndex, InvalidExportError
 from shardembed.export_format.inspection import has_model
 from shardembed.export_format.location import check_output_location, create_location_id
-from shardembed.export_format.provenance import EndReason, OutputRecord, Provenance, hash_document
+from shardembed.export_format.provenance import (
+    Ancestor,
+    EndReason,
+    OutputRecord,
+    Provenance,
+    hash_document,
+)
 from shardembed.system.threads import start_thread
 from shardembed.telemetry.summary import Summary
 
@@ -52,6 +65,7 @@ class EarlierResult(NamedTuple):
 
     message: str
     summary: Summary
+    identity: RunIdentity
 
 
 class NewRun(NamedTuple):
@@ -86,8 +100,13 @@ def check_warm_start_unchanged(job: Job, index: ExportIndex | None) -> None:
         raise RecoverableError("warm_start.path was replaced while the job read it.")
 
 
-def build_earlier_result(index: ExportIndex, message: str) -> EarlierResult:
-    return EarlierResult(message, msgspec.convert(index.summary, Summary))
+def build_earlier_result(index: ExportIndex, result: Ancestor, message: str) -> EarlierResult:
+    """`result`, in the lineage of `index`, is the run's own export, and shows how it ended."""
+    stop_reason = result.stop_reason or index.summary["stop_reason"]
+    summary = msgspec.convert(index.summary | {"stop_reason": stop_reason}, Summary)
+    run_keys = tuple(filter(None, [result.run_key]))
+    identity = RunIdentity((result.result_key,), run_keys, run_name=result.run_name)
+    return EarlierResult(message, summary, identity)
 
 
 def hash_url(url: str) -> str:
@@ -132,6 +151,7 @@ def check_start(
     warm_start: ExportIndex | None,
     checks_files: bool,
     on_progress: Callable[[], None],
+    is_resumed: bool = False,
 ) -> EarlierResult | None:
     """Raise InvalidJobError if the run is refused, and return None if it must train."""
     job, url = inputs.job, inputs.output_url
@@ -143,6 +163,13 @@ def check_start(
         published=list_lineage(published) if is_complete else (),
         publication=state.publication if state else None,
         stops_at_deadline=job.training.stop_at_deadline,
+        is_resumed=is_resumed,
+        has_new_evaluation=bool(
+            inputs.eval_listing.sample_count
+            and published
+            and published.provenance
+            and published.provenance.evaluation_hash != provenance.evaluation_hash
+        ),
     )
     own_files, runs = provenance.own_files, provenance.inherited_files
     if checks_files and own_files and runs and not job.data.allow_repeated_files:
@@ -152,10 +179,10 @@ def check_start(
         )
     if (decision := decide_start(facts)) == "train":
         return None
-    if decision == "finished" and published:
+    if decision == "finished" and published and (result := find_result(facts)):
         location = url or "warm_start.path"
         message = f"Nothing was trained or published: {location} has the result of {SAME_RUN}."
-        return build_earlier_result(published, message)
+        return build_earlier_result(published, result, message)
     message = describe_refusal(decision, facts, url)
     if published and not is_complete:
         message += f" The export in {url} is incomplete. Restore its files."
@@ -170,7 +197,8 @@ def check_new_run(
 ) -> NewRun | EarlierResult:
     """Decide the start without a write. `initial_values` is the dense table of a new module."""
     job, url = inputs.job, inputs.output_url
-    provenance = build_provenance(inputs, hash_initial_values(inputs, initial_values))
+    values_hash = hash_initial_values(inputs, initial_values)
+    provenance = build_provenance(inputs, values_hash, get_released_source_hashes(warm_start))
     if inputs.step_count:
         provenance = replace(provenance, own_files=identify_files(job, inputs.listing))
     statistics = create_statistics(job, inputs.listing.sample_count)
@@ -251,7 +279,8 @@ def resume_run(
     """A run whose key has changed since `commit`, as by more steps, is checked like a new one."""
     job, url, stored = inputs.job, inputs.output_url, commit.provenance
     is_keyed = stored and stored.run_key
-    current = build_provenance(inputs, stored.initial_values_hash if stored and is_keyed else None)
+    values_hash = stored.initial_values_hash if stored and is_keyed else None
+    current = build_provenance(inputs, values_hash, stored.released_source_hashes if stored else {})
     if not (stored and is_keyed):
         stored = migrate_commit(inputs, commit, current)
     has_new_key = current.run_key != stored.run_key
@@ -278,7 +307,8 @@ def resume_run(
     state = read_output_state(ExportDirectory(url)) if url else None
     checks_files = stored.own_files is None  # The run had no steps so far.
     checked = load_inherited_files(job, provenance, waits=True) if checks_files else provenance
-    return check_start(inputs, checked, state, None, checks_files, on_progress) or provenance
+    result = check_start(inputs, checked, state, None, checks_files, on_progress, is_resumed=True)
+    return result or provenance
 
 
 def add_input_counts(

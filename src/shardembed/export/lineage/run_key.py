@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from shardembed.config.job import Job
 from shardembed.data.listing import Listing, get_content_key
+from shardembed.export_format.index import ExportIndex
 from shardembed.export_format.provenance import Provenance, hash_document
 from shardembed.models.layout import DenseLayout
 
@@ -46,7 +47,23 @@ def hash_initial_values(inputs: RunInputs, initial_values: NDArray[np.float32]) 
     return hash_document([xxhash.xxh3_64_hexdigest(each.data) for each in values])
 
 
-def build_provenance(inputs: RunInputs, initial_values_hash: str | None) -> Provenance:
+def hash_sources(layout: DenseLayout) -> dict[str, str]:
+    sources = layout.code.sources if layout.code else {}
+    return {name: fingerprint.syntax_hash for name, fingerprint in sources.items()}
+
+
+def get_released_source_hashes(warm_start: ExportIndex | None) -> dict[str, str]:
+    """Before release 0.5.0, a run's only key covered its code, which an upgrade may change."""
+    if warm_start is None or (provenance := warm_start.provenance) is None:
+        return {}
+    if provenance.run_key in (None, provenance.training_hash):
+        return hash_sources(warm_start.dense_layout)
+    return provenance.released_source_hashes
+
+
+def build_provenance(
+    inputs: RunInputs, initial_values_hash: str | None, released_source_hashes: dict[str, str]
+) -> Provenance:
     """Return the part of a run's provenance that its own inputs determine."""
     job, layout, listings = inputs.job, inputs.dense_layout, (inputs.listing, inputs.eval_listing)
     train_hash, evaluation_hash = map(hash_samples, listings)
@@ -54,17 +71,22 @@ def build_provenance(inputs: RunInputs, initial_values_hash: str | None) -> Prov
     is_in_sample = not job.data.eval_fraction and train_keys == evaluation_keys
     settings = select_hashed_settings(inputs.arithmetic)
     extent = (job.training.epochs, job.training.max_steps, job.warm_start is not None)
-    sources = layout.code.sources if layout.code else {}
-    source_hashes = {name: fingerprint.syntax_hash for name, fingerprint in sources.items()}
+    released_settings = {key: settings[key] for key in settings.keys() - {"data.sequence_nulls"}}
+    training_hash, released_hash = (
+        hash_document((released_settings, extent, hashes, train_hash))
+        for hashes in (hash_sources(layout), released_source_hashes)
+    )
     initializes = job.warm_start is not None and job.warm_start.dense_tensors == "initialize"
     declarations = (job.training.run_name, sorted(layout.raw_labels), initializes)
     work_key = hash_document((settings, extent, train_hash, declarations))
     return Provenance(
-        training_hash=hash_document((settings, extent, source_hashes, train_hash)),
+        training_hash=training_hash,
         evaluation_hash=None if is_in_sample else evaluation_hash,
         start_time=time.time(),
         run_key=hash_document((work_key, layout.code_hash, initial_values_hash)),
         work_key=work_key,
         run_name=job.training.run_name,
         initial_values_hash=initial_values_hash,
+        released_source_hashes=released_source_hashes,
+        released_training_hash=released_hash if released_source_hashes else None,
     )

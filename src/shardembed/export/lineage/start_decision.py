@@ -2,7 +2,9 @@
 
 from typing import Literal, NamedTuple
 
-from shardembed.export.publishing.ancestry import get_result_marker_name, get_work_marker_name
+from msgspec.structs import replace
+
+from shardembed.export.lineage.run_outcome import find_run_outcome, is_run_withdrawn
 from shardembed.export_format.index import Publication
 from shardembed.export_format.provenance import Ancestor, Provenance
 
@@ -38,26 +40,8 @@ class StartFacts(NamedTuple):
     repeated_url: str | None = None
     has_unknown_files: bool = False
     stops_at_deadline: bool = False
-
-
-def is_run_withdrawn(provenance: Provenance, publication: Publication) -> bool:
-    """A rollback holds for any model code and any warm start."""
-    work_keys = (provenance.work_key, *provenance.list_run_keys()[1:])
-    names = {*map(get_work_marker_name, work_keys)}
-    names.update(map(get_result_marker_name, provenance.list_result_keys()))
-    return not names.isdisjoint(publication.marker_names)
-
-
-def is_run_replaced(
-    provenance: Provenance, published: tuple[Ancestor, ...], publication: Publication
-) -> bool:
-    if not published or published[0].result_key in (result_keys := provenance.list_result_keys()):
-        return False
-    run_keys, log = provenance.list_run_keys(), publication.publication_log
-    if published[0].run_key in run_keys:  # The same work follows each new model of its warm start.
-        return any(entry.result_key in result_keys for entry in log)
-    earlier_keys = {entry.run_key for entry in log} | {each.run_key for each in published}
-    return not earlier_keys.isdisjoint(run_keys)
+    is_resumed: bool = False
+    has_new_evaluation: bool = False  # The published export was not evaluated on the run's data.
 
 
 def find_own_ancestors(provenance: Provenance) -> list[Ancestor]:
@@ -65,9 +49,9 @@ def find_own_ancestors(provenance: Provenance) -> list[Ancestor]:
     return [ancestor for ancestor in provenance.ancestors if ancestor.run_key in run_keys]
 
 
-def decide_start(facts: StartFacts) -> StartDecision:
-    """The first condition that holds decides."""
-    run, published, publication = facts.provenance, facts.published, facts.publication
+def find_result(facts: StartFacts) -> Ancestor | None:
+    """Return the member of the published lineage that is the result of an earlier attempt."""
+    run, published = facts.provenance, facts.published
     # A warm start without steps applies no sample, so it may return to earlier settings.
     is_relabeling = bool(run.ancestors) and not facts.has_steps
     own_ancestors = find_own_ancestors(run)
@@ -75,15 +59,31 @@ def decide_start(facts: StartFacts) -> StartDecision:
         own_ancestors = [each for each in run.ancestors[:1] if each.run_key == run.run_key]
     finished_keys = {each.result_key for each in own_ancestors if each.exported_step is None}
     finished_keys.add(run.list_result_keys()[0])
-    if any(each.result_key in finished_keys for each in published[: 1 if is_relabeling else None]):
-        return "finished"
+    candidates = published[: 1 if is_relabeling else None]
+    return next((each for each in candidates if each.result_key in finished_keys), None)
+
+
+def decide_start(facts: StartFacts) -> StartDecision:
+    """The first condition that holds decides."""
+    run, published, publication = facts.provenance, facts.published, facts.publication
+    is_relabeling, own_ancestors = (
+        bool(run.ancestors) and not facts.has_steps,
+        find_own_ancestors(run),
+    )
+    if result := find_result(facts):
+        # A run that does not start from its own result computes it again, for its new metrics.
+        is_repeatable = result == published[0] and not own_ancestors
+        return "train" if facts.has_new_evaluation and is_repeatable else "finished"
     if facts.has_steps and own_ancestors:
         return "key_in_warm_start"
     if facts.has_steps and run.run_name in {each.run_name for each in run.ancestors} - {None}:
         return "name_in_warm_start"
-    if publication and is_run_withdrawn(run, publication):
+    if publication and is_run_withdrawn(run.get_identity(), publication):
         return "withdrawn"
-    if publication and not is_relabeling and is_run_replaced(run, published, publication):
+    # More steps from a run's own commit are no retry, although they keep its name.
+    identity = replace(run.get_identity(), run_name=None if facts.is_resumed else run.run_name)
+    outcome = publication and find_run_outcome(identity, published, publication)
+    if outcome in ("continued", "replaced") and not is_relabeling:
         return "replaced"
     if facts.repeated_url:
         return "repeated_file"
@@ -95,6 +95,8 @@ def decide_start(facts: StartFacts) -> StartDecision:
 
 def describe_refusal(decision: StartDecision, facts: StartFacts, output_url: str | None) -> str:
     repetition = f"To train on them again, {REPEAT_REMEDY}."
+    name = facts.provenance.run_name
+    same_run = f'a run with training.run_name = "{name}"' if name else SAME_RUN
     match decision:
         case "key_in_warm_start":
             ancestor = find_own_ancestors(facts.provenance)[0]
@@ -115,12 +117,12 @@ def describe_refusal(decision: StartDecision, facts: StartFacts, output_url: str
             )
         case "withdrawn":
             return (
-                f"The model of {SAME_RUN} was rolled back in {output_url}. To train and publish "
+                f"The model of {same_run} was rolled back in {output_url}. To train and publish "
                 f"it again, also with corrected model code, {NAME_REMEDY}."
             )
         case "replaced":
             return (
-                f"The model of {SAME_RUN} was published in {output_url}, and a later one has "
+                f"The model of {same_run} was published in {output_url}, and a later one has "
                 f"replaced it. To return to it, use `shardembed rollback`, or {NAME_REMEDY}."
             )
         case "repeated_file":

@@ -45,6 +45,7 @@ def list_lineage(index: ExportIndex | None) -> tuple[Ancestor, ...]:
         exported_step=index.progress.step if is_partial else None,
         run_key=provenance.run_key,
         run_name=provenance.run_name,
+        stop_reason=index.summary.get("stop_reason"),
     )
     return own, *provenance.ancestors
 
@@ -57,8 +58,15 @@ def get_work_marker_name(work_key: str | None) -> str:
     return get_marker_name(f"work/{work_key}")
 
 
+def get_name_marker_name(run_name: str) -> str:
+    return get_marker_name(f"name/{run_name}")
+
+
 def list_run_marker_names(index: ExportIndex) -> tuple[str, ...]:
     """Return the markers that withhold the descendants of an export, and refuse its retries."""
-    provenance = get_finished_provenance(index)
-    work_names = (get_work_marker_name(provenance.work_key),) if provenance else ()
-    return get_result_marker_name(get_result_key(index)), *work_names
+    names = [get_result_marker_name(get_result_key(index))]
+    if provenance := get_finished_provenance(index):
+        names.append(get_work_marker_name(provenance.work_key))
+        if provenance.run_name:
+            names.append(get_name_marker_name(provenance.run_name))
+    return tuple(names)

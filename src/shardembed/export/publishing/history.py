@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from shardembed.export.publishing.ancestry import (
     get_finished_provenance,
     get_result_key,
+    list_lineage,
     list_run_marker_names,
 )
 from shardembed.export_format.directory import ExportDirectory
@@ -84,8 +85,10 @@ def describe_stored_export(index: ExportIndex, index_name: str | None) -> Stored
 
 def describe_result(index: ExportIndex) -> PublishedResult:
     provenance = get_finished_provenance(index)
-    run_key = provenance.run_key if provenance else None
-    return PublishedResult(index.model_digest, get_result_key(index), run_key=run_key)
+    result = PublishedResult(index.model_digest, get_result_key(index))
+    if provenance is None:
+        return result
+    return replace(result, run_key=provenance.run_key, run_name=provenance.run_name)
 
 
 def find_exports_with_files(file_names: Collection[str]) -> set[str | None]:
@@ -105,7 +108,9 @@ def read_output_state(directory: ExportDirectory) -> OutputState:
     else:
         state = OutputState(content, index, rebuild_publication(directory, index, file_names))
         is_keyed = index is None or index.lineage_file is not None
-    return state if is_keyed else state._replace(publication=add_run_keys(directory, state))
+    if is_keyed and state.publication.has_run_names:
+        return state
+    return state._replace(publication=add_run_keys(directory, state, is_keyed))
 
 
 def find_stored_index(
@@ -118,8 +123,11 @@ def find_stored_index(
     return found if found and found[1].export_id == export.export_id else None
 
 
-def add_run_keys(directory: ExportDirectory, state: OutputState) -> Publication:
-    """Convert the record of a release before 0.5.0, whose digests no retry reproduces."""
+def add_run_keys(directory: ExportDirectory, state: OutputState, is_keyed: bool) -> Publication:
+    """Convert the record of an earlier release, from the exports that it still stores.
+
+    That of 0.5.0 `is_keyed`, but lacks the run names. Before, it had only digests.
+    """
     exports, log, publication = [], [], state.publication
     marker_names = set(publication.marker_names)
     for export, export_state in state.list_exports():
@@ -135,12 +143,19 @@ def add_run_keys(directory: ExportDirectory, state: OutputState) -> Publication:
             marker_names.update(
                 export.run_marker_names, get_identity(export).get_marker_names()[1:]
             )
+    run_names = {each.result_key: each.run_name for each in list_lineage(state.published)}
+    run_names |= {each.result_key: each.run_name for each in log if each.result_key}
+    log += (
+        replace(each, run_name=run_names.get(str(each.result_key)) if each.run_key else None)
+        for each in publication.publication_log
+    )
     return replace(
         publication,
         exports=tuple(exports),
         marker_names=tuple(sorted(marker_names)),
-        publication_log=tuple(dict.fromkeys((*log, *publication.publication_log))),
-        has_unkeyed_markers=bool(marker_names),
+        publication_log=tuple(dict.fromkeys(log)),
+        has_unkeyed_markers=publication.has_unkeyed_markers if is_keyed else bool(marker_names),
+        has_run_names=True,
     )
 
 
@@ -236,4 +251,5 @@ def rebuild_publication(
         marker_names=tuple(sorted(marker_names)),
         publication_log=tuple(map(describe_result, history)),
         revoked_marker_names=tuple(sorted(select_marker_files(file_names) - marker_names)),
+        has_run_names=True,
     )

@@ -213,6 +213,7 @@ def add_export(directory: ExportDirectory, state: OutputState, index: ExportInde
         exports=(export, *kept),
         marker_names=tuple(name for name in current.marker_names if name not in restored_names),
         publication_log=tuple(dict.fromkeys((result, *current.publication_log)))[:MAX_RESULT_COUNT],
+        has_run_names=True,
     )
 
 

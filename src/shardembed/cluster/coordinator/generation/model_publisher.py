@@ -25,6 +25,7 @@ from shardembed.cluster.coordinator.generation.generation_state import Generatio
 from shardembed.config.deadline import Deadline, check_deadline, get_stop_time
 from shardembed.config.id_rules import inherit_id_notations
 from shardembed.config.progress import TrainingProgress
+from shardembed.config.run_record import RunIdentity
 from shardembed.data.overlap import check_held_out
 from shardembed.data.statistics.records import InputStatistics
 from shardembed.errors import InvalidJobError, ShardembedError
@@ -57,6 +58,8 @@ from shardembed.export.lineage.run import (
     start_run,
 )
 from shardembed.export.lineage.run_key import RunInputs
+from shardembed.export.lineage.run_outcome import find_run_outcome
+from shardembed.export.publishing.ancestry import list_lineage
 from shardembed.export.publishing.attempts import create_owner
 from shardembed.export.publishing.history import OutputState
 from shardembed.export.publishing.publication import Precondition
@@ -64,7 +67,6 @@ from shardembed.export.publishing.writer import publish_export, register_attempt
 from shardembed.export_format.index import ExportIndex, PartInfo
 from shardembed.export_format.inspection import has_model
 from shardembed.export_format.location import LocationUnavailableError
-from shardembed.export_format.model_identity import is_same_model
 from shardembed.export_format.provenance import EndReason, Provenance, hash_document
 from shardembed.models.evaluation.evaluation_result import EvaluationResult
 from shardembed.storage.slots import has_relocation
@@ -186,22 +188,26 @@ class ModelPublisher:
         # Without an output, nothing shows a late agent whether the result still holds.
         is_final = self._host.settings.output is not None
         decision = PublicationDecision(False, result.message, is_final=is_final)
-        return self._build_outcome(decision, result.summary)
+        return self._build_outcome(decision, result.summary, result.identity)
 
     def _find_deadline_outcome(self, head: CommitHead, output: str) -> Outcome | None:
         """Return an outcome unless the job has yet to publish its result."""
         candidate = self._build_candidate(build_summary(head, "deadline", 0))
-        job, layout, digest = candidate.job, candidate.dense_layout, head.model_digest
+        run = candidate.provenance.get_identity()
         state = read_run_output(candidate.provenance, output)
+        published, lineage = state.published, list_lineage(state.published)
+        is_published = find_run_outcome(run, lineage, state.publication) == "published"
         message = "Nothing was trained, because training.deadline has passed."
-        if state.published and is_same_model(digest, job, layout, state.published):
-            if not has_model(output, digest):  # A new export replaces the incomplete one.
+        if published and is_published and published.progress.step >= head.step:
+            if not has_model(output, published.model_digest):  # A new export replaces it.
                 return None
             message += " The last commit is already published."
-            return self._report_earlier_result(build_earlier_result(state.published, message))
+            return self._report_earlier_result(build_earlier_result(published, lineage[0], message))
+        if head.step == candidate.planned_step_count:  # The deadline has not ended it.
+            return None
         if decision := find_conflict(candidate, output, state):
             decision = decision._replace(message=f"{message} {decision.message}")
-            return self._build_outcome(decision, candidate.summary)
+            return self._build_outcome(decision, candidate.summary, run)
         return None
 
     def build_initial_progress(self, results: Sequence[RestoreResult]) -> TrainingProgress:
@@ -304,7 +310,8 @@ class ModelPublisher:
 
         if output:
             begin_export()  # The checks read the output, so its outage belongs to this phase.
-        return self._build_outcome(publish_candidate(candidate, output, export_model), summary)
+        decision = publish_candidate(candidate, output, export_model)
+        return self._build_outcome(decision, summary, candidate.provenance.get_identity())
 
     def _write_parts(self, commits: CommitCoordinator, command: Export) -> list[PartInfo]:
         if commits.manifest and has_relocation(commits.manifest.plan):
@@ -312,11 +319,14 @@ class ModelPublisher:
         host_parts = self._run_command(command, list[PartInfo])
         return [part for parts in host_parts for part in parts]
 
-    def _build_outcome(self, decision: PublicationDecision, summary: Summary) -> Outcome:
+    def _build_outcome(
+        self, decision: PublicationDecision, summary: Summary, run: RunIdentity
+    ) -> Outcome:
         fingerprint = self._host.get_prepared_job().completed_fingerprint
         return Outcome(
             exit_status=decision.exit_status,
             message=decision.message,
             summary=summary,
+            run_identity=run,
             completed_fingerprint=fingerprint if decision.is_final else "",
         )

@@ -1,0 +1,56 @@
+"""What has become of a run, from its recorded identity and the record of its output.
+
+Every command decides by this. No digest or step count shows which run made a model: a run without a
+step has the digest of its warm start. See journal/design/publication.md.
+"""
+
+from typing import Literal
+
+from shardembed.config.run_record import RunIdentity
+from shardembed.export.publishing.ancestry import (
+    get_name_marker_name,
+    get_result_marker_name,
+    get_work_marker_name,
+)
+from shardembed.export_format.index import Publication
+from shardembed.export_format.provenance import Ancestor
+
+# The published model is the run's result, or descends from it, or neither.
+RunOutcome = Literal["published", "continued", "withdrawn", "replaced"]
+
+
+def is_run_withdrawn(run: RunIdentity, publication: Publication) -> bool:
+    """A rollback holds for any model code and warm start, and with a name for any input."""
+    names = {
+        *map(get_work_marker_name, run.work_keys),
+        *map(get_result_marker_name, run.result_keys),
+        *map(get_name_marker_name, filter(None, [run.run_name])),
+    }
+    return not names.isdisjoint(publication.marker_names)
+
+
+def is_run_replaced(
+    run: RunIdentity, lineage: tuple[Ancestor, ...], publication: Publication
+) -> bool:
+    log, published = publication.publication_log, lineage[0]
+    if published.run_key in run.run_keys:  # The same work follows each new model of its warm start.
+        return any(entry.result_key in run.result_keys for entry in log)
+    if run.run_name not in (None, published.run_name) and any(
+        entry.run_name == run.run_name for entry in log
+    ):
+        return True
+    earlier_keys = {entry.run_key for entry in log} | {each.run_key for each in lineage}
+    return not earlier_keys.isdisjoint(run.run_keys)
+
+
+def find_run_outcome(
+    run: RunIdentity, lineage: tuple[Ancestor, ...], publication: Publication
+) -> RunOutcome | None:
+    """Return None if the output has never had the run. `lineage` is that of its export."""
+    if lineage and lineage[0].result_key in run.result_keys:
+        return "published"
+    if any(each.result_key in run.result_keys for each in lineage):
+        return "continued"
+    if is_run_withdrawn(run, publication):
+        return "withdrawn"
+    return "replaced" if lineage and is_run_replaced(run, lineage, publication) else None
