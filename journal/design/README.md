@@ -67,6 +67,7 @@ Each note has the problem, the options with their measurements, and what failed.
 - [sample-order](sample-order.md): An order that is independent of the cluster, with each byte decoded once.
 - [parquet-decoding](parquet-decoding.md): A page decoder that is over twice as fast as Arrow's, and why it was restored.
 - [id-decoding](id-decoding.md): One row for a value in every file format and request.
+- [cell-types](cell-types.md): Whether a null cell is a list, in every format and request.
 - [invalid-rows](invalid-rows.md): Skipping invalid rows exactly once, and detecting stray quotes.
 - [feature-transforms](feature-transforms.md): Buckets, crosses and normalizers in the decoder that serving shares.
 - [sequence-groups](sequence-groups.md): Parallel lists of IDs and numbers with one mask.

@@ -11,12 +11,14 @@ from msgspec.structs import replace
 from shardembed.config.job import Job
 
 UnrecordedSettings = tuple[
-    Literal["id_notations", "na_is_null", "sequence_nulls", "verbatim_ids"], ...
+    Literal["cell_rules", "id_notations", "na_is_null", "sequence_nulls", "verbatim_ids"], ...
 ]
 
 
 def list_unrecorded_settings(stored_job: Job) -> UnrecordedSettings:
     names: UnrecordedSettings = ()
+    if stored_job.data.cell_rules == "unrecorded":
+        names += ("cell_rules",)
     if stored_job.data.id_notations == "unrecorded":
         names += ("id_notations",)
     if stored_job.data.na_is_null == "unrecorded":
@@ -42,6 +44,8 @@ def adopt_unrecorded_settings(job: Job, names: UnrecordedSettings) -> Job:
         "unrecorded" if "id_notations" in names else "0.4.1"
     )
     job = replace(job, data=replace(job.data, id_notations=id_notations))
+    if "cell_rules" in names:
+        job = replace(job, data=replace(job.data, cell_rules="unrecorded"))
     if "na_is_null" in names:
         job = replace(job, data=replace(job.data, na_is_null="unrecorded"))
     if "sequence_nulls" in names:

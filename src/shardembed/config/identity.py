@@ -19,11 +19,13 @@ IGNORED_SETTINGS = frozenset(
         "base_directory",
         "commit",
         "data.allow_repeated_files",
+        "data.cell_rules",  # A resumed job takes it over. See `id_rules`.
         "data.check_quotes",
         "data.column_defaults",  # The listing has those that apply.
         "data.directory_format",
         "data.eval",
         "data.id_notations",  # A resumed job takes it over. See `id_rules`.
+        "data.list_columns",  # It follows from the listing.
         "data.max_invalid_rows",
         "data.sequence_nulls",  # It counts only for a job with sequences.
         "data.train",

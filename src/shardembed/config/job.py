@@ -110,6 +110,12 @@ class DataConfig(Section, frozen=True, kw_only=True):
     # Not a key of the job file. Jobs stored before 0.4.1 have "unrecorded": they hash `-0.0`, and
     # list elements such as `UUID('...')`, as text.
     id_notations: Literal["0.4.1", "unrecorded"] = "0.4.1"
+    # Not a key of the job file. Jobs stored before 0.5.1 have "unrecorded": their transforms read
+    # a text file's cells as bytes, and the type in each batch says whether a null is a list.
+    cell_rules: Literal["0.5.1", "unrecorded"] = "0.5.1"
+    # Not a key of the job file. The inputs of crosses that the training files have as lists. None
+    # before those were read. See journal/design/cell-types.md.
+    list_columns: tuple[str, ...] | None = None
     # Whether an element without a lookup keeps its index in a sequence. None is "keep", but refuses
     # a list in which trailing `padding_idx` elements would displace IDs beyond `max_length`. Jobs
     # stored before 0.5.0 have "unrecorded", which decodes as "drop".
@@ -142,6 +148,10 @@ class DataConfig(Section, frozen=True, kw_only=True):
     def get_sampling_rate(self, is_evaluation: bool) -> float:
         has_own_files = is_evaluation and not self.eval_fraction
         return self.eval_negative_sampling_rate if has_own_files else self.negative_sampling_rate
+
+    @property
+    def has_current_cell_rules(self) -> bool:
+        return self.cell_rules != "unrecorded"
 
     @property
     def has_header(self) -> bool:

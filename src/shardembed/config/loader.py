@@ -66,6 +66,9 @@ def build_job(document: Document, base_directory: str, overrides: Sequence[str] 
         raise InvalidJobError(describe_schema_error(error, document)) from None
     if job.data.id_notations == "unrecorded":
         raise InvalidJobError("data.id_notations cannot be set: only a stored job records it.")
+    if not job.data.has_current_cell_rules or job.data.list_columns is not None:
+        name = "list_columns" if job.data.has_current_cell_rules else "cell_rules"
+        raise InvalidJobError(f"data.{name} cannot be set: only a stored job records it.")
     if job.data.sequence_nulls == "unrecorded":
         raise InvalidJobError('data.sequence_nulls is "unrecorded"; expected "keep" or "drop".')
     validate_job(job)

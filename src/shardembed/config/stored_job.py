@@ -16,6 +16,7 @@ from shardembed.config.model_arguments import encode_arguments
 RENAMED_SETTINGS: dict[str, str] = {}
 # The value that selects the earlier behavior, for a setting that was added with another default.
 ADDED_SETTINGS: dict[str, Any] = {
+    "data.cell_rules": "unrecorded",
     "data.id_notations": "unrecorded",
     "data.na_is_null": "unrecorded",
     "data.sequence_nulls": "unrecorded",

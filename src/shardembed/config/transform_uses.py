@@ -46,7 +46,7 @@ def find_transform_uses(job: Job) -> dict[str, ColumnUse]:
     for transform in reversed(job.data.transforms):
         results[transform.name] = use = uses.pop(transform.name, ColumnUse([], [], [], []))
         for input_use in map(uses.__getitem__, transform.input_names):
-            if not transform.cross:
+            if not transform.cross or job.data.has_current_cell_rules:
                 input_use.sequence_groups.extend(use.sequence_groups)
             if has_id_input(transform, use):
                 input_use.tables.extend([CROSS_TABLE] if transform.cross else use.tables)

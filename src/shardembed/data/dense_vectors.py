@@ -1,5 +1,6 @@
 """Expansion of dense features that are list columns to one dense feature per element."""
 
+import contextlib
 import os
 from collections.abc import Callable, Sequence
 
@@ -18,6 +19,7 @@ from shardembed.data.decoding.nested import (
 )
 from shardembed.data.input_files.files import translate_read_errors
 from shardembed.data.input_files.input_storage import create_handle
+from shardembed.data.list_columns import record_list_columns
 from shardembed.data.sources import FileLocation, find_source_files, locate_file
 from shardembed.data.warehouse.tables import pin_snapshots
 from shardembed.errors import InvalidInputError
@@ -28,7 +30,12 @@ def load_expanded_job(path: str | os.PathLike[str], overrides: Sequence[str] = (
 
 
 def expand_dense_vectors(job: Job, on_progress: Callable[[], None] = lambda: None) -> Job:
-    """Replace a dense feature `x` by `x[0]`, `x[1]`, ... if the training data has lists in `x`."""
+    """Replace a dense feature `x` by `x[0]`, `x[1]`, ... if the training data has lists in `x`.
+
+    The result also has `data.list_columns`, the other setting that follows from that data.
+    """
+    with contextlib.suppress(InvalidInputError):  # The listing diagnoses such files.
+        job = record_list_columns(job, on_progress)
     try:
         widths = find_vector_widths(job, on_progress) if job.data.dense_features else {}
     except InvalidInputError:  # The listing diagnoses missing and unreadable files.
@@ -77,10 +84,11 @@ def read_vector_widths(location: FileLocation, data: DataConfig, widths: dict[st
                     widths[name] = lengths[0].as_py()
                     break
         # A column whose values are all None has the null type, and can be a vector in other files.
-        # So can one that was added to a table after this file.
+        # So can one that was added to a table after this file, or that has a default.
         null_names = {each.name for each in schema if each.type == pa.null()}
+        missing_names = set(source.select_missing_names(dense_names))
         if location.table_file:
-            missing_names = source.select_missing_names(dense_names)
-            null_names |= {*missing_names} - location.table_file.constants.keys()
+            null_names |= missing_names - location.table_file.constants.keys()
+        null_names |= missing_names & data.column_defaults.keys()
         unknown_names |= null_names & dense_names
         return row_count > 0 and unknown_names.issubset(widths)

@@ -143,6 +143,14 @@ def unwrap_values(values: pa.Array) -> pa.Array:
     return values.storage if isinstance(values.type, UNWRAPPED_TYPES) else values
 
 
+def replace_nans(values: pa.Array) -> pa.Array:
+    """Return `values` with a null for each NaN, which pandas also writes for a list or a struct."""
+    if not types.is_floating(values.type):
+        return values
+    is_nan = pc.is_nan(values)
+    return pc.if_else(is_nan, None, values) if is_nan.true_count else values
+
+
 def convert_numbers(values: pa.Array) -> pa.Array:
     """Return scalar `values` as float64."""
     values = unwrap_values(values)

@@ -2,7 +2,7 @@
 
 import ctypes
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from functools import partial
 from typing import NamedTuple, TypeVar
 
@@ -32,7 +32,7 @@ from shardembed.data.decoding.ids import (
 )
 from shardembed.data.decoding.key_columns import build_key_job, extract_keys
 from shardembed.data.decoding.list_text import split_text
-from shardembed.data.decoding.null_cells import NullCellResolver
+from shardembed.data.decoding.null_cells import NullCellResolver, list_group_sources
 from shardembed.data.decoding.sequence_groups import (
     copy_last_numbers,
     get_common_lengths,
@@ -122,6 +122,15 @@ def append_nested_columns(job: Job, names: Sequence[str], rows: RawRows) -> RawR
     return rows._replace(batch=pa.record_batch(arrays, array_names))
 
 
+def convert_text_columns(names: Collection[str], rows: RawRows) -> RawRows:
+    """The reader of a text file returns bytes, which unlike strings would be verbatim IDs."""
+    schema, arrays = rows.batch.schema, rows.batch.columns
+    for index, name in enumerate(schema.names):
+        if name in names and columns.is_binary(arrays[index].type):
+            arrays[index] = convert_column(rows, name, columns.convert_text)
+    return rows._replace(batch=pa.record_batch(arrays, schema.names))
+
+
 def append_transforms(transformer: ColumnTransformer, rows: RawRows) -> RawRows:
     if not transformer.transforms:
         return rows
@@ -201,6 +210,9 @@ class SampleDecoder:
         self.transformer = ColumnTransformer(job, has_labels)
         data = job.data
         self.null_cell_resolvers = [NullCellResolver(job, group) for group in data.sequences]
+        # The columns that are read before the features, which convert their own text.
+        sources = [x.name for group in data.sequences for x in list_group_sources(job, group)]
+        self.text_names = {*sources, *self.transformer.source_names}
         self.request_decoder: SampleDecoder | None = None
         if has_labels and data.request_column:
             self.request_decoder = SampleDecoder(build_key_job(job, data.request_column), False)
@@ -222,6 +234,12 @@ class SampleDecoder:
         if rows.parse_error:
             raise InvalidInputError(rows.parse_error)
         rows = append_nested_columns(self.job, self.nested_names, rows)
+        if (
+            self.text_names
+            and rows.line_numbers is not None
+            and self.job.data.has_current_cell_rules
+        ):
+            rows = convert_text_columns(self.text_names, rows)
         for resolver in self.null_cell_resolvers:
             batch = resolver.resolve_cells(rows.batch, partial(convert_column, rows))
             rows = rows._replace(batch=batch)

@@ -101,6 +101,15 @@ def split_text(
     )
 
 
+def has_list_text(values: pa.Array, separator: str) -> bool:
+    """Return whether a string of `values` has a separator or the brackets of a list."""
+    values = columns.unwrap_values(values).cast(pa.large_binary()).view(pa.large_string())
+    text = columns.trim_text(values)  # Decoding reports a value that is not UTF-8.
+    if pc.match_substring(text if separator == " " else values, separator).true_count:
+        return True
+    return bool(remove_enclosures(text, string.whitespace)[1].true_count)
+
+
 def replace_objects(text: pa.Array, is_enclosed: pa.BooleanArray) -> pa.Array:
     """Replace the source text of UUIDs, decimals and dates in printed lists by quoted text."""
     if not pc.match_substring(text, "(").true_count:

@@ -151,7 +151,7 @@ def find_null_fields(names: Iterable[str], batch: pa.RecordBatch) -> dict[str, p
             elements = values.flatten() if columns.is_any_list(values.type) else values
             is_untyped = len(values) and not pa.types.is_struct(elements.type)
             if pa.types.is_null(elements.type) or (
-                is_untyped and elements.null_count == len(elements)
+                is_untyped and columns.replace_nans(elements).null_count == len(elements)
             ):
                 fields[name] = values
     return fields
@@ -161,7 +161,7 @@ def convert_vectors(values: pa.Array, width: int, separator: str | None) -> NDAr
     """Return lists of `width` numbers as [width, len(values)]. A null or empty list gives NaN."""
     if columns.is_any_string(values.type):
         values = columns.normalize_text(values)
-    lists = split_text(values, separator or ",")
+    lists = split_text(values := columns.replace_nans(values), separator or ",")
     matrix = np.full((width, len(lists)), np.nan)
     if not columns.is_any_list(lists.type) or not columns.is_numeric(lists.type.value_type):
         columns.reject_values(values, values.is_valid(), "is not a list of numbers")

@@ -1,6 +1,7 @@
 """Computes the columns of `[[data.transforms]]`, in training, evaluation and serving alike."""
 
 from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -15,6 +16,11 @@ from shardembed.data.decoding import columns
 from shardembed.data.decoding.columns import InvalidValueError
 from shardembed.data.decoding.ids import convert_ids, has_current_notations
 from shardembed.data.decoding.list_text import split_text
+from shardembed.data.decoding.null_cells import (
+    find_valid_cells,
+    list_group_sources,
+    replace_null_markers,
+)
 from shardembed.data.kernels.keys import apply_signed_log1p
 from shardembed.data.kernels.transforms import combine_keys, find_buckets
 from shardembed.errors import InvalidJobError
@@ -43,6 +49,30 @@ class Cells(NamedTuple):
             values = np.insert(values, np.cumsum(lengths)[lengths == 0], default)
             lengths = np.maximum(lengths, 1)
         return Cells(values, np.zeros(len(values), bool), lengths)
+
+    def convert_to_lists(self) -> "Cells":
+        """A scalar is a list of one element, and a null scalar is an empty list."""
+        if self.lengths is not None:
+            return self
+        is_valid = ~self.is_null
+        return Cells(self.values[is_valid], self.is_null[is_valid], is_valid.astype(np.int64))
+
+    def insert_nulls(self, is_selected: NDArray[np.bool_]) -> "Cells":
+        """Give each selected list, which must be empty, one null element."""
+        lengths = self.get_lengths()
+        indices = np.cumsum(lengths)[is_selected]
+        values, is_null = np.insert(self.values, indices, 0), np.insert(self.is_null, indices, True)
+        if values.dtype.kind == "f":
+            values[is_null] = np.nan
+        return Cells(values, is_null, lengths + is_selected)
+
+    def convert_to_scalars(self) -> pa.Array:
+        """Text is split into lists. One of a single null becomes a null, as in typed input."""
+        if self.lengths is None or (self.lengths == 1).all():
+            return self._replace(lengths=None).convert_to_arrow()
+        is_null_cell = self.lengths == 1
+        is_null_cell[is_null_cell] = self.is_null[np.cumsum(self.lengths)[is_null_cell] - 1]
+        return pc.if_else(pa.array(is_null_cell), None, self.convert_to_arrow())
 
     def convert_to_arrow(self) -> pa.Array:
         values = pa.array(self.values, mask=self.is_null if self.is_null.any() else None)
@@ -109,6 +139,25 @@ def transform_numbers(transform: Transform, cells: Cells, keeps_lengths: bool) -
     return cells._replace(values=values)
 
 
+def find_list_flags(job: Job) -> dict[str, dict[str, bool]]:
+    """Return whether each input is a list, for each transform of the columns that crosses need."""
+    data = job.data
+    if data.list_columns is None or not data.has_current_cell_rules:
+        return {}
+    sources = (each for group in data.sequences for each in list_group_sources(job, group))
+    list_names = {*data.list_columns, *(each.name for each in sources if each.has_group_length)}
+    cross_names = [each.name for each in data.transforms if each.cross]
+    is_list = {x: x in list_names for x in resolve_transforms(data.transforms, cross_names)[1]}
+    flags = {}
+    for transform in data.transforms:
+        if is_list.keys() >= set(transform.input_names):
+            flags[transform.name] = {name: is_list[name] for name in transform.input_names}
+            is_list[transform.name] = any(flags[transform.name].values())
+        else:
+            is_list.pop(transform.name, None)
+    return flags
+
+
 class ColumnTransformer:
     def __init__(self, job: Job, has_labels: bool) -> None:
         self._data, names = job.data, job.get_model_column_names(has_labels)
@@ -121,21 +170,26 @@ class ColumnTransformer:
             for each in self.transforms
             if each.default is not None and has_id_input(each, self._uses[each.name])
         }
+        self._list_flags = find_list_flags(job) if self.transforms else {}
 
     def transform_batch(self, batch: pa.RecordBatch) -> pa.RecordBatch:
         """Return `batch` with the results, which replace the columns of the same name."""
         results: dict[str, pa.Array] = {}
         for transform in self.transforms:
             cells = None
+            list_flags = self._list_flags.get(transform.name, {})
             for name in transform.input_names:
                 try:
                     values = results[name] if name in results else batch[name]
-                    next_cells = self._read_input(transform, values)
+                    next_cells = self._read_input(transform, values, list_flags.get(name))
                     cells = next_cells if cells is None else cross_cells(cells, next_cells)
                 except InvalidValueError as error:
                     raise TransformError(name, error) from None
             assert cells is not None
-            results[transform.name] = cells.convert_to_arrow()
+            is_scalar = list_flags and not any(list_flags.values())
+            results[transform.name] = (
+                cells.convert_to_scalars() if is_scalar else cells.convert_to_arrow()
+            )
         kept = [index for index, name in enumerate(batch.schema.names) if name not in results]
         batch = batch.select(kept) if len(kept) < batch.num_columns else batch
         return pa.record_batch([*batch.columns, *results.values()], [*batch.schema.names, *results])
@@ -155,22 +209,31 @@ class ColumnTransformer:
             )
         return np.int64(key)
 
-    def _read_input(self, transform: Transform, values: pa.Array) -> Cells:
+    def _read_input(self, transform: Transform, values: pa.Array, is_list: bool | None) -> Cells:
+        """`is_list` says what a null cell is. With None, the type of `values` does."""
         use, data = self._uses[transform.name], self._data
         is_id = has_id_input(transform, use)
         element_type = columns.get_element_type(values.type)
         if not (columns.is_id_type(element_type) if is_id else columns.is_numeric(element_type)):
             expected = "IDs" if is_id else "numbers"
             raise InvalidValueError(-1, f"has type {values.type}, but must hold {expected}")
+        table = (CROSS_TABLE if transform.cross else use.tables[0]) if is_id else None
         if not use.scalar_users:
+            values = replace_null_markers(data, table, values) if is_list else values
             values = split_text(values, data.list_separator, has_current_notations(data), True)
         elif columns.is_any_list(values.type):
             raise InvalidValueError(-1, f"has lists, but {use.scalar_users[0]} needs one number")
+        if table is None:
+            cells = read_numbers(values)
+        else:
+            cells = read_keys(values, partial(self._convert_ids, table=table))
+        if is_list and not use.scalar_users:
+            cells = cells.convert_to_lists()
+        elif is_list is False and cells.lengths is not None and values.null_count:
+            cells = cells.insert_nulls(~find_valid_cells(values))
         keeps_lengths = bool(use.sequence_groups)
         if not is_id:
-            return transform_numbers(transform, read_numbers(values), keeps_lengths)
-        table = CROSS_TABLE if transform.cross else use.tables[0]
-        cells = read_keys(values, lambda elements: self._convert_ids(elements, table))
+            return transform_numbers(transform, cells, keeps_lengths)
         if transform.cross:
             return cells
         return cells.fill_nulls(self._default_keys[transform.name], keeps_lengths)

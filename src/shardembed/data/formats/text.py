@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from shardembed.config.job import DataConfig
 from shardembed.config.suggestions import suggest_name
 from shardembed.data.decoding.decode import RawRows, check_columns
-from shardembed.data.decoding.nested import select_source_names
+from shardembed.data.decoding.nested import get_vector_name, select_source_names
 from shardembed.data.decoding.partitions import select_path_constants
 from shardembed.data.input_files.files import (
     TextBlock,
@@ -140,7 +140,36 @@ class TextSource:
         """Return the value of each of `names` that the file lacks, if it has a known one."""
         values = select_path_constants(self.path, names, defaults)
         stored_names = self.read_column_names() if values else []
-        return {name: value for name, value in values.items() if name not in stored_names}
+        # The listings of 0.5.0 have the default of an element of a stored vector.
+        return {
+            name: value
+            for name, value in values.items()
+            if name not in stored_names
+            and (name in defaults or get_vector_name(name) not in stored_names)
+        }
+
+    def select_missing_constants(self, values: dict[str, Any]) -> dict[str, Any]:
+        """Return `values` without the elements of vectors that the file has."""
+        has_elements = any(get_vector_name(name) != name for name in values)
+        if not has_elements or not self.data.has_current_cell_rules:
+            return values
+        stored_names = self.read_column_names()
+        return {name: x for name, x in values.items() if get_vector_name(name) not in stored_names}
+
+    def read_first_block(self, column_names: list[str]) -> list[pa.RecordBatch]:
+        """Return those of `column_names` that the file has, without a listing and its checks."""
+        names = self.read_column_names()
+        text = bytearray()
+        with self.open_stream() as stream:
+            extend_text(text, stream)
+        text = text.removeprefix(UTF8_BYTE_ORDER_MARK)
+        del text[: self.scan(text, 1).byte_count if self.data.has_header else 0]
+        del text[self.scan(text).byte_count :]
+        scan = self.scan(text, is_erasing=True, field_count=len(names))
+        column_names = [name for name in column_names if name in names]
+        if not column_names or not (scan.field_counts == len(names)).any():
+            return []
+        return [self.parse_block(text + b"\n", names, column_names, scan.field_counts)]
 
     def list_blocks(self, column_names: list[str]) -> list[TextBlock]:
         """Read the whole file once, and check that it has the columns `column_names`."""

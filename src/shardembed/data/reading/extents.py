@@ -187,7 +187,9 @@ class InputReader:
                 if (url := location.url) not in self.block_indices:
                     self.block_indices[url] = BlockIndex(file.text_blocks)
                 text = TextSource(handle, self.job.data)
-                partition_values = self.get_partition_values(file, text)
+                partition_values = text.select_missing_constants(
+                    self.get_partition_values(file, text)
+                )
                 names = [name for name in self.column_names if name not in partition_values]
                 rows = text.read_rows(self.block_indices[url], names, start, stop)
             for raw_rows in rows:

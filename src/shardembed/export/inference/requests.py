@@ -22,6 +22,7 @@ from shardembed.data.decoding import columns
 from shardembed.data.decoding.decode import SampleDecoder, check_columns
 from shardembed.data.decoding.ids import convert_ids, has_current_notations
 from shardembed.data.decoding.list_text import split_text
+from shardembed.data.decoding.nested import get_vector_name
 from shardembed.errors import InvalidInputError
 
 # The rows that are decoded or copied at once, which bounds the memory used besides the result.
@@ -42,6 +43,8 @@ BASE_TYPES = (str, bytes, dict, datetime.datetime, datetime.date, decimal.Decima
 HASHED_TABLE = TableConfig(name="ids", num_embeddings=1, embedding_dim=1, hash=True)
 
 Splitter = Callable[[pa.Array], pa.Array]
+# The fields of a struct that the job reads, each with its own.
+FieldTree = dict[str, "FieldTree"]
 
 
 class RequestDecoder:
@@ -67,6 +70,11 @@ class RequestDecoder:
             for name in job.get_column_names(has_labels=False)
             for match in re.finditer(r"[.\[]|$", name)
         }
+        self._fields: FieldTree = {}
+        for name in filter(lambda each: "." in each, sorted(self._source_names)):
+            fields = self._fields
+            for key in get_vector_name(name).split("."):
+                fields = fields.setdefault(key, {})
 
     @property
     def unseen_id_count(self) -> int:
@@ -99,7 +107,12 @@ class RequestDecoder:
         names = [name for name, _ in items]
         check_columns(list(self._source_names.intersection(names)), names, "The input")
         arrays = {
-            name: convert_column(name, values, self._sequence_splitters.get(name, self._split_text))
+            name: convert_column(
+                name,
+                values,
+                self._sequence_splitters.get(name, self._split_text),
+                self._fields.get(name),
+            )
             for name, values in items
             if name in self._source_names
         }
@@ -125,7 +138,9 @@ def list_columns(request: Any) -> list[tuple[str, Any]]:
     return items
 
 
-def convert_column(name: str, values: Any, split: Splitter | None) -> pa.Array | pa.ChunkedArray:
+def convert_column(
+    name: str, values: Any, split: Splitter | None, used_fields: FieldTree | None = None
+) -> pa.Array | pa.ChunkedArray:
     if isinstance(values, pa.Array | pa.ChunkedArray):
         return values
     try:
@@ -137,12 +152,14 @@ def convert_column(name: str, values: Any, split: Splitter | None) -> pa.Array |
                 elements = convert_column(name, values.reshape(-1), None)
                 offsets = np.arange(len(values) + 1) * values.shape[1]
                 return pa.LargeListArray.from_arrays(offsets, elements)
-        return convert_values(values, split)
+        return convert_values(values, split, used_fields)
     except (*CONVERSION_ERRORS, columns.InvalidValueError) as error:
         raise InvalidInputError(f"The input, column {name!r}: {error}.") from None
 
 
-def convert_values(values: Any, split: Splitter | None) -> pa.Array | pa.ChunkedArray:
+def convert_values(
+    values: Any, split: Splitter | None, used_fields: FieldTree | None = None
+) -> pa.Array | pa.ChunkedArray:
     """Values of several types are converted to text, which has the same meaning.
 
     Arrow would convert them to one type, such as -1 to a date, and can crash while it does.
@@ -154,7 +171,7 @@ def convert_values(values: Any, split: Splitter | None) -> pa.Array | pa.Chunked
             values = [None if is_missing(value) else replace_masked(value) for value in values]
         value_types = set(iterate_value_types(values))
     if value_types == {dict}:
-        return convert_structs(list(values), split)
+        return convert_structs(list(values), split, used_fields or {})
     if len(value_types) > 1 and set() < value_types - INTEGER_TYPES <= FLOAT_TYPES:
         has_lists = any(isinstance(cell, LIST_TYPES) for cell in values)
         plain_type = pa.list_(pa.float64()) if has_lists else pa.float64()
@@ -202,27 +219,37 @@ def has_type_independent_keys(values: Sequence[str | bytes]) -> bool:
 
 def replace_masked(value: Any) -> Any:
     """Replace masked elements by None. Arrow ignores the mask of an array inside a list."""
-    if isinstance(value, np.ma.MaskedArray):
+    if isinstance(value, np.ndarray):
+        if value.shape == (0,):  # Its type is that of no value.
+            return []
         if not np.ma.is_masked(value):
             return np.asarray(value)
         return list(map(replace_masked, value)) if value.ndim else None
     return list(map(replace_masked, value)) if isinstance(value, list | tuple) else value
 
 
-def convert_structs(cells: list[Any], split: Splitter | None) -> pa.Array:
+def convert_structs(cells: list[Any], split: Splitter | None, used_fields: FieldTree) -> pa.Array:
+    """A field that a dictionary omits, as JSON does with nulls, is null."""
     if not all(isinstance(cell, dict) or is_missing(cell) for cell in cells):
         if any(isinstance(cell, dict) for cell in cells):
             raise TypeError("some values are dictionaries, and others are lists of them")
         lists = [[] if is_missing(cell) else list(cell) for cell in cells]
-        elements = convert_structs(list(itertools.chain.from_iterable(lists)), None)
-        return pa.LargeListArray.from_arrays(np.cumsum([0, *map(len, lists)]), elements)
+        elements = convert_structs(list(itertools.chain.from_iterable(lists)), None, used_fields)
+        offsets, mask = (
+            np.cumsum([0, *map(len, lists)]),
+            pa.array(list(map(is_missing, cells)), pa.bool_()),
+        )
+        return pa.LargeListArray.from_arrays(offsets, elements, mask=mask)
     cells = [cell if isinstance(cell, dict) else {} for cell in cells]
     fields = {}
-    for key in dict.fromkeys(itertools.chain.from_iterable(cells)):
+    keys = dict.fromkeys(itertools.chain.from_iterable(cells))
+    for key in keys:
         values = [cell.get(key) for cell in cells]
         # An unused field may have any type. A used one that is left out is reported as missing.
         with contextlib.suppress(*CONVERSION_ERRORS):
-            fields[str(key)] = convert_values(values, split)
+            fields[str(key)] = convert_values(values, split, used_fields.get(str(key)))
+    for name in used_fields.keys() - map(str, keys):
+        fields[name] = pa.nulls(len(cells))
     if not fields:
         return pa.array([{}] * len(cells), pa.struct([]))
     return pa.StructArray.from_arrays(list(fields.values()), list(fields))

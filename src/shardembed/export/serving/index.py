@@ -32,6 +32,8 @@ MASKED_FORMAT = "shardembed-serving-4"
 DYNAMIC_FORMAT = "shardembed-serving-5"
 # The program has the argument `groups`.
 GROUP_FORMAT = "shardembed-serving-6"
+# It crosses lists, and the loaders of the other formats ignore `list_columns`.
+LIST_CROSS_FORMAT = "shardembed-serving-7"
 # The defaults of `ServingIndex` are the rules of the first format.
 READABLE_FORMATS = (
     "shardembed-serving-1",
@@ -40,6 +42,7 @@ READABLE_FORMATS = (
     MASKED_FORMAT,
     DYNAMIC_FORMAT,
     GROUP_FORMAT,
+    LIST_CROSS_FORMAT,
 )
 
 TableType = Literal["float32", "float16", "int8"]
@@ -90,6 +93,8 @@ class ServingIndex(Struct, frozen=True, dict=True):
     sequence_nulls: SequenceNulls | None = "unrecorded"
     transforms: tuple[Transform, ...] = ()
     sequences: tuple[SequenceGroup, ...] = ()
+    cell_rules: Literal["0.5.1", "unrecorded"] = "unrecorded"
+    list_columns: tuple[str, ...] | None = None
 
     @cached_property
     def job(self) -> Job:
@@ -125,6 +130,8 @@ class ServingIndex(Struct, frozen=True, dict=True):
             format=self.data_format,
             transforms=self.transforms,
             sequences=self.sequences,
+            cell_rules=self.cell_rules,
+            list_columns=self.list_columns,
         )
         training = TrainingConfig(exchange_bits=self.exchange_bits)
         return Job(data=data, tables=tables, training=training)

@@ -16,6 +16,7 @@ from shardembed.export.serving.index import (
     FORMAT,
     GROUP_FORMAT,
     INDEX_FILE_NAME,
+    LIST_CROSS_FORMAT,
     MASKED_FORMAT,
     PREVIOUS_FORMAT,
     PROGRAM_FILE_NAME,
@@ -81,6 +82,8 @@ def write_serving_export(
         data_format="parquet" if job.data.format == "orc" else job.data.format,
         transforms=job.data.transforms,
         sequences=job.data.sequences,
+        cell_rules=job.data.cell_rules,
+        list_columns=job.data.list_columns,
         id_notations=job.data.id_notations,
         sequence_nulls=job.data.sequence_nulls,
         exchange_bits=job.training.exchange_bits,
@@ -103,6 +106,10 @@ def write_serving_export(
 
 def select_format(job: Job) -> str:
     """A running server decodes an update with its own code, so it must refuse newer ID rules."""
+    data = job.data
+    has_lists = data.list_columns or data.list_separator or data.sequences
+    if has_lists and data.has_current_cell_rules and any(each.cross for each in data.transforms):
+        return LIST_CROSS_FORMAT
     if job.data.sequences:
         return GROUP_FORMAT
     if job.dynamic_table_indices:

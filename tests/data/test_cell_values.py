@@ -1,0 +1,263 @@
+"""A row decodes alike from every file format and request form, alone and beside other rows.
+
+Plain Python computes the expected keys from the manual's rules.
+"""
+
+import bisect
+import csv
+import functools
+import itertools
+import math
+import random
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.orc
+import pyarrow.parquet as pq
+import pytest
+
+from shardembed.data.dense_vectors import load_expanded_job
+from shardembed.data.listing import list_dataset
+from shardembed.data.reader import iterate_batches
+from shardembed.errors import InvalidInputError
+from shardembed.export.inference.requests import RequestDecoder
+from tests.support.jobs import write_job_file
+
+ROW_COUNT, MAX_LENGTH = 24, 4
+SCALAR_VALUES = {"country": ["DE", "NA", "7"], "is_new": [True, False], "price": [0.5, 2.0]}
+NUMBER_NAMES = {"price", "events.price", "ages"}
+# A cross of one of these with scalars can be in the sequence group.
+GROUP_NAMES = {"events.item", "events.price", "ages"}
+
+
+def draw_row(generator):
+    def draw_value(values):
+        return generator.choice([*values, None])
+
+    length = generator.choice([0, 0, 1, 1, 3])
+    events = [
+        {"item": draw_value([3, 2**60]), "price": draw_value([0.5, 2.0])} for _ in range(length)
+    ]
+    ages = [draw_value([0.25, 4.0]) for _ in events]
+    tags = [draw_value(["a", "b", "7"]) for _ in range(generator.choice([0, 1, 2]))]
+    return {name: draw_value(values) for name, values in SCALAR_VALUES.items()} | {
+        "tags": tags or draw_value([[]]),
+        "events": events or draw_value([[]]),
+        "ages": draw_value([ages]) if ages in ([], [None]) else ages,
+        "label": 0,
+    }
+
+
+def flatten_row(row):
+    row, events = dict(row), row["events"]
+    del row["events"]
+    return row | {f"events.{x}": events and [each[x] for each in events] for x in ("item", "price")}
+
+
+def draw_transforms(generator, has_lists):
+    """Return them, and the results that can be in the sequence group."""
+    sources = {
+        name: [name] for name in [*SCALAR_VALUES, *["tags", *sorted(GROUP_NAMES)] * has_lists]
+    }
+    transforms = []
+    for index in range(6):
+        name, input_name = f"t{index}", generator.choice(list(sources))
+        id_names = [each for each in sources if each not in NUMBER_NAMES]
+        if input_name in NUMBER_NAMES:
+            steps = {"input": input_name, "boundaries": [1]} | generator.choice(
+                [{}, {"default": 3}]
+            )
+        elif generator.random() < 0.4:
+            steps = {"input": input_name, "default": generator.choice(["other", 5])}
+        else:
+            steps = {"cross": generator.sample(id_names, 2)}
+        inputs = [x for each in steps.get("cross", [input_name]) for x in sources[each]]
+        if sum(each not in SCALAR_VALUES for each in inputs) < 4:
+            sources[name] = inputs
+            transforms.append({"name": name} | steps)
+    lists = {
+        x["name"]: [y for y in sources[x["name"]] if y not in SCALAR_VALUES] for x in transforms
+    }
+    return transforms, [x for x in lists if len(lists[x]) == 1 and lists[x][0] in GROUP_NAMES]
+
+
+def compute_key(value):
+    if value is None or not isinstance(value, str) or value.isdigit():
+        return None if value is None else int(value)
+    step = lambda key, byte: (key ^ byte) * 0x100000001B3 % 2**64  # noqa: E731
+    return functools.reduce(step, value.encode(), 0xCBF29CE484222325)
+
+
+def cross_keys(left, right):
+    if left is None or right is None:
+        return None
+    key = (left + 0x9E3779B97F4A7C15) % 2**64
+    key = (key ^ key >> 30) * 0xBF58476D1CE4E5B9 % 2**64
+    key = (key ^ key >> 27) * 0x94D049BB133111EB % 2**64
+    return ((key ^ key >> 31) + right) % 2**64
+
+
+def compute_expected_row(job, row):
+    """Return the keys of each feature. Those of a sequence have None for each null element."""
+    row, transforms = flatten_row(row), job.data.transforms
+    group_names = {name for group in job.data.sequences for name in group.features}
+    if group_names and row["ages"] is None:
+        row["ages"] = [None] * len(row["events.item"] or ())
+    cells = {x: [y] if x in SCALAR_VALUES else y or [] for x, y in row.items() if x != "label"}
+    cells = {x: y if x in NUMBER_NAMES else list(map(compute_key, y)) for x, y in cells.items()}
+    aligned_names = set(group_names)
+    for transform in reversed(transforms):
+        aligned_names.update(transform.input_names if transform.name in aligned_names else ())
+    for transform in transforms:
+        values, default = cells[transform.input_names[0]], transform.default
+        if transform.cross:
+            values = [cross_keys(*x) for x in itertools.product(values, cells[transform.cross[1]])]
+        if default is not None:
+            values = values or ([] if transform.name in aligned_names else [None])
+            values = [compute_key(default) if each is None else each for each in values]
+        if transform.boundaries:
+            values = [None if x is None else bisect.bisect(transform.boundaries, x) for x in values]
+        cells[transform.name] = values
+    return {
+        x.name: [key for key in cells[x.name] if key is not None or x.name in group_names]
+        for x in job.features
+    }
+
+
+def list_decoded_rows(job, batches):
+    rows = []
+    for batch in batches:
+        bags = iter(np.split(batch.ids.view(np.uint64), batch.offsets[1:-1]))
+        mask_offsets, masks = batch.sequence_masks[:2] if batch.sequence_masks else ([], [])
+        masks = iter(np.split(masks, mask_offsets[1:-1]))
+        rows += (batch_rows := [{} for _ in range(batch.sample_count)])
+        for feature, row in itertools.product(job.features, batch_rows):
+            keys = next(bags).tolist()
+            mask = (
+                next(masks) if job.has_mask(feature) and batch.sequence_masks else [1] * len(keys)
+            )
+            row[feature.name] = [keys.pop(0) if is_id else None for is_id in mask]
+    return rows
+
+
+def format_cell(value, marker, has_brackets):
+    if not isinstance(value, list):
+        return marker if value is None else str(value)
+    text = "|".join(format_cell(each, marker, has_brackets) for each in value)
+    return f"[{text or 'null' * len(value)}]" if has_brackets or value == [None] else text
+
+
+def write_files(directory, rows):
+    table = pa.Table.from_pylist(rows)
+    pq.write_table(table, directory / "rows.parquet")
+    pyarrow.orc.write_table(table, directory / "rows.orc")
+    names = ["rows.parquet", "rows.orc"]
+    for index, style in enumerate([("", False), ("NULL", False), ("nan", True), ("\\N", True)]):
+        cells = [{x: format_cell(y, *style) for x, y in flatten_row(row).items()} for row in rows]
+        with open(directory / f"{index}.csv", "w") as file:
+            csv.writer(file).writerows([cells[0].keys(), *(each.values() for each in cells)])
+        pq.write_table(pa.Table.from_pylist(cells), directory / f"{index}.parquet")
+        names += [f"{index}.csv", f"{index}.parquet"]
+    return names
+
+
+def convert_like_pandas(value):
+    if isinstance(value, dict):
+        return {key: convert_like_pandas(each) for key, each in value.items()}
+    if isinstance(value, list):
+        return list(map(convert_like_pandas, value)) or np.array([])
+    return math.nan if value is None else value
+
+
+def convert_like_json(value):
+    if isinstance(value, dict):
+        return {key: each for key, each in value.items() if each is not None}
+    return list(map(convert_like_json, value)) if isinstance(value, list) else value
+
+
+def create_requests(rows, has_separator):
+    columns = {name: [row[name] for row in rows] for name in rows[0]}
+    yield columns
+    yield pa.table(columns)
+    for convert in (convert_like_pandas, convert_like_json):
+        yield {name: list(map(convert, values)) for name, values in columns.items()}
+    rows = list(map(flatten_row, rows))
+    yield {name: [row[name] for row in rows] for name in rows[0]}
+    if has_separator:
+        yield {name: [format_cell(row[name], "None", False) for row in rows] for name in rows[0]}
+
+
+def load_cell_job(directory, data, features):
+    document = {
+        "data": data,
+        "model": {"factory": "unused:Model"},
+        "tables": [{"name": features, "num_embeddings": 64, "embedding_dim": 4, "dynamic": True}],
+    }
+    return load_expanded_job(write_job_file(directory / "job.toml", document))
+
+
+def read_batches(job):
+    return iterate_batches(job, list_dataset(job, "train"), "train")
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_random_rows_decode_alike_in_every_form(tmp_path, seed):
+    generator, has_lists = random.Random(seed), seed % 4 > 0
+    rows = [draw_row(generator) for _ in range(ROW_COUNT)]
+    transforms, group_names = draw_transforms(generator, has_lists)
+    data, features = {"transforms": transforms}, [each["name"] for each in transforms]
+    if seed % 4 > 1:
+        features.append("events.item")
+        group = {"features": ["events.item", *group_names], "dense_features": ["ages"]}
+        data["sequences"] = [group | {"name": "history", "max_length": MAX_LENGTH}]
+    for name in write_files(tmp_path, rows):
+        options = {"list_separator": "|"} if has_lists and name[0].isdigit() else {}
+        job = load_cell_job(tmp_path, data | options | {"train": name}, features)
+        expected = [compute_expected_row(job, row) for row in rows]
+        assert list_decoded_rows(job, read_batches(job)) == expected, name
+        if name not in ("rows.parquet", "0.csv"):
+            continue
+        decoder = RequestDecoder(job)
+        subsets = [[index] for index in range(ROW_COUNT)]
+        for indices in [*subsets, *(generator.sample(range(ROW_COUNT), x) for x in (2, 2, 3, 20))]:
+            for request in create_requests([rows[index] for index in indices], bool(options)):
+                decoded = list_decoded_rows(job, decoder.decode_request(request))
+                assert decoded == [expected[index] for index in indices], request
+
+
+def test_missing_vectors_and_fields_are_valid_alone_and_in_a_batch(tmp_path):
+    complete_row = {"x": [1.0, 2.0], "user": {"age": 3.0, "geo": {"city": 4}, "y": [5.0]}}
+    pq.write_table(pa.Table.from_pylist([complete_row | {"label": 0}]), tmp_path / "rows.parquet")
+    data = {"train": "rows.parquet", "dense_features": ["x", "user.age", "user.y"]}
+    decoder = RequestDecoder(load_cell_job(tmp_path, data, ["user.geo.city"]))
+    for row in ({"x": math.nan, "user": math.nan}, {"x": np.array([]), "user": {"other": 1}}):
+        for rows in ([row], [row, complete_row]):
+            (batch,) = decoder.decode_request({name: [each[name] for each in rows] for name in row})
+            assert (batch.dense[0].tolist(), batch.offsets[1]) == ([0] * 4, 0)
+    with pytest.raises(InvalidInputError, match=r"user\.age"):
+        list(decoder.decode_request({"x": [None], "user": [{"age": object()}]}))
+
+
+@pytest.mark.parametrize("defaults", [{"x[0]": 7, "x[1]": 7}, {"x": 7}])
+def test_defaults_fill_only_the_vectors_that_a_file_lacks(tmp_path, defaults):
+    (directory := tmp_path / "logs").mkdir()
+    (directory / "1.csv").write_text("item,label\n1,0\n")
+    (directory / "2.csv").write_text('item,label,x\n1,0,"[1, 2]"\n')
+    pq.write_table(pa.table({"item": [1], "label": [0]}), directory / "3.parquet")
+    pq.write_table(pa.table({"item": [1], "label": [0], "x": [[3, 4]]}), directory / "4.parquet")
+    data = {"train": "logs", "dense_features": ["x[{0..1}]"], "column_defaults": defaults}
+    (batch,) = read_batches(load_cell_job(tmp_path, data, ["item"]))
+    assert batch.dense.tolist() == [[7, 7], [1, 2], [7, 7], [3, 4]]
+
+
+def test_list_columns_come_from_the_first_files_that_show_them(tmp_path):
+    (directory := tmp_path / "site=a").mkdir()
+    row = {"item": 1, "tags": None, "words": "a", "label": 0}
+    pq.write_table(pa.Table.from_pylist([row]), directory / "1.parquet")
+    pq.write_table(pa.Table.from_pylist([row | {"tags": [1]}]), directory / "2.parquet")
+    (directory / "3.csv").write_bytes(
+        b'\xef\xbb\xbfitem,tags,words,label\n1\n1,,\xff,0\n1,,"a|b",0'
+    )
+    transforms = [{"name": "crossed", "cross": ["item", "site", "tags", "words"]}]
+    data = {"train": "site=a", "list_separator": "|", "transforms": transforms}
+    assert load_cell_job(tmp_path, data, ["crossed"]).data.list_columns == ("tags", "words")
