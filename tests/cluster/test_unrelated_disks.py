@@ -14,6 +14,7 @@ from tests.support.clusters import JOB_ID, wait_until
 from tests.support.job_control import (
     delete_records,
     fetch_job_status,
+    resume_from_disk,
     start_control_command,
 )
 
@@ -127,3 +128,21 @@ def test_new_coordinator_learns_the_run_and_refuses_a_leaving_host_of_another(ha
     assert "of step 4 of another run" in " ".join(stale.wait_for_exit(2).stderr.split())
     assert read_files(harness.state_directory / "stale" / "commits") == expected_files
     assert not read_files(harness.state_directory / "new" / "commits")
+
+
+def test_restored_backup_can_be_resumed_while_etcd_has_the_run(harness, etcd):
+    harness.write_job(12)
+    disk, backup = harness.state_directory / "a", harness.directory / "backup"
+    harness.start_agent("a", etcd, 1, "--set=training.max_steps=4").wait_for_exit()
+    shutil.copytree(disk, backup)
+    harness.start_agent("a", etcd, 1, "--set=training.max_steps=8").wait_for_exit()
+    assert not fetch_job_status(etcd).disks
+    shutil.rmtree(disk)
+    backup.rename(disk)
+    agent = harness.start_agent("a", etcd, 1)
+    harness.wait_for_event("waiting", lambda event: "commit" in event["reason"])
+    agent.process.send_signal(signal.SIGTERM)
+    agent.wait_for_exit(75)
+    resume_from_disk(harness, etcd)
+    harness.check_result(harness.start_agent("a", etcd, 1))
+    assert harness.read_events("training_started")[-1]["step"] == 4

@@ -122,7 +122,17 @@ def fetch_status(store: MetadataStore, job_id: str, token: str | None) -> JobSta
     metadata = JobMetadata(store, job_id)
     records = metadata.list_agent_records()
     status = fetch_job_status(metadata, records, token)
-    return msgspec.structs.replace(status, disks=describe_disks(records, status.waiting_for))
+    disks = list(records)
+    if (state := metadata.read_state()).run:
+        # An earlier commit, as of a restored backup, matters only if the run cannot continue.
+        may_be_blocked = status.phase in ("waiting", "stopped", "failed")
+        disks = [
+            each
+            if each.head != state.head and (each.has_failed or may_be_blocked)
+            else msgspec.structs.replace(each, head=None)
+            for each in disks
+        ]
+    return msgspec.structs.replace(status, disks=describe_disks(disks, status.waiting_for))
 
 
 def fetch_job_status(

@@ -20,6 +20,7 @@ class AgentRecorder:
         self._host, self._metadata = host, metadata
         inventory = host.checkpointer.get_inventory()
         self._initial_head = inventory.head
+        self._has_accepted_files = False
         self._has_commit_files = bool(inventory.files or inventory.read_error)
         self._lock = threading.Lock()
         self._stored_record: AgentRecord | None = None
@@ -41,16 +42,18 @@ class AgentRecorder:
 
     def _build_record(self) -> AgentRecord:
         outcome = self._outcome
+        is_head_outdated = self._host.checkpointer.run and self._has_accepted_files
         return AgentRecord(
             **asdict(self._host.member),
             has_commit_files=self._has_commit_files,
-            head=self.refused_head or (None if self._host.checkpointer.run else self._initial_head),
+            head=self.refused_head or (None if is_head_outdated else self._initial_head),
             exit_status=outcome.exit_status if outcome else None,
             exit_reason=outcome.message[:MAX_TEXT_LENGTH] if outcome else "",
         )
 
     def _record_commit_files(self) -> None:
         """After a timeout, the next renewal of the lease repeats the write."""
+        self._has_accepted_files = True
         if not self._has_commit_files:
             self._has_commit_files = True
             wait([start_thread("agent-record", self.store_record)], WRITE_TIMEOUT_SECONDS)
