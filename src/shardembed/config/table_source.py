@@ -47,12 +47,16 @@ class TableSource(
 
 
 class TableSelection(Struct, frozen=True):
-    """The rows of some partitions of a table that match `filter`."""
+    """The rows of some partitions of a table's snapshot that match `filter`."""
 
     table_id: str
     filter: str | None
     partition_hashes: bytes  # 8 bytes each.
     partition_specs: tuple[tuple[str, ...], ...]  # The field names of those partitions.
+    # Release 0.5.0 did not record the remaining fields.
+    spec_ids: tuple[int, ...] | None = None  # Of those partitions.
+    pin: SnapshotPin | None = None
+    column_ids: dict[str, str] | None = None  # By name, of the columns in `filter`.
 
 
 # A path pattern, or a table.

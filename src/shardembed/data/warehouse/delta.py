@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 from sqlglot import exp
 
-from shardembed.config.table_source import TableSource
+from shardembed.config.table_source import SnapshotPin, TableSource
 from shardembed.data.decoding.columns import is_binary
 from shardembed.data.input_files.files import InputUnavailableError, translate_read_errors
 from shardembed.data.input_files.input_storage import create_directory_reader
@@ -201,6 +201,21 @@ def list_add_actions(table: DeltaTable, row_filter: RowFilter | None) -> dict[st
     return dict(zip(itertools.compress(paths, is_selected), rows, strict=True))
 
 
+def describe_columns(table: DeltaTable) -> tuple[TableColumn, ...]:
+    mapping_mode = table.metadata().configuration.get("delta.columnMapping.mode", "none")
+    return tuple(describe_column(x, mapping_mode) for x in pa.schema(table.schema().to_arrow()))
+
+
+def read_columns(source: TableSource) -> tuple[TableColumn, ...]:
+    with open_table(source) as table:
+        return describe_columns(table)
+
+
+def list_later_pins(source: TableSource, pin: SnapshotPin) -> list[SnapshotPin]:
+    """Return the snapshots after `pin` and before that of `source`, the oldest first."""
+    return [SnapshotPin(each) for each in range((pin.version or 0) + 1, source.version or 0)]
+
+
 def load_snapshot(source: TableSource) -> TableSnapshot:
     root = str(source.url).rstrip("/")
     with open_table(source) as table:
@@ -208,10 +223,9 @@ def load_snapshot(source: TableSource) -> TableSnapshot:
             raise InvalidInputError(
                 f"The {source} uses the table feature {min(features)}, which is not supported."
             )
-        mapping_mode = table.metadata().configuration.get("delta.columnMapping.mode", "none")
         arrow_schema = pa.schema(table.schema().to_arrow())
         schema = TableSchema(
-            tuple(describe_column(field, mapping_mode) for field in arrow_schema),
+            describe_columns(table),
             arrow_schema,
             compile_filter(source.filter, arrow_schema),
         )

@@ -24,10 +24,11 @@ from pyiceberg.table import FileScanTask, ManifestGroupPlanner, StaticTable
 from pyiceberg.table.deletion_vector import deletion_vectors_from_puffin_file
 from pyiceberg.table.metadata import TableMetadata
 from pyiceberg.table.puffin import PuffinFile
+from pyiceberg.table.snapshots import Snapshot, ancestors_of
 from pyiceberg.transforms import IdentityTransform
 from pyiceberg.types import ListType, NestedField, StructType
 
-from shardembed.config.table_source import TableSource
+from shardembed.config.table_source import SnapshotPin, TableSource
 from shardembed.data.input_files.files import InputUnavailableError
 from shardembed.data.warehouse.filters import (
     Predicate,
@@ -179,26 +180,46 @@ def convert_filter(row_filter: RowFilter | None) -> BooleanExpression:
     return expressions.AlwaysTrue() if result is None else result
 
 
+def select_snapshot(source: TableSource) -> tuple[TableMetadata, Snapshot, tuple[TableColumn, ...]]:
+    """The current schema of the returned metadata is that of `source`."""
+    metadata = load_metadata(source)
+    if (snapshot := metadata.snapshot_by_id(source.snapshot_id or 0)) is None:
+        raise InvalidInputError(
+            f"The {source} has no snapshot {source.snapshot_id}. If it has expired, start a "
+            "new run, and raise the table's history.expire.max-snapshot-age-ms."
+        )
+    schema_ids = (source.schema_id, snapshot.schema_id, metadata.current_schema_id)
+    schema_id = next(each for each in schema_ids if each is not None)
+    if metadata.schema_by_id(schema_id) is None:
+        raise InvalidInputError(f"The {source} has no schema {schema_id}.")
+    stored_names = find_stored_names(metadata, schema_id)
+    metadata = metadata.model_copy(update={"current_schema_id": schema_id})
+    columns = tuple(describe_column(field, stored_names) for field in metadata.schema().fields)
+    return metadata, snapshot, columns
+
+
+def read_columns(source: TableSource) -> tuple[TableColumn, ...]:
+    with translate_library_errors(source):
+        return select_snapshot(source)[2]
+
+
+def list_later_pins(source: TableSource, pin: SnapshotPin) -> list[SnapshotPin]:
+    """Return the snapshots after `pin` and before that of `source`, the oldest first."""
+    with translate_library_errors(source):
+        metadata, snapshot, _ = select_snapshot(source)
+        snapshot_ids = [each.snapshot_id for each in ancestors_of(snapshot, metadata)][:0:-1]
+    if pin.snapshot_id in snapshot_ids:
+        del snapshot_ids[: snapshot_ids.index(pin.snapshot_id) + 1]
+    elif metadata.snapshot_by_id(pin.snapshot_id or 0):  # It is later, or on another branch.
+        return []
+    return [SnapshotPin(snapshot_id=each) for each in snapshot_ids]
+
+
 def load_snapshot(source: TableSource) -> TableSnapshot:
     with translate_library_errors(source):
-        metadata = load_metadata(source)
-        if (snapshot := metadata.snapshot_by_id(source.snapshot_id or 0)) is None:
-            raise InvalidInputError(
-                f"The {source} has no snapshot {source.snapshot_id}. If it has expired, start a "
-                "new run, and raise the table's history.expire.max-snapshot-age-ms."
-            )
-        schema_ids = (source.schema_id, snapshot.schema_id, metadata.current_schema_id)
-        schema_id = next(each for each in schema_ids if each is not None)
-        if metadata.schema_by_id(schema_id) is None:
-            raise InvalidInputError(f"The {source} has no schema {schema_id}.")
-        stored_names = find_stored_names(metadata, schema_id)
-        metadata = metadata.model_copy(update={"current_schema_id": schema_id})
-        arrow_schema, fields = schema_to_pyarrow(metadata.schema()), metadata.schema().fields
-        schema = TableSchema(
-            tuple(describe_column(field, stored_names) for field in fields),
-            arrow_schema,
-            compile_filter(source.filter, arrow_schema),
-        )
+        metadata, snapshot, columns = select_snapshot(source)
+        arrow_schema = schema_to_pyarrow(metadata.schema())
+        schema = TableSchema(columns, arrow_schema, compile_filter(source.filter, arrow_schema))
         sequence_numbers = {}
 
         def record_entry(entry: ManifestEntry) -> bool:
