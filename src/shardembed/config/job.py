@@ -510,6 +510,20 @@ class Job(Section, frozen=True, kw_only=True, dict=True):
     def masked_feature_indices(self) -> list[int]:
         return [index for index, feature in enumerate(self.features) if self.has_mask(feature)]
 
+    @cached_property
+    def defaulted_feature_names(self) -> list[str]:
+        """The sparse and dense features that depend on the `default` of a transform."""
+        data, names = self.data, set[str]()
+        for transform in data.transforms:
+            if transform.default is not None or not names.isdisjoint(transform.input_names):
+                names.add(transform.name)
+        features = (
+            *(x.name for x in self.features),
+            *data.dense_features,
+            *data.dense_sequence_names,
+        )
+        return sorted(names.intersection(features))
+
     def has_mask(self, feature: Feature) -> bool:
         """Return whether `feature` is a sequence in which a null element keeps its index."""
         return feature.pooling == "none" and self.data.sequence_nulls in (None, "keep")

@@ -462,7 +462,9 @@ def run_reference(
             step_seconds_p99=tail,
             committed_samples_per_second=progress.sample_count / (step_times[-1] - step_times[0]),
         )
-    candidate = Candidate(job, layout, provenance, summary, evaluation, baseline, step_count)
+    candidate = Candidate(
+        job, layout, provenance, summary, evaluation, baseline, step_count, train_listing
+    )
     decision = publish_candidate(
         candidate, output, lambda url, *records: trainer.export_model(url, summary, *records)
     )

@@ -1,5 +1,7 @@
 """Counts the decoded samples of a training listing."""
 
+import functools
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -10,6 +12,10 @@ from shardembed.data.listing import Listing
 from shardembed.data.reading.extents import Extents
 from shardembed.data.reading.schedule import draw_permutation
 from shardembed.data.statistics.counts import CountLayout, SampleCounts, Sketches
+from shardembed.data.statistics.defaults import (
+    list_dependent_indices,
+    list_missing_columns,
+)
 from shardembed.data.statistics.kernels import count_bags, sketch_bags, sum_labels
 from shardembed.data.statistics.sample_sketches import build_column_salts, sketch_samples
 
@@ -27,6 +33,8 @@ class SampleCounter:
     ) -> None:
         self._layout, self._known_sketches = CountLayout(job), known_sketches
         self._salts, self._groups = build_column_salts(job), job.data.sequences
+        self._job, self._listing, self._file_indices = job, listing, extents.file_indices
+        self._list_dependents = functools.cache(lambda x: list_dependent_indices(job, set(x)))
         self._feature_count, row_counts = len(job.features), extents.row_counts
         # Per extent, the index of its row with which the second half of the input begins.
         self._middle_rows = listing.sample_count // 2 - (np.cumsum(row_counts) - row_counts)
@@ -48,11 +56,16 @@ class SampleCounter:
             batch = permute_batch(slice_batch(batch, start, stop), np.argsort(is_second_half))
             start, stop = 0, len(rows)
         ranges = (start, stop - second_count), (stop - second_count, stop)
-        return [
+        parts = [
             self._count_range(batch, first, last, half, self._is_sketched[extent_index])
             for half, (first, last) in enumerate(ranges)
             if first < last
         ]
+        file = self._listing.files[self._file_indices[extent_index]]
+        if names := list_missing_columns(self._job, self._listing, file):
+            for part in parts:
+                self._layout.split_values(part.values).features[self._list_dependents(names), 0] = 0
+        return parts
 
     def _count_range(
         self, batch: SampleBatch, start: int, stop: int, half: int, is_sketched: bool

@@ -167,6 +167,7 @@ def create_statistics(job: Job, row_count: int) -> InputStatistics:
         tuple(LabelStatistics(name, ("0",) * SUMS_PER_LABEL) for name in job.data.label_names),
         (*features, *(FeatureStatistics(name, None) for name in list_dense_names(job))),
         create_sample_sketch().tobytes(),
+        has_raw_null_counts=True,
     )
 
 

@@ -1,4 +1,7 @@
-"""The input statistics in commits and exports. They cover the first epoch's trained samples."""
+"""The input statistics in commits and exports. They cover the first epoch's trained samples.
+
+The export of a run that has ended sooner has an estimate for the whole input instead.
+"""
 
 from fractions import Fraction
 
@@ -27,6 +30,7 @@ class LabelStatistics(Struct, frozen=True, omit_defaults=True):
     # Of w, w*y, w*w, w*w*y and w*w*y*y for the weights w and the labels y, as exact fractions.
     sums: tuple[str, ...]
     baseline: LabelRate | None = None
+    earlier_baselines: tuple[LabelRate, ...] = ()  # Of the ancestors before it, the latest first.
 
     def compute_rate(self) -> LabelRate | None:
         weight_sum, label_sum, *moments = map(Fraction, self.sums)
@@ -64,6 +68,11 @@ class InputSize(Struct, frozen=True):
     sample_count: int = 0  # The valid rows that were trained.
     sketched_count: int = 0  # Those of them whose IDs are in the sketches.
     may_repeat_files: bool = False  # `data.allow_repeated_files`
+    is_estimate: bool = False  # If so, the counts are of a sample of the input. See `estimate`.
+
+    def is_prefix(self, trained_count: int) -> bool:
+        """`trained_count` includes the invalid rows, and all epochs."""
+        return trained_count < self.row_count and not self.is_estimate
 
 
 class InputStatistics(Struct, frozen=True):
@@ -78,6 +87,8 @@ class InputStatistics(Struct, frozen=True):
     baseline_sizes: tuple[InputSize, ...] = ()
     # Of the inputs of the latest ancestors that had steps and a warm start, the latest first.
     previous_row_counts: tuple[int, ...] = ()
+    # Whether a value that a default has replaced counts as null. False in release 0.5.0.
+    has_raw_null_counts: bool = False
 
     def get_coverage(self, feature: FeatureStatistics) -> Proportion:
         return Proportion(feature.non_null_count, self.size.sample_count)

@@ -46,12 +46,14 @@ def round_rate(value: float) -> float:
 
 
 def summarize_feature(statistics: InputStatistics, feature: FeatureStatistics) -> FeatureSummary:
-    baseline = feature.baseline
+    coverage = feature.baseline and feature.baseline.coverage
     summary = FeatureSummary(
         name=feature.name,
         table=feature.table,
         null_rate=round_rate(1 - statistics.get_coverage(feature).value),
-        warm_start_null_rate=round_rate(1 - baseline.coverage.value) if baseline else None,
+        warm_start_null_rate=round_rate(1 - coverage.value)
+        if coverage and coverage.total
+        else None,
     )
     if not feature.sketches:
         return summary

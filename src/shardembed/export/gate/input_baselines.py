@@ -1,9 +1,19 @@
 """Copies what a job is compared with from the statistics of its warm start."""
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from shardembed.config.job import Job
-from shardembed.data.statistics.records import FeatureBaseline, FeatureStatistics, InputStatistics
+from shardembed.data.statistics.defaults import list_features_with_defaults
+from shardembed.data.statistics.records import (
+    FeatureBaseline,
+    FeatureStatistics,
+    InputStatistics,
+    LabelRate,
+    LabelStatistics,
+    Proportion,
+)
 from shardembed.data.statistics.sketches import (
     decode_sketch,
     estimate_baseline_overlap,
@@ -35,28 +45,57 @@ def build_feature_baseline(stored: InputStatistics, feature: FeatureStatistics) 
     )
 
 
+def inherit_feature_baseline(feature: FeatureStatistics) -> FeatureBaseline | None:
+    """Return the baseline of `feature`, in which its own IDs are trained too."""
+    if not (feature.baseline and feature.sketches):
+        return feature.baseline
+    sketches = (*get_half_sketches(feature), decode_sketch(feature.baseline.lineage_sketch))
+    return replace(feature.baseline, lineage_sketch=merge_sketches(*sketches).tobytes())
+
+
+def add_label_baselines(
+    label: LabelStatistics, rates: Iterable[LabelRate | None]
+) -> LabelStatistics:
+    """`rates` has the latest first, and None for an input without a positive weight."""
+    known = tuple(filter(None, rates))[:MAX_PREVIOUS_INPUT_COUNT]
+    return replace(label, baseline=known[0] if known else None, earlier_baselines=known[1:])
+
+
+def remove_default_coverages(job: Job, statistics: InputStatistics) -> InputStatistics:
+    """Release 0.5.0 counted a default as a value, so those baselines are not comparable."""
+    names = list_features_with_defaults(job)
+    features = tuple(
+        replace(each, baseline=replace(each.baseline, coverage=Proportion(0, 0)))
+        if each.baseline and each.name in names
+        else each
+        for each in statistics.features
+    )
+    return replace(statistics, features=features)
+
+
 def add_export_baselines(
     job: Job, statistics: InputStatistics, index: ExportIndex
 ) -> InputStatistics:
     """Return `statistics` with baselines for the columns that `job` reads as the export's job did.
 
-    An export whose job had no steps passes on its own baselines.
+    An export without statistics of its whole input passes on its own baselines.
     """
     stored_job, stored = index.job, index.provenance and index.provenance.input_statistics
     if not stored:
         return statistics
-    baselines: list[FeatureBaseline | None]
-    row_counts = stored.previous_row_counts
-    if stored.size.sample_count:
-        rates = {each.name: each.compute_rate() for each in stored.labels}
+    size, row_counts = stored.size, stored.previous_row_counts
+    if size.sample_count and stored.is_warm_started:  # A first run often covers many days.
+        row_counts = (size.row_count, *row_counts)
+    is_whole = size.sample_count == size.row_count or not size.is_prefix(
+        index.progress.sample_count
+    )
+    rates = {each.name: (each.baseline, *each.earlier_baselines) for each in stored.labels}
+    baselines = list(map(inherit_feature_baseline, stored.features))
+    sizes = stored.baseline_sizes
+    if size.sample_count and is_whole:
+        rates = {each.name: (each.compute_rate(), *rates[each.name]) for each in stored.labels}
         baselines = [build_feature_baseline(stored, each) for each in stored.features]
-        sizes = (stored.size, *stored.baseline_sizes[:1])
-        if stored.is_warm_started:  # A first run often covers many days.
-            row_counts = (stored.size.row_count, *row_counts)
-    else:
-        rates = {each.name: each.baseline for each in stored.labels}
-        baselines = [each.baseline for each in stored.features]
-        sizes = stored.baseline_sizes
+        sizes = (size, *stored.baseline_sizes[:1])
     if job.data.sample_weight != stored_job.data.sample_weight:
         rates = {}
     paddings, stored_paddings = (
@@ -67,9 +106,9 @@ def add_export_baselines(
         for each, baseline in zip(stored.features, baselines, strict=True)
         if each.table is None or paddings.get(each.table) == stored_paddings[each.table]
     }
-    return replace(
+    statistics = replace(
         statistics,
-        labels=tuple(replace(each, baseline=rates.get(each.name)) for each in statistics.labels),
+        labels=tuple(add_label_baselines(x, rates.get(x.name, ())) for x in statistics.labels),
         features=tuple(
             replace(each, baseline=features.get((each.name, each.table)))
             for each in statistics.features
@@ -77,3 +116,6 @@ def add_export_baselines(
         baseline_sizes=sizes,
         previous_row_counts=row_counts[:MAX_PREVIOUS_INPUT_COUNT],
     )
+    if stored.has_raw_null_counts:
+        return statistics
+    return remove_default_coverages(stored_job, statistics)

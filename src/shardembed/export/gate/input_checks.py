@@ -12,6 +12,7 @@ from shardembed.config.job import ExportConfig
 from shardembed.data.statistics.records import (
     FeatureStatistics,
     InputStatistics,
+    LabelRate,
     LabelStatistics,
     Proportion,
 )
@@ -60,17 +61,22 @@ def find_missing_rows(statistics: InputStatistics, min_ratio: float) -> str | No
     )
 
 
-def find_rate_change(label: LabelStatistics, limit: float) -> str | None:
-    new, old = label.compute_rate(), label.baseline
-    if new is None or old is None:
-        return None
+def has_rate_changed(new: LabelRate, old: LabelRate, limit: float) -> bool:
     ratio = 1 + math.copysign(limit, new.value - old.value)
     # A short input can lack a rare value by chance, and then has a variance of 0.
     variance = max(new.variance, old.variance * old.sample_count / new.sample_count * ratio)
     old_variance = max(old.variance * ratio, new.variance * new.sample_count / old.sample_count)
     error = math.sqrt(variance + old_variance * abs(ratio))
     max_change = max(limit * old.value + RATE_LIMIT_Z_SCORE * error, RATE_CHANGE_Z_SCORE * error)
-    if abs(new.value - old.value) <= max_change:
+    return abs(new.value - old.value) > max_change
+
+
+def find_rate_change(label: LabelStatistics, limit: float) -> str | None:
+    """The return from a fall of 25% is a rise of 33%, so each recent rate is acceptable."""
+    new, old = label.compute_rate(), label.baseline
+    if new is None or old is None:
+        return None
+    if not all(has_rate_changed(new, each, limit) for each in (old, *label.earlier_baselines)):
         return None
     return (
         f"the rate of label {label.name!r} changed from {old.value:.4g} to {new.value:.4g} "

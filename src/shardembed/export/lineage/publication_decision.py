@@ -4,8 +4,11 @@ from collections import Counter
 from collections.abc import Callable
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from shardembed.config.job import Job
 from shardembed.config.run_record import RunIdentity
+from shardembed.data.listing import Listing
 from shardembed.errors import QualityGateError
 from shardembed.export.gate.baseline import Baseline, read_recorded_evaluation, starts_as_export
 from shardembed.export.gate.input_checks import find_input_change
@@ -15,6 +18,7 @@ from shardembed.export.gate.quality_gate import (
     find_gate_failure,
     find_shortfall,
 )
+from shardembed.export.gate.whole_input import estimate_whole_input
 from shardembed.export.lineage.repeated_samples import find_repeated_samples
 from shardembed.export.lineage.run import read_optional
 from shardembed.export.lineage.run_outcome import find_run_outcome, is_run_withdrawn
@@ -54,6 +58,13 @@ class Candidate(NamedTuple):
     evaluation: EvaluationResult | None
     baseline: Baseline | None
     planned_step_count: int
+    listing: Listing | None = None  # Of the training input.
+
+    @property
+    def has_prefix_statistics(self) -> bool:
+        """Whether the input statistics cover only the beginning of the input."""
+        statistics, count = self.provenance.input_statistics, self.summary.committed_samples
+        return bool(statistics and count and statistics.size.is_prefix(count))
 
 
 class PublicationDecision(NamedTuple):
@@ -274,19 +285,32 @@ def decide_publication(candidate: Candidate, output_url: str | None) -> Publicat
     if reason := find_gate_failure(candidate.job, *evaluations, evaluation_hash):
         return withhold_model(reason, is_final=True)
     if reason := find_input_change(candidate.job.export, candidate.provenance.input_statistics):
-        return withhold_model(reason, is_final=True)
+        return withhold_model(reason, is_final=not candidate.has_prefix_statistics)
     if output_url is None:
         return PublicationDecision(False)
     state = read_run_output(candidate.provenance, output_url)
     return decide_replacement(candidate, output_url, state)
 
 
+def estimate_statistics(candidate: Candidate, on_progress: Callable[[], None]) -> Candidate:
+    """An input may be ordered, so its beginning is comparable with no other input."""
+    job, provenance = candidate.job, candidate.provenance
+    statistics, listing = provenance.input_statistics, candidate.listing
+    if not (statistics and listing and candidate.has_prefix_statistics and job.export.checks_input):
+        return candidate
+    statistics = estimate_whole_input(job, listing, statistics, on_progress)
+    return candidate._replace(provenance=replace(provenance, input_statistics=statistics))
+
+
 def publish_candidate(
     candidate: Candidate,
     output_url: str | None,
     export_model: Callable[[str, Provenance, Precondition], None],
+    on_progress: Callable[[], None] = lambda: None,
 ) -> PublicationDecision:
     """Call `export_model` unless a check forbids it. The last decision is on the replaced state."""
+    if output_url or candidate.job.warm_start:
+        candidate = estimate_statistics(candidate, on_progress)
     decision = decide_publication(candidate, output_url)
 
     def is_publishable(state: OutputState) -> bool:

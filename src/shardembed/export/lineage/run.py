@@ -15,8 +15,9 @@ from shardembed.config.job import Job
 from shardembed.config.redaction import redact_text
 from shardembed.config.run_record import RunIdentity
 from shardembed.data.statistics.counts import EncodedCounts, add_host_counts, create_statistics
+from shardembed.data.table_overlap import add_missing_pins
 from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
-from shardembed.export.gate.input_baselines import add_export_baselines
+from shardembed.export.gate.input_baselines import add_export_baselines, remove_default_coverages
 from shardembed.export.lineage.repeated_files import find_repeated_file, identify_files
 from shardembed.export.lineage.run_key import (
     RunInputs,
@@ -132,6 +133,10 @@ def record_warm_start(job: Job, provenance: Provenance, index: ExportIndex) -> P
     except InvalidExportError as error:
         check_warm_start_unchanged(job, index)
         raise InvalidJobError(f"warm_start.path: {error}") from error
+    runs = tuple(
+        replace(each, table_selections=add_missing_pins(each.table_selections, index.job))
+        for each in runs
+    )
     is_oldest = False  # A rollback withdraws only the exports after the one that it publishes.
     with contextlib.suppress(InvalidExportError):
         publication = index.publication or read_output_state(ExportDirectory(url)).publication
@@ -284,6 +289,8 @@ def resume_run(
     if not (stored and is_keyed):
         stored = migrate_commit(inputs, commit, current)
     has_new_key = current.run_key != stored.run_key
+    if (statistics := stored.input_statistics) and not statistics.has_raw_null_counts:
+        statistics = remove_default_coverages(job, statistics)
     own_files = stored.own_files if is_keyed and not has_new_key else None
     provenance = replace(
         current,
@@ -295,7 +302,7 @@ def resume_run(
         own_files=own_files or identify_files(job, inputs.listing) if inputs.step_count else None,
         inherited_files=stored.inherited_files,
         has_all_inherited_files=stored.has_all_inherited_files,
-        input_statistics=stored.input_statistics,
+        input_statistics=statistics,
     )
     provenance = update_output(inputs, provenance, provenance.end_reason is None)
     if commit.end_reason:

@@ -151,7 +151,9 @@ class ModelPublisher:
         prepared = self._host.get_prepared_job()
         assert self.provenance
         model = (self._host.job, prepared.dense_layout, self.provenance)
-        return Candidate(*model, summary, evaluation, baseline, prepared.step_count)
+        return Candidate(
+            *model, summary, evaluation, baseline, prepared.step_count, prepared.listing
+        )
 
     def _start_job(self, on_progress: Callable[[], None]) -> Provenance | EarlierResult:
         host, prepared = self._host, self._host.get_prepared_job()
@@ -310,7 +312,7 @@ class ModelPublisher:
 
         if output:
             begin_export()  # The checks read the output, so its outage belongs to this phase.
-        decision = publish_candidate(candidate, output, export_model)
+        decision = publish_candidate(candidate, output, export_model, on_progress)
         return self._build_outcome(decision, summary, candidate.provenance.get_identity())
 
     def _write_parts(self, commits: CommitCoordinator, command: Export) -> list[PartInfo]:

@@ -1,0 +1,26 @@
+# The gate compared a trained prefix with a whole input
+
+Found by an independent model-run test of 0.5.0.
+
+**Symptom.** A deadline stopped a night within a partition whose click rate was 28% below the mean. Every later, complete night was
+withheld. With a column that this partition lacked, the stopped night itself was withheld.
+
+**Cause.** The statistics count trained rows, and the gate used them as those of the input.
+
+| Option | Verdict |
+|---|---|
+| Do not judge a shortened run | Publishes a corrupt night whenever the cluster is slow |
+| Pass on the earlier baseline | A job that uses its deadline as a time budget would never get a new one. It remains the fallback |
+| Read the remaining rows | Takes longer than the reserve |
+| Count 64 evenly spaced ranges of the whole input (chosen) | At most 524,288 rows, and fewer with over 64 columns |
+
+Rates and null shares come from those ranges. The sketches of IDs also keep the trained rows. An outage of the input abandons the estimate
+after 10 s without a read, because a deadline's model must still be published.
+
+Two related faults are fixed too. The return from a published fall of 25% is a rise of 33%, which withheld every later night: the
+rates of the last seven ancestors are now all acceptable. And a night without a positive weight no longer erases the labels' baseline.
+
+**Cost.** Only a shortened run pays: 1.5 to 1.8 s of CPU time with 3 columns and 2.8 to 3.3 s with 614, on up to four threads
+(four runs each on a busy machine). A deadline's reserve must cover it.
+
+**Tests.** `tests/export/test_whole_inputs.py`.

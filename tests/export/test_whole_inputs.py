@@ -1,0 +1,93 @@
+"""The gate compares whole inputs and raw columns, however much of them a run has trained on."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from shardembed.data.statistics import estimate
+from shardembed.errors import QualityGateError
+from tests.export.test_input_checks import InputHistory, draw_night, lose_half, make_null
+from tests.support.candidates import read_index
+from tests.support.nights import JobSequence
+
+ROW_COUNT = 24_000
+PREFIX = {"max_steps": 20}
+
+
+@pytest.fixture(params=["all rows", "ranges"])
+def nights(request, tmp_path, monkeypatch):
+    if request.param == "ranges":
+        monkeypatch.setattr(estimate, "MAX_RANGE_ROW_COUNT", 100)
+    return JobSequence(tmp_path, data={"eval": None}, training={"batch_size": 256})
+
+
+def run_ordered_night(nights, corrupt=None, **sections):
+    """The first rows have the rarely clicked items, and no price."""
+    job_path = nights.write_job(corrupt, sample_count=ROW_COUNT, **sections)
+    path = job_path.with_name(f"{job_path.stem}-train.parquet")
+    rows = pq.read_table(path).sort_by("seconds")
+    prices = pa.array(rows["price"].to_numpy(), mask=np.arange(ROW_COUNT) < ROW_COUNT // 4)
+    pq.write_table(rows.drop_columns("price").append_column("price", prices), path, 5000)
+    assert nights.run_job(job_path)["model_digest"] == nights.read_published_digest()
+    return rows
+
+
+@pytest.mark.parametrize("prefix_nights", [(1,), (0, 1)])
+def test_intact_nights_are_published_around_a_shortened_one(nights, prefix_nights):
+    for night in range(3):
+        rows = run_ordered_night(nights, training=PREFIX if night in prefix_nights else {})
+        statistics = read_index(nights.output_directory).provenance.input_statistics
+        rate = statistics.labels[0].compute_rate().value
+        assert rate == pytest.approx(rows["label"].to_numpy().mean(), abs=0.02)
+        assert statistics.get_coverage(statistics.features[1]).value == pytest.approx(
+            0.75, abs=0.02
+        )
+
+
+@pytest.mark.parametrize("corrupt", [{"label": lose_half}, {"item": make_null}])
+def test_corrupt_input_is_withheld_although_nights_are_shortened(nights, corrupt):
+    run_ordered_night(nights, training=PREFIX)
+    for training in PREFIX, {}:
+        with pytest.raises(QualityGateError, match="may be corrupt"):
+            run_ordered_night(nights, corrupt, training=training)
+
+
+def test_prefix_without_an_estimate_passes_on_its_baseline(nights):
+    run_ordered_night(nights)
+    run_ordered_night(nights, training=PREFIX, export={"max_log_loss_increase": "off"})
+    with pytest.raises(QualityGateError, match="rate of label 'label'"):
+        run_ordered_night(nights, {"label": lose_half})
+    run_ordered_night(nights)
+
+
+def test_rate_may_return_from_a_published_fall(tmp_path):
+    history = InputHistory(tmp_path)
+    for day, rate in enumerate([0.5, 0.36, 0.36, 0.5]):
+        labels = np.arange(20_000) % 100 < 100 * rate
+        assert history.judge_night(draw_night(day) | {"label": labels}) is None
+
+
+def test_night_without_a_positive_weight_keeps_the_label_baseline(tmp_path):
+    history, data = InputHistory(tmp_path), {"sample_weight": "weight"}
+    for day, weight in enumerate([1.0, 0.0, 1.0]):
+        night = draw_night(day) | {"weight": np.full(20_000, weight)}
+        reason = history.judge_night(night | {"label": night["label"] * (day < 2)}, data=data)
+    assert "rate of label 'label'" in reason
+
+
+def test_dropped_column_with_a_default_is_withheld(tmp_path):
+    data = {"eval": None, "column_defaults": {"price": 3, "item": 1}}
+    nights = JobSequence(tmp_path, data=data)
+
+    def run_without_column(name, directory_name):
+        job_path = nights.write_job(data={"train": f"{directory_name}/rows.parquet"})
+        rows = pq.read_table(job_path.with_name(f"{job_path.stem}-train.parquet"))
+        (tmp_path / directory_name).mkdir()
+        pq.write_table(rows.drop_columns(name), tmp_path / directory_name / "rows.parquet")
+        return nights.run_job(job_path)
+
+    features = run_without_column("item", "item=1")["input_statistics"]["features"]
+    assert [each["null_rate"] for each in features] == [0, 0]  # A partition's value is no default.
+    with pytest.raises(QualityGateError, match="feature 'price' fell from 100% to 0%"):
+        run_without_column("price", "day")
