@@ -17,6 +17,7 @@ Never regenerate an archive.
 """
 
 import contextlib
+import re
 import shutil
 import tarfile
 from pathlib import Path
@@ -58,6 +59,12 @@ WARM_START_DIGESTS = {
 # Of the first four samples, at steps 3 and 6.
 COMMITTED_SCORES = [0.39128593, 0.38693476, 0.39128593, 0.39100283]
 FINAL_SCORES = [0.39321500, 0.38727236, 0.39284623, 0.39307648]
+# The CPUs that are known to compute the bits of each fixture's PyTorch model.
+WRITER_CPUS = {
+    "0.4.0": "AuthenticAMD",
+    "0.4.1": "AuthenticAMD",
+    "0.5.0": r"GenuineIntel\n.*\nmodel\s+: 207",
+}
 CUSTOM_SCORES = [0.47972259, 0.45716134, 0.46660870, 0.50536495]
 NIGHT_STATES = {
     "0.4.0": {
@@ -198,7 +205,7 @@ def test_history_of_an_output_is_listed_and_rolled_back(release, version):
 
 
 @pytest.mark.parametrize("version", ["0.4.0", "0.4.1", "0.5.0"])
-def test_model_with_buffers_and_constants_scores_and_resumes(release):
+def test_model_with_buffers_and_constants_scores_and_resumes(release, version):
     release.job_path = release.directory / "custom.toml"
     release.state_directory = release.directory / "custom-state"
     release.output_directory = release.directory / "custom-model"
@@ -206,7 +213,14 @@ def test_model_with_buffers_and_constants_scores_and_resumes(release):
     model = shardembed.load_model(release.output_directory, code_directory=release.directory)
     scores = model.predict(samples)
     assert scores[:4] == pytest.approx(CUSTOM_SCORES)
-    assert release.start_train(2).get_summary()["committed_step"] == 6
+    command = release.start_train(2)
+    if (
+        not re.search(WRITER_CPUS[version], Path("/proc/cpuinfo").read_text())
+        and command.process.wait()
+    ):
+        assert "the CPU type differs" in command.wait_for_exit(2).stderr
+        command = release.start_train(2, "--set", "training.portable_arithmetic=true")
+    assert command.get_summary()["committed_step"] == 6
     assert release.read_events("training_started")[-1]["step"] == 3
 
 
