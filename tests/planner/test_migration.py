@@ -192,3 +192,22 @@ def test_lost_pooled_tables_are_cut_as_far_as_that_is_faster():
     moved = compute_moved_bytes(profile, new.plan, old.plan, indices)
     assert max(moved) < 1.5 * np.mean(moved)
     assert new.estimate.step_seconds < 1.25 * old.estimate.step_seconds
+
+
+def test_survivors_keep_their_shards_if_one_disk_has_no_room_for_more(forbid_search):
+    job, statistics = draw_workload("marketplace", 16_000_000)
+    job = force_settings(job, relocation=False)
+    old, indices = create_checked_plan(job, statistics, build_cluster(6)), [0, 1, 2, 3]
+    cluster = build_cluster(4)
+    unlimited = create_checked_plan(job, statistics, cluster, old.plan, indices)
+    small_host = replace(
+        cluster.hosts[0], disk_bytes=int(0.95 * unlimited.estimate.hosts[0].disk_bytes)
+    )
+    cluster = replace(cluster, hosts=(small_host, *cluster.hosts[1:]))
+    forbid_search()
+    new = create_checked_plan(job, statistics, cluster, old.plan, indices)
+    assert new.estimate.hosts[0].disk_bytes <= small_host.disk_bytes
+    kept = {each for each in old.plan.iterate_shards() if each[0] in indices}
+    assert {each for each in kept if each[1].table_index < len(job.tables)} <= set(
+        new.plan.iterate_shards()
+    )

@@ -19,6 +19,7 @@ from shardembed.storage.commit_sizes import get_snapshot_budget
 SUGGESTED_FILL_FRACTION = 0.9
 # A new placement also changes the commit interval and the owners of the dense rows.
 DISK_FILL_FRACTION = 0.998
+DISK_PLACEMENT_COUNT = 3
 
 Resource = Literal["memory", "disk"]
 

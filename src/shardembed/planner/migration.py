@@ -8,11 +8,15 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from shardembed.planner.cost.access_profile import AccessProfile, BoolArray, IntArray
+from shardembed.planner.cost.access_profile import AccessProfile, BoolArray, FloatArray, IntArray
 from shardembed.planner.cost.loads import ShardShapes, compute_shard_loads, get_shard_hosts
 from shardembed.planner.cost.relays import select_excluded_relays
 from shardembed.planner.exchange_settings import PlanResult, choose_exchange_settings, estimate_plan
-from shardembed.planner.feasibility import find_disk_error
+from shardembed.planner.feasibility import (
+    DISK_PLACEMENT_COUNT,
+    compute_disk_capacities,
+    find_disk_error,
+)
 from shardembed.planner.key_table import keep_key_shards
 from shardembed.planner.options import UNASSIGNED, compute_link_bytes, match_plan_settings
 from shardembed.planner.placement import (
@@ -109,7 +113,10 @@ def count_lost_parts(
 
 
 def spread_lost_shards(
-    profile: AccessProfile, tables: Sequence[TablePlan], relocation_pool_row_count: int
+    profile: AccessProfile,
+    tables: Sequence[TablePlan],
+    relocation_pool_row_count: int,
+    disk_capacities: FloatArray | float = np.inf,
 ) -> list[Placement]:
     """Return the complete placements of the distinct cuts for ADDED_TRAFFIC_FRACTIONS."""
     uncut = Placement(profile, tables, None, relocation_pool_row_count)
@@ -119,7 +126,9 @@ def spread_lost_shards(
     placements = []
     for part_counts in {each.tobytes(): each for each in counts}.values():
         tables = split_row_blocks(profile, uncut.get_tables(), part_counts)
-        placement = place_shards(profile, tables, None, relocation_pool_row_count, is_recovery=True)
+        placement = place_shards(
+            profile, tables, None, relocation_pool_row_count, True, disk_capacities
+        )
         if placement.is_complete and placement.tables is tables:
             placement.balance_loads(0.0, get_shard_hosts(tables) == UNASSIGNED, swaps_per_host=0)
         placements.append(placement)
@@ -171,18 +180,33 @@ def repair_plan(
     tables = renumber_hosts(previous, indices)
     if not match_plan_settings(profile, tables):
         return None
-    placements = spread_lost_shards(profile, tables, previous.relocation_pool_row_count)
-    if not placements and previous.relocation_pool_row_count:
-        placements = spread_lost_shards(profile, tables, 0)
-    results = []
-    for placement in placements:
-        if None in indices:
-            joining = np.flatnonzero([index is None for index in indices])
+
+    def list_placements(disk_capacities: FloatArray | float) -> list[Placement]:
+        pool_row_count = previous.relocation_pool_row_count
+        placements = spread_lost_shards(profile, tables, pool_row_count, disk_capacities)
+        if not placements and pool_row_count:
+            placements = spread_lost_shards(profile, tables, 0, disk_capacities)
+        joining = np.flatnonzero([index is None for index in indices])
+        for placement in placements if len(joining) else ():
             placement.balance_loads(
                 REBALANCE_TOLERANCE, minimizes_movement=True, destinations=joining
             )
-        if result := complete_plan(profile, placement.get_tables()):
-            results.append(result._replace(plan=keep_key_shards(result.plan, previous, indices)))
+        return placements
+
+    def complete_plans(placements: Sequence[Placement]) -> list[PlanResult]:
+        results = filter(None, (complete_plan(profile, each.get_tables()) for each in placements))
+        return [
+            each._replace(plan=keep_key_shards(each.plan, previous, indices)) for each in results
+        ]
+
+    results = complete_plans(placements := list_placements(np.inf))
+    # A new plan would make every survivor load and seed all of its rows again.
+    for _ in range(DISK_PLACEMENT_COUNT):
+        if results or not placements:
+            break
+        stationary = choose_exchange_settings(profile, clear_relocation(placements[0].get_tables()))
+        capacities = compute_disk_capacities(profile, placements[0], stationary.estimate)
+        results = complete_plans(placements := list_placements(capacities))
 
     def compute_step_rate(result: PlanResult) -> float:
         """The host that receives the most bytes determines the pause, which counts too."""

@@ -13,6 +13,7 @@ from shardembed.planner.cost.access_profile import AccessProfile, IntArray
 from shardembed.planner.cost.estimate import COUNTER_NAMES, compute_imbalance
 from shardembed.planner.exchange_settings import PlanResult, choose_exchange_settings
 from shardembed.planner.feasibility import (
+    DISK_PLACEMENT_COUNT,
     InfeasiblePlanError,
     check_total_memory,
     compute_disk_capacities,
@@ -56,7 +57,6 @@ CANDIDATE_SWAP_COUNT = 20
 # only the best candidate gets swaps in proportion to the hosts, which take most of the time.
 MAX_REFINED_HOST_COUNT = 128
 MIN_LEFTOVER_FRACTIONS = (0.0, 0.4)
-DISK_PLACEMENT_COUNT = 3
 DIVISION_COUNT = 3
 DIVISION_TOLERANCE = 0.005
 # A host with much more work than the others is the first to delay a step when its cores are slower
