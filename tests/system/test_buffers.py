@@ -1,3 +1,5 @@
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pytest
 
@@ -24,3 +26,14 @@ def test_smallest_sufficient_free_buffer_is_reused():
     address = arrays[1].ctypes.data
     del arrays
     assert acquire_buffer(2 * 2**21).ctypes.data == address
+
+
+def test_concurrent_threads_never_get_the_same_buffer():
+    def check_buffers(value):
+        for _ in range(300):
+            buffer = acquire_buffer(2**17)
+            buffer.fill(value)
+            assert (buffer == value).all()
+
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(check_buffers, range(8)))

@@ -12,6 +12,7 @@ from shardembed.checkpoint.files import ByteRange, compute_checksum
 from shardembed.checkpoint.format.chunks import ChunkEntry
 from shardembed.checkpoint.format.records import Segment
 from shardembed.checkpoint.redundancy.file_reader import FileReader
+from shardembed.checkpoint.redundancy.stripes import UNIT_BYTES
 
 MAX_COALESCED_BYTES = 2**20
 # Without a full copy, a read has that much per data stripe, up to this.
@@ -31,21 +32,22 @@ class ChunkTask(NamedTuple):
         return self.entry.offset + self.entry.byte_count
 
 
-def get_max_read_bytes(segment: Segment) -> int:
-    stripe_count = segment.file.data_stripe_count if segment.file.pieces[0].is_missing else 1
-    return min(MAX_STRIPED_BYTES, max(1, stripe_count) * MAX_COALESCED_BYTES)
-
-
 def coalesce_tasks(tasks: Iterable[ChunkTask]) -> list[list[ChunkTask]]:
     """Group the tasks of one segment into the arguments of `read_chunks`."""
     reads: list[list[ChunkTask]] = []
     read_bytes = 0
     for task in tasks:
+        file = task.segment.file
+        piece_count = max(1, file.data_stripe_count) if file.pieces[0].is_missing else 1
         gap_bytes = task.entry.offset - reads[-1][-1].stop_offset if reads else -1
-        read_bytes += min(gap_bytes, MAX_GAP_BYTES) + task.entry.byte_count
+        # Each separate range is decoded in whole rows of the stripes.
+        range_bytes = piece_count * UNIT_BYTES[file.code] if piece_count > 1 else MAX_GAP_BYTES
+        read_bytes += task.entry.byte_count + (
+            gap_bytes if gap_bytes <= MAX_GAP_BYTES else range_bytes
+        )
         if (
             gap_bytes >= 0
-            and read_bytes <= get_max_read_bytes(task.segment)
+            and read_bytes <= min(MAX_STRIPED_BYTES, piece_count * MAX_COALESCED_BYTES)
             and len(reads[-1]) < MAX_COALESCED_CHUNK_COUNT
         ):
             reads[-1].append(task)

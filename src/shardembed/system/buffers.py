@@ -7,7 +7,6 @@ has no page faults. See journal/design/commit-pipeline.md.
 import contextlib
 import itertools
 import mmap
-import threading
 import weakref
 from collections import deque
 
@@ -22,9 +21,20 @@ MAX_FREE_BUFFER_COUNT = 32
 # When a buffer is mapped, this is what remains of the free ones, which are all too small.
 MAX_UNUSED_BYTES = 2**25
 
-# The most recently released buffer is on the right. Finalizers append to it without the lock.
-free_buffers: deque[memoryview] = deque(maxlen=MAX_FREE_BUFFER_COUNT)
-lock = threading.Lock()
+
+class PooledBuffer:
+    """Unlike a memoryview, it is compared by identity, so `deque.remove` takes it atomically."""
+
+    def __init__(self, memory: memoryview) -> None:
+        self.memory = memory
+
+    def __len__(self) -> int:
+        return len(self.memory)
+
+
+# The most recently released buffer is on the right. There is no lock: a thread that got one would
+# hold it while it waits for the GIL, and all transfers would queue behind it.
+free_buffers: deque[PooledBuffer] = deque(maxlen=MAX_FREE_BUFFER_COUNT)
 
 
 def map_huge_pages(byte_count: int) -> memoryview:
@@ -36,26 +46,29 @@ def map_huge_pages(byte_count: int) -> memoryview:
     return memoryview(mapping)[start : start + byte_count]
 
 
-def take_free_buffer(capacity: int) -> memoryview | None:
+def remove_free_buffer(buffer: PooledBuffer) -> bool:
+    """Return False if another thread has taken it."""
+    with contextlib.suppress(ValueError):
+        free_buffers.remove(buffer)
+        return True
+    return False
+
+
+def take_free_buffer(capacity: int) -> PooledBuffer | None:
     """Return the smallest with at least `capacity` bytes that was most recently released.
 
     A file's short last block then maps no buffer, which would unmap those of the next file.
     """
-    with lock:
-        buffers = [free_buffers.pop() for _ in range(len(free_buffers))]
-        candidates = (index for index, each in enumerate(buffers) if len(each) >= capacity)
-        index = min(candidates, key=lambda each: len(buffers[each]), default=None)
-        match = None if index is None else buffers.pop(index)
-        free_buffers.extendleft(buffers)
-    return match
+    candidates = [each for each in reversed(free_buffers.copy()) if len(each) >= capacity]
+    return next(filter(remove_free_buffer, sorted(candidates, key=len)), None)
 
 
 def release_free_buffers(kept_bytes: int = 0) -> None:
     """Unmap the least recently used free buffers, until they have at most `kept_bytes`."""
-    with lock:
-        buffers = [free_buffers.pop() for _ in range(len(free_buffers))]
-        sizes = itertools.accumulate(map(len, buffers))
-        free_buffers.extendleft(buffers[: sum(size <= kept_bytes for size in sizes)])
+    buffers = list(reversed(free_buffers.copy()))
+    for buffer, size in zip(buffers, itertools.accumulate(map(len, buffers)), strict=True):
+        if size > kept_bytes:
+            remove_free_buffer(buffer)
 
 
 def acquire_buffer(byte_count: int) -> NDArray[np.uint8]:
@@ -66,9 +79,9 @@ def acquire_buffer(byte_count: int) -> NDArray[np.uint8]:
     capacity = -(-byte_count // HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES
     if (buffer := take_free_buffer(capacity)) is None:
         release_free_buffers(MAX_UNUSED_BYTES)
-        buffer = map_huge_pages(capacity)
+        buffer = PooledBuffer(map_huge_pages(capacity))
     # NumPy makes this array, not `buffer`, the base of all views of it.
-    array = np.frombuffer(buffer, np.uint8, byte_count)
+    array = np.frombuffer(buffer.memory, np.uint8, byte_count)
     if capacity <= MAX_POOLED_BYTES:
         weakref.finalize(array, free_buffers.append, buffer)
     return array

@@ -36,6 +36,9 @@ class ThreadPool:
         self._thread_count = self._unfinished_count = 0
 
     async def run_function(self, function: Callable[..., Result], *arguments: object) -> Result:
+        return await asyncio.wrap_future(self.submit_call(function, *arguments))
+
+    def submit_call(self, function: Callable[..., Result], *arguments: object) -> Future[Result]:
         future: Future[Result] = Future()
         future.set_running_or_notify_cancel()
         with self._lock:
@@ -44,7 +47,7 @@ class ThreadPool:
                 self._thread_count += 1
             self._unfinished_count += 1
         self._calls.put((future, function, arguments))
-        return await asyncio.wrap_future(future)
+        return future
 
     def _run_calls(self) -> None:
         while True:

@@ -29,10 +29,12 @@ from shardembed.checkpoint.redundancy.stripes import (
     assemble_range,
     get_piece_size,
     locate_range,
+    locate_rows,
 )
 from shardembed.checkpoint.redundancy.tolerance import describe_missing_pieces
 from shardembed.errors import PeerError
 from shardembed.outages import is_outage
+from shardembed.system.buffers import acquire_buffer
 
 # A read from a peer is hedged after this multiple of the mean duration of such reads.
 HEDGE_FACTOR = 4
@@ -285,17 +287,17 @@ class RangeRead:
 
     def assemble_contents(self, sources: Collection[PieceSource]) -> list[memoryview]:
         parts = {source.piece_index: self._parts[source] for source in sources}
-        contents, start = [], 0
-        for (offset, byte_count), (_, part_bytes) in zip(
-            self.ranges, self._get_ranges(min(parts)), strict=True
-        ):
-            views = {index: part[start : start + part_bytes] for index, part in parts.items()}
-            start += part_bytes
-            if 0 in views:
-                contents.append(views[0].data)
-            else:
-                contents.append(assemble_range(self._file, offset, byte_count, views).data)
-        return contents
+        file, ranges = self._file, self._get_ranges(min(parts))
+        stops = list(itertools.accumulate(byte_count for _, byte_count in ranges))
+        slices = list(map(slice, [0, *stops], stops))
+        if 0 in parts or file.data_stripe_count == 1:
+            return [parts[min(parts)][each].data for each in slices]
+        sizes = [file.data_stripe_count * len(locate_rows(file, at, at + n)) for at, n in ranges]
+        buffers = np.split(acquire_buffer(sum(sizes)), np.cumsum(sizes[:-1], dtype=np.int64))
+        return [
+            assemble_range(file, *each, {i: part[span] for i, part in parts.items()}, buffer).data
+            for each, span, buffer in zip(self.ranges, slices, buffers, strict=True)
+        ]
 
     def cancel_reads(self) -> None:
         """Remove the reads that have not started from the queue."""

@@ -98,17 +98,29 @@ def decode_rows(stripes: Mapping[int, ByteArray], start: int, content: ByteArray
         decode_columns(sources + split, *code, *last_row, scratch)
 
 
+def locate_rows(file: StoredFile, start: int, stop: int) -> range:
+    """Extend the offsets from `start` to `stop` in each stripe to whole rows."""
+    unit_bytes, stripe_bytes = UNIT_BYTES[file.code], -(-file.byte_count // file.data_stripe_count)
+    return range(start - start % unit_bytes, min(stop + -stop % unit_bytes, stripe_bytes))
+
+
 def assemble_range(
-    file: StoredFile, offset: int, byte_count: int, parts: Mapping[int, ByteArray]
+    file: StoredFile,
+    offset: int,
+    byte_count: int,
+    parts: Mapping[int, ByteArray],
+    buffer: ByteArray | None = None,
 ) -> ByteArray:
-    """Return a range of `file`. `parts` has its `locate_range` of enough stripes, by piece."""
+    """Return a range of `file`. `parts` has its `locate_range` of enough stripes, by piece.
+
+    The result is in `buffer`, which has the size of the range's whole rows.
+    """
     count, unit_bytes = file.data_stripe_count, UNIT_BYTES[file.code]
     if count == 1:
         return next(iter(parts.values()))
     piece_indices, start, stop = locate_range(file, offset, byte_count)
-    rows_start = start - start % unit_bytes
-    rows_stop = min(stop + -stop % unit_bytes, -(-file.byte_count // count))
-    content = acquire_buffer(count * (rows_stop - rows_start))
+    rows_start, column_count = (columns := locate_rows(file, start, stop)).start, len(columns)
+    content = acquire_buffer(count * column_count) if buffer is None else buffer
     stripes = {piece_index - 1: part for piece_index, part in parts.items()}
     if file.code == "cauchy" and len(stripes) == count:
         decode_rows(stripes, start - rows_start, content)
