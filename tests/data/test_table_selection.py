@@ -171,3 +171,20 @@ def test_added_field_has_one_value_in_each_struct(
     assert batch.offsets.tolist() == [0, 1, 2, 5, 6, 7, 8]
     job = load_table_job(writer.source | {"filter": "user.kind = 7"}, names)
     assert read_selected_rows(job) == ([0, 2] if default_kind == "initial" else [])
+
+
+@pytest.mark.parametrize("create_writer", ["delta"], indirect=True)
+def test_widened_decimal_is_one_id_in_all_files(create_writer, check_digest):
+    def create_prices(data_type):
+        prices = pa.array([Decimal("2.5")], data_type)
+        offers = pa.ListArray.from_arrays([0, 1], pa.StructArray.from_arrays([prices], ["price"]))
+        return pa.table({"row": [0], "label": [1], "price": prices, "offers": offers})
+
+    old_rows, new_rows = create_prices(pa.decimal128(6, 2)), create_prices(pa.decimal128(8, 4))
+    writer = create_writer((), rows=old_rows)
+    writer.append_rows(old_rows)
+    writer.replace_type("decimal(6,2)", "decimal(8,4)")
+    writer.append_rows(new_rows)
+    check_digest(
+        writer.source, pa.concat_tables([new_rows] * 2), features=["price", "offers.price"]
+    )

@@ -99,6 +99,12 @@ class DeltaWriter:
 
         self._edit_fields(add_field)
 
+    def replace_type(self, name, new_name):
+        def replace_types(fields, _):
+            fields[:] = json.loads(json.dumps(fields).replace(name, new_name))
+
+        self._edit_fields(replace_types)
+
     def delete_first_file_rows(self, indices):
         add = self._list_actions("add")[0]
         content = struct.pack("<I", DELETION_VECTOR_MAGIC) + BitMap64(indices).serialize()

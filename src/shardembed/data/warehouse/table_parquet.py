@@ -12,7 +12,13 @@ import xxhash
 from numpy.typing import NDArray
 
 from shardembed.data.decoding import nested
-from shardembed.data.decoding.columns import is_any_list, is_any_string, normalize_text
+from shardembed.data.decoding.columns import (
+    get_element_type,
+    is_any_list,
+    is_any_string,
+    is_list,
+    normalize_text,
+)
 from shardembed.data.decoding.decode import RawRows
 from shardembed.data.formats.parquet import ParquetLayout, ParquetSource
 from shardembed.data.input_files.handles import InputHandle
@@ -69,12 +75,26 @@ class SchemaMapping:
         self.defaults = dict(iterate_defaults(schema.columns))
         self.top_level_names = {column.name for column in schema.columns}
         self._arrow_schema = schema.arrow_schema
+        self.decimal_names = {x.name for x in schema.arrow_schema if "decimal" in str(x.type)}
         self._schemas: dict[bytes, pa.Schema] = {}
 
     @functools.cached_property
     def column_types(self) -> dict[str, pa.DataType]:
         batch = nested.append_struct_fields(nested.create_empty_record_batch(self._arrow_schema))
         return {field.name: field.type for field in batch.schema}
+
+    def widen_decimals(self, name: str, stored: pa.DataType) -> pa.DataType:
+        """Give each decimal the table's scale, which is part of the text of an ID."""
+        if pa.types.is_struct(stored):
+            return pa.struct(
+                [x.with_type(self.widen_decimals(f"{name}.{x.name}", x.type)) for x in stored]
+            )
+        if is_list(stored):
+            element = stored.value_field.with_type(self.widen_decimals(name, stored.value_type))
+            return pa.list_(element) if pa.types.is_list(stored) else pa.large_list(element)
+        current = get_element_type(self.column_types.get(name, stored))
+        are_decimals = pa.types.is_decimal(stored) and pa.types.is_decimal(current)
+        return current if are_decimals and current.scale > stored.scale else stored
 
     def rename_schema(self, stored: pa.Schema) -> pa.Schema:
         # Arrow's equality ignores field IDs.
@@ -104,6 +124,12 @@ class TableParquetSource(ParquetSource):
                 )
             self.layout = ParquetLayout(nested.list_leaf_paths(renamed), parquet_schema, renamed)
         self._has_stored_names = self.layout.arrow_schema is stored
+        self._widened_names = {
+            name
+            for name in self._mapping.decimal_names.intersection(renamed.names)
+            if self._mapping.widen_decimals(name, renamed.field(name).type)
+            != renamed.field(name).type
+        }
         if row_count != self.group_starts[-1] and not (is_selected := self._select_rows()).all():
             self.selected_rows = is_selected
             self.checksum = xxhash.xxh3_64_intdigest(np.packbits(is_selected).data, self.checksum)
@@ -111,8 +137,14 @@ class TableParquetSource(ParquetSource):
             self._selected_starts = np.cumsum([0, *counts])
 
     def rename_columns(self, batch: pa.RecordBatch) -> pa.RecordBatch:
-        if self._has_stored_names:
-            return batch
+        batch = batch if self._has_stored_names else self._rename_batch(batch)
+        for name in self._widened_names.intersection(batch.schema.names):
+            index = batch.schema.get_field_index(name)
+            data_type = self._mapping.widen_decimals(name, batch[index].type)
+            batch = batch.set_column(index, name, batch[index].cast(data_type))
+        return batch
+
+    def _rename_batch(self, batch: pa.RecordBatch) -> pa.RecordBatch:
         schema = self._mapping.rename_schema(batch.schema)
         arrays = [
             array if array.type == field.type else array.view(field.type)
