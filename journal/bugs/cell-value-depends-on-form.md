@@ -16,5 +16,5 @@
 **Cost.** See the design. A misspelled field in a request's dictionaries is now null instead of an error, as it already was
 beside one complete row.
 
-**Tests.** `tests/data/test_cell_values.py` compares seeded jobs in 10 files and 6 request forms with plain Python. All its
+**Tests.** `tests/data/test_cell_values.py` compares seeded jobs in 10 files and 8 request forms with plain Python. All its
 cases fail with 0.5.0. `tests/compatibility/test_released_cell_rules.py` scores and resumes two jobs of that release.

@@ -183,6 +183,10 @@ def create_requests(rows, has_separator):
         yield {name: list(map(convert, values)) for name, values in columns.items()}
     rows = list(map(flatten_row, rows))
     yield {name: [row[name] for row in rows] for name in rows[0]}
+    for marker in ("", "NULL"):  # As `fillna` writes them, also between lists.
+        yield {
+            name: [marker if row[name] is None else row[name] for row in rows] for name in rows[0]
+        }
     if has_separator:
         yield {name: [format_cell(row[name], "None", False) for row in rows] for name in rows[0]}
 

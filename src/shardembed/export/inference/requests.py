@@ -8,7 +8,7 @@ import itertools
 import math
 import re
 import uuid
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from types import NoneType
 from typing import Any
 
@@ -17,12 +17,14 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from shardembed.config.job import Job, TableConfig
+from shardembed.config.transform_uses import CROSS_TABLE
 from shardembed.data.batch import SampleBatch
 from shardembed.data.decoding import columns
 from shardembed.data.decoding.decode import SampleDecoder, check_columns
 from shardembed.data.decoding.ids import convert_ids, has_current_notations
 from shardembed.data.decoding.list_text import split_text
 from shardembed.data.decoding.nested import get_vector_name
+from shardembed.data.decoding.null_cells import list_group_sources, replace_null_markers
 from shardembed.errors import InvalidInputError
 
 # The rows that are decoded or copied at once, which bounds the memory used besides the result.
@@ -61,7 +63,7 @@ class RequestDecoder:
             sequences = filter(job.has_mask, job.features)
             names = [name for each in sequences for name in (each.name, each.weight_column)]
             self._sequence_splitters = dict.fromkeys(
-                [*names, *job.data.dense_sequence_names],
+                [*names, *job.data.dense_sequence_names, *self._decoder.text_names],
                 functools.partial(self._split_text, keeps_indices=True),
             )
         # The job's columns, and the structs and vectors that may contain them.
@@ -70,6 +72,12 @@ class RequestDecoder:
             for name in job.get_column_names(has_labels=False)
             for match in re.finditer(r"[.\[]|$", name)
         }
+        # By whose rules a null marker is a null list, where that differs from a list of one null.
+        self._marker_tables: dict[str, TableConfig | None] = dict.fromkeys(
+            (job.data.list_columns or ()) if job.data.has_current_cell_rules else (), CROSS_TABLE
+        )
+        for group in job.data.sequences:
+            self._marker_tables |= {x.name: x.table for x in list_group_sources(job, group)}
         self._fields: FieldTree = {}
         for name in filter(lambda each: "." in each, sorted(self._source_names)):
             fields = self._fields
@@ -87,6 +95,17 @@ class RequestDecoder:
             # With 600 columns, even a slice that copies no value takes milliseconds.
             rows = table.slice(start, CHUNK_ROW_COUNT) if len(table) > CHUNK_ROW_COUNT else table
             yield self._decoder.decode_table(rows, first_row=start)
+
+    def _replace_markers(self, name: str, values: Any) -> Any:
+        """Replace the null markers among lists, which would each become a list of one element."""
+        if name not in self._marker_tables or not isinstance(values, Collection):
+            return values
+        types = set(map(type, values)) if has_python_objects(values) else set()
+        if str not in types or types.isdisjoint(LIST_TYPES):
+            return values
+        texts = pa.array([each if isinstance(each, str) else "0" for each in values], pa.string())
+        texts = replace_null_markers(self._decoder.job.data, self._marker_tables[name], texts)
+        return [each if text.is_valid else None for each, text in zip(values, texts, strict=True)]
 
     def _convert_request(self, request: Any) -> pa.Table | pa.RecordBatch:
         if isinstance(request, pa.Table | pa.RecordBatch):
@@ -109,7 +128,7 @@ class RequestDecoder:
         arrays = {
             name: convert_column(
                 name,
-                values,
+                self._replace_markers(name, values),
                 self._sequence_splitters.get(name, self._split_text),
                 self._fields.get(name),
             )
