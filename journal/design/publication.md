@@ -44,6 +44,7 @@ rerun after the deadline, a late agent and the choice of a commit at `commit.url
 | A name may publish only once | A cold start with late rows or a corrected setting could not replace its own result, which harms nothing. It is refused only after another name has replaced it |
 | Record the end of a run at `commit.url` | A second write after the publication, and a crash between them. A named run asks the output instead. An unnamed one has ended with its `end_reason` or its deadline, because its retry cannot be told from the next night |
 | A retry that gains a name is the unnamed run | A new name is the only way to train a withdrawn day again, so the two cannot be told apart. It remains a new run |
+| After the swap, check a warm start in another location again, and roll back the own export if that was withdrawn | Two locations have no common swap, so a rollback between the last check and the swap is missed. This would repair it unless the job crashes or has no earlier export, but its marker would then refuse the job for every later warm start. Not built |
 
 ## Identifying files
 

@@ -86,3 +86,12 @@ def test_deadline_does_not_turn_the_warm_start_into_a_result(harness):
     summary = harness.start_train(1, "--set=training.deadline_reserve_seconds=1e6").get_summary()
     assert summary["stop_reason"] == "deadline"
     assert previous_digest != summary["model_digest"] == nights.read_published_digest()
+
+
+def test_refused_launch_does_not_hide_the_commit_at_the_url(harness):
+    harness.write_job(8, commit={"url": str(harness.directory / "url"), "interval_steps": 4})
+    harness.start_train(1, "--set=training.max_steps=4").wait_for_exit()
+    shutil.rmtree(harness.state_directory)
+    harness.start_train(1, "--set=data.label=clicks").wait_for_exit(2)
+    harness.check_result(harness.start_train(1))
+    assert harness.read_events("training_started")[0]["step"] == 4

@@ -1,14 +1,17 @@
 """An output whose `model.json` is read truncated, restored from a backup, or deleted."""
 
 import itertools
+import math
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from shardembed.config.loader import load_job
 from shardembed.errors import QualityGateError
 from shardembed.export.publishing.rollback import describe_history, restore_previous_export
 from shardembed.export_format.directory import ExportDirectory
+from shardembed.export_format.index import ExportError
 from shardembed.reference.trainer import run_reference
 from tests.export.test_run_keys import check_refused
 from tests.support.exports import write_sharded_export
@@ -123,3 +126,26 @@ def test_restored_index_keeps_the_second_withdrawal_of_a_model(tmp_path):
     assert restore_previous_export(output, digests[1])["model_digest"] == digests[1]
     write_sharded_export(output, job, 3)
     assert restore_previous_export(output)["model_digest"] == digests[1]
+
+
+def test_restored_index_does_not_revive_the_model_that_it_names(nights):
+    index_path, expected = nights.output_directory / "model.json", nights.read_published_digest()
+    nights.run_job(job_path := nights.write_job())
+    backup = index_path.read_bytes()
+    restore_previous_export(nights.output_directory)
+    index_path.write_bytes(backup)
+    states = [export["state"] for export in describe_history(nights.output_directory)]
+    assert states == ["withdrawn", "kept"]
+    check_refused(nights, job_path, match="trained on twice")
+    with pytest.raises(QualityGateError, match="run `shardembed rollback` again"):
+        nights.run_job(next_path := nights.write_job())
+    assert restore_previous_export(nights.output_directory)["model_digest"] == expected
+    assert nights.run_job(next_path)["model_digest"] == nights.read_published_digest()
+
+
+def test_unreadable_index_is_not_published(nights):
+    history, job = describe_history(nights.output_directory), load_job(nights.write_job())
+    job = replace(job, data=replace(job.data, column_defaults={"price": math.nan}))
+    with pytest.raises(ExportError, match="Nothing was published"):
+        run_reference(job, nights.output_directory)
+    assert describe_history(nights.output_directory) == history

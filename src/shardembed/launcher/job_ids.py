@@ -54,7 +54,6 @@ from shardembed.errors import InvalidInputError, InvalidJobError
 from shardembed.export.gate.quality_gate import describe_inactive_gate
 from shardembed.export.lineage.run import read_published_index
 from shardembed.export.lineage.run_outcome import find_run_outcome
-from shardembed.export.publishing.ancestry import list_lineage
 from shardembed.export.publishing.history import list_unreplaced_ids, read_output_state
 from shardembed.export_format.directory import ExportDirectory
 from shardembed.export_format.index import InvalidExportError
@@ -200,7 +199,7 @@ def has_run_ended(commit: StoredCommit, output: str | None) -> bool:
         return True
     if provenance and provenance.run_name and output:
         state, run = read_output_state(ExportDirectory(output)), provenance.get_identity()
-        return find_run_outcome(run, list_lineage(state.published), state.publication) is not None
+        return find_run_outcome(run, state.list_accepted_lineage(), state.publication) is not None
     is_overdue = stored_job.training.stop_at_deadline and deadline and deadline.time <= time.time()
     return bool(is_overdue or (provenance and provenance.end_reason))
 

@@ -37,6 +37,7 @@ from shardembed.launcher.local_agent import LaunchRequest
 from shardembed.launcher.stop_request import watch_stop_request
 from shardembed.metadata.embedded import EmbeddedStore
 from shardembed.outages import retry_during_outage
+from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME, IDENTITY_FILE_NAME
 from shardembed.telemetry.outcome import Outcome
 from shardembed.telemetry.status import JobStatus, read_latest_status, write_status
 from shardembed.telemetry.tracking import CLOSE_TIMEOUT_SECONDS
@@ -92,6 +93,17 @@ def check_shared_job_id(url: str, state_directory: Path) -> None:
         )
 
 
+def has_commit(state_directory: Path, job_id: str, url: str) -> bool:
+    """The metadata also shows a commit whose storage is absent."""
+    from shardembed.launcher.job_ids import list_committed_job_ids
+
+    with contextlib.closing(EmbeddedStore(state_directory / METADATA_FILE_NAME)) as store:
+        if JobMetadata(store, job_id).read_state().head:
+            return True
+    has_files = any(state_directory.glob(f"host-*/{COMMIT_DIRECTORY_NAME}/*"))
+    return has_files or job_id in list_committed_job_ids(url)
+
+
 def acquire_job_id(
     job: Job,
     state_directory: Path,
@@ -106,10 +118,17 @@ def acquire_job_id(
 
         job_id = min(list_committed_job_ids(state_directory), default=None)
     if url := job.commit.url:
-        from shardembed.launcher.job_ids import JobLease, choose_job_id
+        from shardembed.launcher.job_ids import JobLease, choose_job_id, list_committed_job_ids
 
         if job_id == LOCAL_JOB_ID:
             check_shared_job_id(url, state_directory)
+        elif job_id and not has_commit(state_directory, job_id, url):
+            # A launch that was refused or interrupted must not hide the commit of this job.
+            chosen_id = choose_job_id(job, url, cores, output)
+            if chosen_id in list_committed_job_ids(url):
+                for directory in (*list_host_directories(state_directory), state_directory):
+                    (directory / IDENTITY_FILE_NAME).unlink(missing_ok=True)
+                job_id = chosen_id
         job_id = job_id or choose_job_id(job, url, cores, output)
         run_token = stack.enter_context(JobLease(url, job_id, state_directory).acquire_lease())
     job_id = job_id or create_local_job_id()

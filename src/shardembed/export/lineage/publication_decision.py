@@ -106,7 +106,7 @@ def has_export(ancestors: tuple[Ancestor, ...], index: ExportIndex) -> bool:
 
 def describe_withdrawn_ancestor(url: str, state: OutputState, provenance: Provenance) -> str | None:
     """Name a withdrawn ancestor, unless the model at `url` descends from it too."""
-    accepted_counts = Counter(each.result_key for each in list_lineage(state.published))
+    accepted_counts = Counter(each.result_key for each in state.list_accepted_lineage())
     for ancestor in reversed(provenance.ancestors):
         accepted_counts[ancestor.result_key] -= 1
         if accepted_counts[ancestor.result_key] < 0 and (
@@ -114,7 +114,9 @@ def describe_withdrawn_ancestor(url: str, state: OutputState, provenance: Proven
             or state.is_withdrawn(ModelIdentity(ancestor.model_digest, ancestor.definition_hash))
         ):
             digest = ancestor.model_digest
-            return f"it descends from the model {digest}, which was rolled back in {url}"
+            remedy = ". Its restored index still names that model: run `shardembed rollback` again"
+            remedy *= state.is_published_withdrawn
+            return f"it descends from the model {digest}, which was rolled back in {url}{remedy}"
     return None
 
 
@@ -182,10 +184,14 @@ def find_conflict(candidate: Candidate, url: str, state: OutputState) -> Publica
     """Return why the lineage forbids `candidate` to replace `state` of the output `url`."""
     job, provenance, summary = candidate.job, candidate.provenance, candidate.summary
     step, run, published = summary.committed_step or 0, provenance.get_identity(), state.published
-    outcome = find_run_outcome(run, list_lineage(published), state.publication)
-    is_repeated = published is not None and (
-        (outcome == "published" and published.progress.step <= step)
-        or is_same_model(str(summary.model_digest), job, candidate.dense_layout, published)
+    outcome = find_run_outcome(run, state.list_accepted_lineage(), state.publication)
+    is_repeated = (
+        published is not None
+        and not state.is_published_withdrawn
+        and (
+            (outcome == "published" and published.progress.step <= step)
+            or is_same_model(str(summary.model_digest), job, candidate.dense_layout, published)
+        )
     )
     # A run without steps can return to the key of one of its own ancestors.
     is_successor = published is not None and has_export(provenance.ancestors, published)
@@ -211,7 +217,7 @@ def find_finished_conflict(
     run: RunIdentity, url: str, state: OutputState
 ) -> PublicationDecision | None:
     """Return why a run whose result `url` has had must leave it as it is, or None."""
-    match find_run_outcome(run, list_lineage(state.published), state.publication):
+    match find_run_outcome(run, state.list_accepted_lineage(), state.publication):
         case "continued":
             return keep_later_result(url)
         case "withdrawn":

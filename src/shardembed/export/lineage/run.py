@@ -162,10 +162,11 @@ def check_start(
     job, url = inputs.job, inputs.output_url
     published = state.published if state else warm_start  # The result of a run without an output.
     is_complete = published and (not url or has_model(url, published.summary.get("model_digest")))
+    lineage = state.list_accepted_lineage() if state else list_lineage(published)
     facts = StartFacts(
         provenance,
         has_steps=inputs.step_count > 0,
-        published=list_lineage(published) if is_complete else (),
+        published=lineage if is_complete else (),
         publication=state.publication if state else None,
         stops_at_deadline=job.training.stop_at_deadline,
         is_resumed=is_resumed,

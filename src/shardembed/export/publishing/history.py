@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from shardembed.export.publishing.ancestry import (
     get_finished_provenance,
     get_result_key,
+    get_result_marker_name,
     list_lineage,
     list_run_marker_names,
 )
@@ -32,6 +33,7 @@ from shardembed.export_format.model_identity import (
     ModelIdentity,
     identify_export,
 )
+from shardembed.export_format.provenance import Ancestor
 from shardembed.outages import is_outage
 
 PREVIOUS_SUFFIX = "index.previous"
@@ -50,6 +52,12 @@ class OutputState(NamedTuple):
     content: bytes | None
     published: ExportIndex | None
     publication: Publication
+    # A `model.json` that was restored from a backup names an export that was rolled back since.
+    is_published_withdrawn: bool = False
+
+    def list_accepted_lineage(self) -> tuple[Ancestor, ...]:
+        """Return the published model and its ancestors, unless it is withdrawn."""
+        return () if self.is_published_withdrawn else list_lineage(self.published)
 
     @property
     def is_recorded(self) -> bool:
@@ -103,7 +111,10 @@ def read_output_state(directory: ExportDirectory) -> OutputState:
     except OSError as error:
         raise InvalidExportError(f"cannot read {directory.url}: {error}") from error
     if index and index.publication:
-        state = OutputState(content, index, add_marker_files(index.publication, file_names))
+        publication = add_marker_files(index.publication, file_names)
+        later_names = set(publication.marker_names).difference(index.publication.marker_names)
+        is_withdrawn = get_result_marker_name(get_result_key(index)) in later_names
+        state = OutputState(content, index, publication, is_withdrawn)
         is_keyed = any(export.run_marker_names for export in index.publication.exports)
     else:
         state = OutputState(content, index, rebuild_publication(directory, index, file_names))

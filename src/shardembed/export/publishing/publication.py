@@ -38,6 +38,7 @@ from shardembed.export_format.index import (
     ExportIndex,
     Publication,
     StoredExport,
+    decode_index,
     encode_index,
     replace_publication,
 )
@@ -225,6 +226,10 @@ def publish_index(
 ) -> None:
     """Publish `index`, unless `precondition` refuses the state that it would replace."""
     change_id, export_id, swap_count = create_change_id(), index.export_id, 0
+    # JSON has no infinity or NaN. An unreadable `model.json` would also prevent every rollback.
+    decode_index(
+        content := encode_index(index), f"Nothing was published: the index for {directory.url}"
+    )
 
     def check_files() -> None:
         tombstones = (name for name in directory.list_files() if name.endswith(".tombstone"))
@@ -241,7 +246,7 @@ def publish_index(
             return
         if precondition and not precondition(state):
             return
-        change = (change_id, export_id, encode_index(index), add_export(directory, state, index))
+        change = (change_id, export_id, content, add_export(directory, state, index))
         if swap_index(directory, state, *change, check_files):
             return
         wait_after_conflict(directory, swap_count := swap_count + 1)

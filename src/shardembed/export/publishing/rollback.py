@@ -81,8 +81,11 @@ def describe_history(url: str | os.PathLike[str]) -> list[dict[str, Any]]:
     """Return a JSON-serializable description of each stored export."""
     directory = ExportDirectory(url)
     state = read_state_or_advise(directory)
+    states: dict[ExportState, ExportState] = {}
+    if state.is_published_withdrawn:
+        states["published"] = "withdrawn"
     return [
-        describe_index(found[1], export_state)
+        describe_index(found[1], states.get(export_state, export_state))
         for export, export_state in list_stored_exports(directory, state)
         if (found := find_stored_index(directory, state, export))
     ]

@@ -59,7 +59,6 @@ from shardembed.export.lineage.run import (
 )
 from shardembed.export.lineage.run_key import RunInputs
 from shardembed.export.lineage.run_outcome import find_run_outcome
-from shardembed.export.publishing.ancestry import list_lineage
 from shardembed.export.publishing.attempts import create_owner
 from shardembed.export.publishing.history import OutputState
 from shardembed.export.publishing.publication import Precondition
@@ -197,7 +196,7 @@ class ModelPublisher:
         candidate = self._build_candidate(build_summary(head, "deadline", 0))
         run = candidate.provenance.get_identity()
         state = read_run_output(candidate.provenance, output)
-        published, lineage = state.published, list_lineage(state.published)
+        published, lineage = state.published, state.list_accepted_lineage()
         is_published = find_run_outcome(run, lineage, state.publication) == "published"
         message = "Nothing was trained, because training.deadline has passed."
         if published and is_published and published.progress.step >= head.step:
