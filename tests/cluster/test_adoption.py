@@ -3,12 +3,18 @@
 See journal/design/adoption.md.
 """
 
+import contextlib
+import datetime
 import os
 import signal
 
 import pytest
 
-from tests.support.clusters import wait_until
+from shardembed.checkpoint.reader import open_commit
+from shardembed.cluster.common.cluster_state import decode_cluster_state
+from shardembed.cluster.common.job_metadata import JobMetadata
+from shardembed.metadata.etcd import EtcdStore
+from tests.support.clusters import JOB_ID, wait_until
 
 STEP_COUNT = 300
 # The points of one commit at which its coordinator is lost.
@@ -85,6 +91,47 @@ def test_second_successor_completes_an_interrupted_adoption(harness, etcd, stage
         remove_agent(harness, agents, fault_name).kill()
     wait_for_adopted_commit(harness)
     finish_job(harness, agents)
+
+
+def test_reelected_coordinator_adopts_the_generation_of_its_successor(harness, etcd):
+    agents = start_agents(harness, etcd)
+    harness.wait_for_event("step_committed", step=4)
+    with contextlib.closing(EtcdStore(etcd.urls)) as store:
+        key = JobMetadata(store, JOB_ID).state_prefix + "coordinator"
+        record, first = store.get(key).value, agents[harness.get_coordinator_name()]
+        first.process.send_signal(signal.SIGSTOP)
+        successor = agents.pop(wait_for_adopted_commit(harness)["host"])
+        successor.kill()
+        store.transact({}, {key: record})  # As if it had continued, and won the election at once.
+    first.process.send_signal(signal.SIGCONT)
+    wait_until(
+        lambda: (
+            len(harness.read_events("generation_adopted")) == 2
+            or harness.read_events("training_paused")
+        ),
+        "the second adoption",
+    )
+    finish_job(harness, agents)
+
+
+def test_successor_stores_the_end_reason_of_a_stop_for_the_deadline(harness, etcd):
+    deadline = datetime.datetime.now(datetime.UTC) + datetime.timedelta(hours=1)
+    training = {"deadline": str(deadline), "stop_at_deadline": True, "deadline_reserve_seconds": 5}
+    options = {"after_rule": "step", "is_repeated": True}
+    harness.faults.add_rule("step", "cluster.step", "delay", step=2)
+    harness.faults.add_rule("deadline", "cluster.control_loop", "reach_deadline", **options)
+    harness.faults.add_rule(
+        "fault", "metadata.before_write", "kill", operation="head", after_rule="step"
+    )
+    # The successor requests its stop after it has written the manifest, before it stores the head.
+    harness.faults.add_rule(
+        "slow", "metadata.before_write", "delay", operation="head", after_rule="fault"
+    )
+    agents = start_agents(harness, etcd, training=training, commit={"interval_steps": 1000})
+    remove_agent(harness, agents, "fault").kill()
+    assert {agent.get_summary()["stop_reason"] for agent in agents.values()} == {"deadline"}
+    with open_commit([str(harness.state_directory / name) for name in agents]) as commit:
+        assert decode_cluster_state(commit.manifest).provenance.end_reason == "deadline"
 
 
 def test_member_that_is_lost_during_an_adoption_causes_a_recovery(harness, etcd):

@@ -14,8 +14,9 @@ from shardembed.cluster.agent import host_checks
 from shardembed.cluster.agent.heartbeat_client import HeartbeatClient
 from shardembed.cluster.common.job_metadata import JobMetadata, MemberRecord
 from shardembed.cluster.common.membership import Membership
-from shardembed.cluster.common.messages import Heartbeat, StorageCheck
+from shardembed.cluster.common.messages import Failure, Heartbeat, StorageCheck
 from shardembed.cluster.coordinator import decisions
+from shardembed.cluster.coordinator.generation.generation_state import GenerationState
 from shardembed.cluster.coordinator.hosts.agent_registry import AgentRegistry
 from shardembed.cluster.coordinator.hosts.exclusions import Exclusions, find_storage_errors
 from shardembed.cluster.coordinator.hosts.probes import MAX_PROBE_TARGET_COUNT, probe_agents
@@ -26,6 +27,7 @@ from shardembed.cluster.coordinator.plans.capacity import (
 )
 from shardembed.cluster.coordinator.rules.action import decide_action
 from shardembed.cluster.coordinator.rules.members import find_excluded
+from shardembed.cluster.coordinator.state import CoordinatorState
 from shardembed.cluster.coordinator.stragglers.straggler_detection import SlowdownMeasurement
 from shardembed.cluster.coordinator.stragglers.straggler_tracker import (
     ChangeConditions,
@@ -362,3 +364,33 @@ def test_disk_probe_fails_a_slow_write_and_leaves_no_file(tmp_path, monkeypatch)
     with pytest.raises(TimeoutError):
         host_checks.probe_disk(tmp_path)
     assert not list(tmp_path.iterdir())
+
+
+def test_worker_fault_after_a_long_link_fault_leaves_no_host_out():
+    registry, _ = build_registry("ab")
+    for _ in range(20):
+        registry.record_exclusion(["a"], build_probe("ab", "ab"), 2)
+    for fault_count in range(1, 8):
+        registry.count_worker_fault("a", 5)
+        assert registry.build_views("ab", {}, 0.5)[0].is_backing_off == (fault_count > 5)
+
+
+@pytest.mark.parametrize(
+    ("failure", "is_repeated"),
+    [
+        (Failure(kind="host", message="a worker was killed"), True),
+        (Failure(kind="peer", message="reset", peer_address="b"), True),
+        (Failure(kind="peer", message="b received a signal, and the last commit stalled"), False),
+        (Failure(kind="corruption", message="a replica differs"), False),
+    ],
+)
+def test_join_waits_for_a_second_attempt_to_commit_the_finished_steps(failure, is_repeated):
+    registry, _ = build_registry("d")
+    for name in "abc":
+        registry.record_heartbeat(build_heartbeat(name, has_live_state=True), 0.0)
+    state = CoordinatorState(registry, 0.0, 0.0)
+    driver = SimpleNamespace(agent_ids=tuple("abc"))
+    state.last_monitor = SimpleNamespace(driver=driver, state=GenerationState(phase="restoring"))
+    for failure_count in range(1, 5):
+        state.history.record_failure(failure, None, frozenset("abcd"), 0.0)
+        assert state._list_live_ids() == tuple("abc") * (is_repeated and failure_count < 3)

@@ -93,7 +93,9 @@ class GenerationExecutor:
 
     @property
     def is_adoptable(self) -> bool:
-        return isinstance(self._last_command, Train) and not self.is_aborted
+        """Without steps, a new generation loses nothing, and decides again why the job ends."""
+        command = self._last_command
+        return isinstance(command, Train) and command.runs_steps and not self.is_aborted
 
     def follow_successor(self, command: Adopt) -> None:
         """From now on, the commands of earlier terms have another `generation_id`."""

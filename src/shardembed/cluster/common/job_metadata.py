@@ -33,6 +33,7 @@ WRITE_FAILURE_EXPIRY_SECONDS = 10.0
 # The records that end a run. A restored backup must not end a later run with them.
 ENDING_RECORD_NAMES = ("outcome", "stop")
 MAX_SUPERSEDED_COUNT = 256
+MAX_PROPOSED_GENERATION_COUNT = 64
 # Every heartbeat has the generation's record, so it names at most this many members.
 MAX_MEMBER_ADDRESS_COUNT = 8
 
@@ -141,6 +142,8 @@ class JobMetadata:
         self._write_failure: WriteFailure | None = None
         # All that this process has learned of. `read_state` ignores the records that have one.
         self.superseded_nonces: frozenset[str] = frozenset()
+        # The latest ones that this process has tried to store.
+        self.proposed_generations: tuple[object, ...] = ()
         self.retry_time = -math.inf  # When a call last failed that its caller repeats.
 
     def get_write_failure(self) -> WriteFailure | None:
@@ -502,6 +505,9 @@ class JobMetadata:
         lease: int | None = None,
     ) -> bool:
         reach_fault_point("metadata.before_write", operation=operation)
+        if generation := puts.get("generation"):
+            proposed = [each for each in self.proposed_generations if each != generation]
+            self.proposed_generations = (*proposed, generation)[-MAX_PROPOSED_GENERATION_COUNT:]
         names = [name for name in ENDING_RECORD_NAMES if name in puts or name in deletes]
         compared = (*compared, *names)
         if nonces := [state.nonces[name] for name in names if name in state.nonces]:

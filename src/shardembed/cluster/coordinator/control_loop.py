@@ -148,6 +148,10 @@ class Coordinator:
         assert state.snapshot
         if state.snapshot.state.coordinator != host.member:
             self._term.membership.request_election()
+        if self._term.is_superseded():  # A new term adopts that generation, or replaces it.
+            self._term.close()
+            self._term.membership.request_election()
+            return
         if state.snapshot.state.head is None:
             self._term.planning.start_statistics()
         observation, policy, connected = self._observer.observe_cluster()

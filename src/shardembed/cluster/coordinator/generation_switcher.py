@@ -119,7 +119,7 @@ class GenerationSwitcher:
         if decision.reader_id:
             state.input_errors.record_failure(decision.reader_id, failure, now)
         for agent_id in decision.failed_host_ids:
-            registry.count_failure(agent_id, FREE_WORKER_FAULT_COUNT)
+            registry.count_worker_fault(agent_id, FREE_WORKER_FAULT_COUNT)
         if decision.failed_host_ids:  # Their faults add up to MAX_REPEATED_FAULT_COUNT.
             excess_count = state.history.repeated_fault_count - FREE_WORKER_FAULT_COUNT
             registry.extend_backoffs(

@@ -251,23 +251,33 @@ class CoordinatorState:
         return replacement_seconds, port_probes.result
 
     def _list_live_ids(self) -> tuple[str, ...]:
-        """A generation that failed to commit those steps is not followed by a second attempt."""
+        """An attempt to commit those steps is repeated only if a worker or connection failed."""
+        failure, last_monitor = self.history.last_failure, self.last_monitor
+        if failure and last_monitor and not last_monitor.state.has_unfinished_work:
+            is_transient = failure.kind == "host" or failure.peer_address is not None
+            is_transient &= not self.history.is_failing_repeatedly
+            return self._list_members_with_steps() if is_transient else ()
         was_training = self.last_monitor is None or self.last_monitor.state.has_unfinished_work
         is_usable = was_training and not (self.monitor or self.history.needs_full_restore)
         is_usable &= not isinstance(self.history.last_failure, HostsReturned)
         return self.registry.list_live_ids() if is_usable else ()
 
     def _list_uncommitted_ids(self) -> tuple[str, ...]:
-        failure, last_monitor = self.history.last_failure, self.last_monitor
-        if self.monitor or not (failure and last_monitor) or self.history.needs_full_restore:
+        failure = self.history.last_failure
+        is_storage_failure = failure is not None and failure.kind in ("storage", "unavailable")
+        return self._list_members_with_steps() if is_storage_failure else ()
+
+    def _list_members_with_steps(self) -> tuple[str, ...]:
+        """Return the members of the failed generation, if they may still commit finished steps."""
+        last_monitor = self.last_monitor
+        if self.monitor or last_monitor is None or self.history.needs_full_restore:
             return ()
         state = last_monitor.state
         has_steps = state.progress is None and (state.has_live_state or state.phase == "training")
-        is_storage_failure = failure.kind in ("storage", "unavailable")
         # An attempt can fail before the heartbeats of all its members name its generation.
         agent_ids = last_monitor.driver.agent_ids
         has_steps &= any(beat.has_live_state for beat in self.registry.get_heartbeats(agent_ids))
-        return agent_ids if has_steps and is_storage_failure else ()
+        return agent_ids if has_steps else ()
 
     def _record_commit(self, monitor: GenerationMonitor) -> None:
         state = monitor.state

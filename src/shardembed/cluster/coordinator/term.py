@@ -9,6 +9,7 @@ from shardembed.checkpoint.format.ancestry import is_head_of_run, select_latest_
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.job_metadata import (
+    GenerationRecord,
     JobMetadata,
 )
 from shardembed.cluster.common.membership import Membership
@@ -67,6 +68,8 @@ class Term:
         self.settings_hash = settings_hash
         self.events: queue.SimpleQueue[ControlEvent] = queue.SimpleQueue()
         self.known_run: KnownRun | None = None
+        # The stored one at the previous pass. Empty before the first pass.
+        self._seen_generations: list[GenerationRecord | None] = []
         self.is_closed = self.is_delivering_outcome = False
         self.tick_time = now = host.clock.get_time()  # The start of the latest pass.
         self.state = CoordinatorState(AgentRegistry(host.clock), now, now)
@@ -81,6 +84,20 @@ class Term:
             lambda canceled: metadata.fence_generation(host.member, canceled),
         )
         self._watcher = StoreWatcher(metadata, self.events.put)
+
+    def is_superseded(self) -> bool:
+        """Return whether another coordinator has stored a generation since this term began.
+
+        An agent whose lease has expired can win a later election without having seen its successor.
+        """
+        assert self.state.snapshot
+        stored = self.state.snapshot.state.generation
+        previous, self._seen_generations = self._seen_generations, [stored]
+        if not previous or stored is None or stored in previous:
+            return False
+        # An older one is that of a restored backup, which the next generation replaces.
+        is_older = any(each and stored.number < each.number for each in previous)
+        return not is_older and stored not in self.metadata.proposed_generations
 
     def request_pass(self) -> None:
         self.events.put(None)

@@ -9,6 +9,7 @@ from shardembed.cluster.coordinator.generation.generation_driver import (
     GenerationDriver,
     TrainingRecord,
 )
+from shardembed.config.id_rules import adopt_unrecorded_settings
 from shardembed.faults import reach_fault_point
 from shardembed.telemetry.events import GenerationAdoptedEvent
 from shardembed.telemetry.outcome import Outcome
@@ -23,6 +24,7 @@ class AdoptingDriver(GenerationDriver):
         self._context.update_state(phase="training", is_adopting=True)
         content = host.training_records.fetch_record(self.addresses[0], previous)
         record = msgspec.msgpack.decode(content, type=TrainingRecord)
+        host.job = adopt_unrecorded_settings(host.job, record.unrecorded_settings)
         self._planning.adopt_placement(record.placement)
         provenance, deadline = record.cluster_state.provenance, record.cluster_state.deadline
         assert provenance

@@ -43,7 +43,7 @@ from shardembed.cluster.coordinator.generation.placement_chooser import Placemen
 from shardembed.cluster.coordinator.generation.snapshot_committer import SnapshotCommitter
 from shardembed.cluster.coordinator.plans.planning import Hardware, MemberPlacement, Planning
 from shardembed.cluster.coordinator.replicator import Replicator
-from shardembed.config.id_rules import list_unrecorded_settings
+from shardembed.config.id_rules import UnrecordedSettings, list_unrecorded_settings
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.listing import list_empty_files
 from shardembed.data.reading.invalid_rows import SkippedRows
@@ -66,6 +66,7 @@ class TrainingRecord(msgspec.Struct, frozen=True):
     state: GenerationState
     placement: MemberPlacement
     cluster_state: ClusterState
+    unrecorded_settings: UnrecordedSettings  # Those that the members got with `Restore`.
 
 
 class GenerationDriver:
@@ -296,7 +297,8 @@ class GenerationDriver:
         )
         self._context.enter_phase("training")
         state = msgspec.structs.replace(self._context.state, confirmed_manifest=None)
-        record = msgspec.msgpack.encode(TrainingRecord(state, placement, cluster_state))
+        names = list_unrecorded_settings(self._host.job)
+        record = msgspec.msgpack.encode(TrainingRecord(state, placement, cluster_state, names))
         self._host.training_records.store_record(
             self.addresses[0], self._context.get_generation(), record
         )
@@ -326,6 +328,8 @@ class GenerationDriver:
             return self._finisher.finish_job(
                 commits, progress, "completed" if is_complete else "max_steps"
             )
-        if self.deadline_reached.is_set():
+        # After an adoption, the last commit may lack the end reason. The next generation adds it.
+        provenance = self._publisher.provenance
+        if self.deadline_reached.is_set() and provenance and provenance.end_reason:
             return self._finisher.finish_job(commits, progress, "deadline")
         return None

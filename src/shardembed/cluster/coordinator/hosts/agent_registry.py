@@ -35,6 +35,7 @@ class Contact:
 @dataclass
 class FailureCount:
     count: int = 0
+    worker_fault_count: int = 0  # The part of `count` that `count_worker_fault` has added.
     time: float = 0.0
     backoff_seconds: float = 0.0
 
@@ -183,11 +184,19 @@ class AgentRegistry:
         """Exclude an agent for a time that doubles with each failure after the tolerated ones."""
         now = self._clock.get_time()
         failure_record = self._failure_counts[self.get_heartbeat(agent_id).member.disk_id]
-        failure_record.count = (
-            failure_record.count + 1 if now < failure_record.time + FAILURE_EXPIRY_SECONDS else 1
-        )
+        if now >= failure_record.time + FAILURE_EXPIRY_SECONDS:
+            failure_record.count = failure_record.worker_fault_count = 0
+        failure_record.count += 1
         failure_record.time = now
         excess_count = failure_record.count - tolerated_failure_count
+        failure_record.backoff_seconds = compute_backoff_seconds(excess_count)
+
+    def count_worker_fault(self, agent_id: str, tolerated_fault_count: int) -> None:
+        """A back-off discards finished steps, so failures of other kinds do not lead to one."""
+        self.count_failure(agent_id)
+        failure_record = self._failure_counts[self.get_heartbeat(agent_id).member.disk_id]
+        failure_record.worker_fault_count += 1
+        excess_count = failure_record.worker_fault_count - tolerated_fault_count
         failure_record.backoff_seconds = compute_backoff_seconds(excess_count)
 
     def extend_backoffs(
@@ -208,6 +217,7 @@ class AgentRegistry:
                 self.get_heartbeat(agent_id).member.disk_id
             ):
                 failure_record.count = max(0, failure_record.count - 1)
+                failure_record.worker_fault_count = max(0, failure_record.worker_fault_count - 1)
 
     def record_exclusion(
         self, agent_ids: Sequence[str], probe: ProbeResult, heartbeat_age_seconds: float
