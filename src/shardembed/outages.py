@@ -1,5 +1,6 @@
 """Recognizes and retries transient failures of storage, whichever exception wraps them."""
 
+import contextlib
 import errno
 import random
 import socket
@@ -10,6 +11,7 @@ from typing import TypeVar
 
 from shardembed.errors import InvalidJobError, PeerError, RecoverableError, ShardembedError
 
+DESCRIPTOR_ERROR_NUMBERS = (errno.EMFILE, errno.ENFILE)
 OUTAGE_ERROR_NUMBERS = (errno.EIO, errno.EREMOTEIO, errno.ESTALE, errno.ETIMEDOUT)
 # A network or FUSE file system has lost its server. A socket to another host reports these too.
 CONNECTION_ERROR_NUMBERS = (
@@ -26,7 +28,6 @@ OUTAGE_HTTP_STATUSES = (408, 429, *range(500, 600))
 RESOURCE_ERROR_NUMBERS = (
     errno.ENOSPC,
     errno.EDQUOT,
-    errno.ENFILE,
     errno.EADDRINUSE,
     socket.EAI_AGAIN,
 )
@@ -46,8 +47,8 @@ def iterate_causes(error: BaseException | None) -> Iterator[BaseException]:
 
 
 def is_outage(error: BaseException) -> bool:
-    """Return whether `error` was caused by storage that is unreachable or overloaded."""
-    error_numbers: tuple[int, ...] = OUTAGE_ERROR_NUMBERS
+    """Return whether `error` was caused by unavailable storage or a lack of descriptors."""
+    error_numbers: tuple[int, ...] = (*OUTAGE_ERROR_NUMBERS, *DESCRIPTOR_ERROR_NUMBERS)
     if not any(isinstance(cause, PeerError) for cause in iterate_causes(error)):
         error_numbers += CONNECTION_ERROR_NUMBERS
     return any(
@@ -55,6 +56,16 @@ def is_outage(error: BaseException) -> bool:
         for cause in iterate_causes(error)
         if isinstance(cause, OSError | RecoverableError)
     )
+
+
+@contextlib.contextmanager
+def suppress_outage() -> Iterator[None]:
+    """Skip a periodic operation that an outage prevents."""
+    try:
+        yield
+    except OSError as error:
+        if not is_outage(error):
+            raise
 
 
 def get_exit_status(error: BaseException) -> int:

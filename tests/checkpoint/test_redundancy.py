@@ -281,6 +281,20 @@ def test_stripe_behind_a_broken_link_is_placed_elsewhere(cluster, monkeypatch, i
     check_two_host_tolerance(cluster, range(5))
 
 
+@pytest.mark.parametrize("is_refused", [False, True])
+def test_copy_that_three_hosts_need_avoids_a_broken_link(cluster, monkeypatch, is_refused):
+    monkeypatch.setattr(writer, "LINK_CHECK_SECONDS", 0.05)
+    monkeypatch.setattr(locations, "PING_TIMEOUT_SECONDS", 1)
+    cluster.begin_generation(range(3))
+    sender, address = cluster.members[1].checkpointer.locations, cluster.members[2].server.address
+    sender.client = BrokenLinkClient(sender.client, address, is_refused)
+    try:
+        cluster.train(2)
+    finally:
+        sender.client.is_ended.set()
+    check_two_host_tolerance(cluster, range(3))
+
+
 def test_host_that_answers_on_no_route_keeps_its_stripe(cluster):
     cluster.begin_generation(range(5))
     sender, address = cluster.members[1].checkpointer.locations, cluster.members[3].server.address

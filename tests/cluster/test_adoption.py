@@ -117,16 +117,13 @@ def test_reelected_coordinator_adopts_the_generation_of_its_successor(harness, e
 def test_successor_stores_the_end_reason_of_a_stop_for_the_deadline(harness, etcd):
     deadline = datetime.datetime.now(datetime.UTC) + datetime.timedelta(hours=1)
     training = {"deadline": str(deadline), "stop_at_deadline": True, "deadline_reserve_seconds": 5}
-    options = {"after_rule": "step", "is_repeated": True}
-    harness.faults.add_rule("step", "cluster.step", "delay", step=2)
-    harness.faults.add_rule("deadline", "cluster.control_loop", "reach_deadline", **options)
-    harness.faults.add_rule(
-        "fault", "metadata.before_write", "kill", operation="head", after_rule="step"
-    )
+    faults, point = harness.faults, "metadata.before_write"
+    faults.add_rule("step", "cluster.step", "delay", step=6)
+    faults.add_rule("deadline", "cluster.control_loop", "reach_deadline", after_rule="step")
+    faults.add_rule("fault", point, "kill", operation="head", after_rule="deadline")
     # The successor requests its stop after it has written the manifest, before it stores the head.
-    harness.faults.add_rule(
-        "slow", "metadata.before_write", "delay", operation="head", after_rule="fault"
-    )
+    for action in ("reach_deadline", "delay"):
+        faults.add_rule(action, point, action, operation="head", after_rule="fault")
     agents = start_agents(harness, etcd, training=training, commit={"interval_steps": 1000})
     remove_agent(harness, agents, "fault").kill()
     assert {agent.get_summary()["stop_reason"] for agent in agents.values()} == {"deadline"}

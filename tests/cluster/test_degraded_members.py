@@ -294,7 +294,7 @@ def test_hosts_at_a_copy_of_commit_url_are_left_out(
     assert "".join(agent.name for agent in agents if agent.lacks_storage) == excluded_names
 
 
-@pytest.mark.parametrize(("mtu", "expected_bytes"), [(1500, 2048), (9000, 9000), (65520, 9216)])
+@pytest.mark.parametrize(("mtu", "expected_bytes"), [(1500, 2048), (9000, 9000), (65520, 65520)])
 def test_ping_fills_a_frame_of_the_network(monkeypatch, mtu, expected_bytes):
     interfaces = {"lo": SimpleNamespace(mtu=65536), "eth0": SimpleNamespace(mtu=mtu)}
     monkeypatch.setattr(psutil, "net_if_stats", lambda: interfaces)

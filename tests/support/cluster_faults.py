@@ -100,13 +100,26 @@ def corrupt_unchanged_row():
     routing.store.shards[0].weights[-1] += 1
 
 
-def break_connection():
-    """In an agent, shut down one connection of the steps."""
+def find_connection():
+    """In an agent, return one connection of the steps."""
     from shardembed.transport.mesh import Mesh
 
     gc.unfreeze()
     (mesh,) = [value for value in find_instances(Mesh) if value._sockets]
-    next(iter(mesh._sockets.values()))[0].shutdown(socket.SHUT_RDWR)
+    return next(iter(mesh._sockets.values()))[0]
+
+
+def drop_pooled_connections():
+    """In an agent, drop the packets of the idle connections that have written commit files."""
+    from shardembed.checkpoint.redundancy.remote import FILE_METHOD
+    from shardembed.transport.rpc import RpcClient
+    from tests.support.mesh import drop_packets
+
+    gc.unfreeze()
+    for client in find_instances(RpcClient):
+        for pools in client._pools.values():
+            for channel in pools[FILE_METHOD].idle_channels if FILE_METHOD in pools else ():
+                drop_packets(channel.stream.connection)
 
 
 def delay_commit(sequence, path, released_path):
@@ -133,7 +146,13 @@ def run_action(action, released_path, context):
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
         signal.raise_signal(signal.SIGSEGV)
     elif action == "break_connection":
-        break_connection()
+        find_connection().shutdown(socket.SHUT_RDWR)
+    elif action == "drop_connection":
+        from tests.support.mesh import drop_packets
+
+        drop_packets(find_connection())
+    elif action == "drop_pooled_connections":
+        drop_pooled_connections()
     elif action == "block":
         while not released_path.exists():
             time.sleep(POLL_SECONDS)

@@ -1,7 +1,9 @@
 """Meshes of several hosts in one process, on loopback."""
 
 import contextlib
+import ctypes
 import socket
+import struct
 from concurrent.futures import ThreadPoolExecutor
 
 from shardembed.transport.event_loop import run_blocking
@@ -13,6 +15,7 @@ from shardembed.transport.streams import Stream
 JOB_ID = "job"
 TOKEN = "test-token"
 TIMEOUT_SECONDS = 60
+BPF_RETURN, SO_ATTACH_FILTER, SO_DETACH_FILTER = 6, 26, 27
 
 
 @contextlib.contextmanager
@@ -42,6 +45,13 @@ def connect_meshes(host_count, routes=("host",), worker_count=4, **options):
 
 def request_connection(connection, hello):
     run_blocking(Handshake(Stream(connection), TOKEN, TIMEOUT_SECONDS).request_connection(hello))
+
+
+def drop_packets(connection):
+    """Discard all that arrives on `connection`, as after the loss of a firewall's entry."""
+    instruction = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RETURN, 0, 0, 0))
+    program = struct.pack("HP", 1, ctypes.addressof(instruction))
+    connection.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, program)
 
 
 def create_silent_listener(ip_address):

@@ -55,7 +55,12 @@ from shardembed.models.evaluation.metrics import EvaluationResult, MetricAccumul
 from shardembed.models.execution.skipped_samples import find_placeholders
 from shardembed.models.user_modules.environment import get_worker_environment
 from shardembed.models.user_modules.sources import verify_sources
-from shardembed.outages import RESOURCE_ERROR_NUMBERS, is_outage, iterate_causes
+from shardembed.outages import (
+    DESCRIPTOR_ERROR_NUMBERS,
+    RESOURCE_ERROR_NUMBERS,
+    is_outage,
+    iterate_causes,
+)
 from shardembed.system.linux import create_memfd, exit_with_parent
 from shardembed.system.temporary_directories import create_locked_directory
 
@@ -83,7 +88,7 @@ POLL_SECONDS = 0.25
 MAX_ERROR_LENGTH = 300
 MAX_ATTEMPT_COUNT = 3
 # These describe the state of the host, not the export.
-HOST_ERROR_NUMBERS = (*RESOURCE_ERROR_NUMBERS, errno.ENOMEM, errno.EMFILE)
+HOST_ERROR_NUMBERS = (*RESOURCE_ERROR_NUMBERS, *DESCRIPTOR_ERROR_NUMBERS, errno.ENOMEM)
 
 RowIndices = NDArray[np.int64]  # In ascending order.
 

@@ -62,10 +62,11 @@ def exit_with_parent(parent_pid: int) -> None:
         os._exit(0)
 
 
-def raise_open_file_limit() -> None:
-    """The usual soft limit of 1,024 is below the connection count of a large cluster."""
+def raise_open_file_limit() -> int:
+    """Return the new limit. The usual 1,024 is below the connection count of a large cluster."""
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    return hard_limit
 
 
 def read_cgroup_limits(

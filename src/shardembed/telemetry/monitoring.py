@@ -3,10 +3,11 @@
 import contextlib
 import socket
 import threading
+from collections import deque
 from collections.abc import Callable, Iterator
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from typing import get_args
+from typing import Any, get_args
 
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 from prometheus_client.core import GaugeMetricFamily
@@ -17,6 +18,7 @@ from shardembed.models.evaluation.evaluation_result import METRIC_TITLES
 from shardembed.telemetry.status import JobStatus, Phase
 
 REQUEST_TIMEOUT_SECONDS = 10
+MAX_CONNECTION_COUNT = 64
 SHUTDOWN_POLL_SECONDS = 0.1
 TEXT_CONTENT_TYPE = "text/plain; charset=utf-8"
 STEP_PARTS = ("read", "compute", "exchange", "commit")
@@ -148,6 +150,16 @@ class MonitoringServer:
 
         class Server(ThreadingHTTPServer):
             address_family = socket.AF_INET6 if ":" in host else socket.AF_INET
+            request_queue_size = socket.SOMAXCONN
+            connections: deque[socket.socket] = deque()  # noqa: RUF012
+
+            def verify_request(self, request: Any, client_address: Any) -> bool:
+                """End the oldest connection, so that idle clients cannot take all descriptors."""
+                self.connections.append(request)
+                if len(self.connections) > MAX_CONNECTION_COUNT:
+                    with contextlib.suppress(OSError):  # It is usually closed already.
+                        self.connections.popleft().shutdown(socket.SHUT_RDWR)
+                return True
 
         try:
             self._server = Server((host.strip("[]"), int(port)), Handler)

@@ -1,10 +1,11 @@
 """The connections between the hosts of one generation."""
 
+import contextlib
 import itertools
 import random
 import socket
 import threading
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from concurrent.futures import Future
 
 from shardembed.config.host_grid import HostGrid
@@ -12,12 +13,14 @@ from shardembed.config.job import Route
 from shardembed.errors import AbortedError
 from shardembed.transport.connector import Connector
 from shardembed.transport.frames import compute_stream_id
+from shardembed.transport.lost_connections import LossDetector, read_tcp_state
 from shardembed.transport.send_counters import SendCounters, sum_send_counters
 from shardembed.transport.server import Server
-from shardembed.transport.sockets import interrupt_socket
+from shardembed.transport.sockets import interrupt_socket, resolve_address
 from shardembed.transport.tuning import MeshTuning, count_connections, tune_connection
 
 DEFAULT_TUNING = MeshTuning()
+MAX_CHECKED_CONNECTION_COUNT = 32  # Each check opens a connection.
 
 
 class Mesh:
@@ -43,6 +46,7 @@ class Mesh:
         self._lock = threading.Lock()
         self.aborted: Future[None] = Future()
         self._sockets: dict[int, list[socket.socket]] = {}
+        self._detectors: dict[socket.socket, LossDetector] = {}
         count = tuning.connection_count or count_connections(worker_count, len(peers))
         self._connector = Connector(server, generation, host_index, addresses, peers, count)
 
@@ -73,6 +77,27 @@ class Mesh:
             peers = sorted(self._sockets, key=lambda peer: (peer < self.host_index, peer))
             return {peer: sum_send_counters(self._sockets[peer]) for peer in peers[:max_count]}
 
+    def list_lost_peers(self) -> list[int]:
+        """Return the peers with a lost connection. Call this periodically during a stall."""
+        with self._lock:
+            suspects = {
+                connection: peer
+                for peer, sockets in self._sockets.items()
+                for connection in sockets
+                if read_tcp_state(connection).timeout_count
+            }
+        suspects = dict(itertools.islice(suspects.items(), MAX_CHECKED_CONNECTION_COUNT))
+        addresses = {}
+        for connection in suspects.keys() - self._detectors.keys():
+            with contextlib.suppress(OSError):  # The next call asks the name server again.
+                addresses[connection] = resolve_address(self.addresses[suspects[connection]])[1]
+        with self._lock:
+            self._close_detectors(self._detectors.keys() - suspects.keys())
+            if self.aborted.done():
+                return []
+            self._detectors |= {each: LossDetector(each, addresses[each]) for each in addresses}
+            return [suspects[each] for each in self._detectors if self._detectors[each].is_lost()]
+
     def get_unconnected_peers(self) -> list[int]:
         return self._connector.get_missing_peers()
 
@@ -101,6 +126,11 @@ class Mesh:
     def close(self) -> None:
         self.abort()
         with self._lock:
+            self._close_detectors(list(self._detectors))
             while self._sockets:
                 for connection in self._sockets.popitem()[1]:
                     connection.close()
+
+    def _close_detectors(self, connections: Iterable[socket.socket]) -> None:
+        for connection in connections:
+            self._detectors.pop(connection).close()

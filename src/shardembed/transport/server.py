@@ -86,7 +86,7 @@ class Server:
     """The event loops serve all connections. A thread takes one only during a bulk call."""
 
     def __init__(self, address: str, job_id: str, token: str | None) -> None:
-        raise_open_file_limit()
+        self._descriptor_limit = raise_open_file_limit()
         self.job_id = job_id
         self.token = token
         self._listener, self.address = create_listener(address, token)
@@ -140,6 +140,8 @@ class Server:
             self._loop.add_reader(self._listener.fileno(), self._accept_connections)
 
     def _accept_connections(self) -> None:
+        # Clients without the token must leave descriptors for the job.
+        max_count = min(MAX_HANDSHAKE_COUNT, self._descriptor_limit // 4)
         for _ in range(LISTEN_BACKLOG):
             try:
                 connection = self._listener.accept()[0]
@@ -152,10 +154,11 @@ class Server:
                 return
             self._tasks[connection] = asyncio.create_task(self._serve_connection(connection))
             self._unauthenticated_connections[connection] = None
-            if len(self._unauthenticated_connections) > MAX_HANDSHAKE_COUNT:
+            if len(self._unauthenticated_connections) > max_count:
                 oldest_connection = next(iter(self._unauthenticated_connections))
                 del self._unauthenticated_connections[oldest_connection]
                 interrupt_socket(oldest_connection)
+                return  # Its task closes it before more descriptors are taken.
 
     async def _serve_connection(self, connection: socket.socket) -> None:
         stream = Stream(connection)

@@ -5,9 +5,14 @@ import contextlib
 import socket
 from typing import Any
 
+import psutil
+
 from shardembed.errors import InvalidJobError
 
 KEEPALIVE_SECONDS = 30
+KEEPALIVE_COUNT = 9
+MIN_PING_BYTES = 2048
+MAX_PING_BYTES = 2**16
 
 
 def parse_address(address: str) -> tuple[str, int]:
@@ -53,8 +58,22 @@ def configure_socket(connection: socket.socket) -> None:
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     # Keepalive releases the idle connections of a host that lost power.
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_SECONDS)
-    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, KEEPALIVE_SECONDS)
+    set_keepalive(connection)
+
+
+def set_keepalive(
+    connection: socket.socket, seconds: int = KEEPALIVE_SECONDS, count: int = KEEPALIVE_COUNT
+) -> None:
+    """Probe an idle connection every `seconds`, and fail it after `count` unanswered probes."""
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, count)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, seconds)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, seconds)
+
+
+def build_ping_payload() -> bytes:
+    """A ping fills a frame, since a wrong MTU drops only large packets."""
+    mtus = [each.mtu for name, each in psutil.net_if_stats().items() if name != "lo"]
+    return bytes(min(max([MIN_PING_BYTES, *mtus]), MAX_PING_BYTES))
 
 
 def interrupt_socket(connection: socket.socket) -> None:

@@ -1,21 +1,31 @@
 """The stores that one agent can reach, and the placement of a file's pieces on them."""
 
+import contextlib
 import copy
+import socket
 import time
+from collections.abc import Iterator
 from typing import NamedTuple
 
 from shardembed.checkpoint.directory import CommitDirectory
 from shardembed.checkpoint.files import FileStore, ManagedFileStore
 from shardembed.checkpoint.format.records import SHARED_ADDRESS
-from shardembed.checkpoint.redundancy.remote import READ_TIMEOUT_SECONDS, RemoteDirectory
+from shardembed.checkpoint.redundancy.remote import (
+    READ_TIMEOUT_SECONDS,
+    FileRequest,
+    RemoteDirectory,
+)
+from shardembed.errors import PeerError
 from shardembed.redundancy.groups import MIN_LOSS_COUNT, RedundancyGroup
 from shardembed.transport.rpc import Caller
+from shardembed.transport.sockets import build_ping_payload, parse_address
 
 # The fewest members whose commits survive MIN_LOSS_COUNT losses.
 REDUNDANT_HOST_COUNT = MIN_LOSS_COUNT + 1
 # A failed disk or one behind a broken link gets no piece for this long, unless it is needed.
 EXCLUSION_SECONDS = 600
 PING_TIMEOUT_SECONDS = 2.0
+STALLED_WRITE_SECONDS = 15.0
 
 
 class PiecePlacement(NamedTuple):
@@ -38,6 +48,7 @@ class Locations:
         # For the coordinator's calls, and for reads whose direct link is broken.
         self.router = client
         self._failure_times: dict[str, float] = {}
+        self._write_times: dict[tuple[object, str], float] = {}  # The starts of running waits.
 
     def get_store(self, address: str, read_timeout: float = READ_TIMEOUT_SECONDS) -> FileStore:
         if address == SHARED_ADDRESS and self.shared_store:
@@ -67,12 +78,37 @@ class Locations:
         """Return whether `address` answers only through another host. A silent one may return."""
         if address in (self.address, SHARED_ADDRESS) or self.client is self.router:
             return False
-        direct, routed = (
-            RemoteDirectory(client, address, PING_TIMEOUT_SECONDS)
-            for client in (self.client, self.router)
-        )
+        routed = RemoteDirectory(self.router, address, PING_TIMEOUT_SECONDS)
         # The host may have resumed between the first two pings.
-        return not direct.is_reachable() and routed.is_reachable() and not direct.is_reachable()
+        return (
+            not self._can_write(address) and routed.is_reachable() and not self._can_write(address)
+        )
+
+    def _can_write(self, address: str) -> bool:
+        """A write may need a new connection and full frames, which a small pooled call does not."""
+        directory = RemoteDirectory(self.client, address, PING_TIMEOUT_SECONDS)
+        try:
+            socket.create_connection(parse_address(address), PING_TIMEOUT_SECONDS).close()
+            directory.send_request(FileRequest("ping", ""), build_ping_payload())
+        except (OSError, PeerError):
+            return False
+        return True
+
+    @contextlib.contextmanager
+    def track_write(self, address: str) -> Iterator[None]:
+        key = (object(), address)
+        self._write_times[key] = time.monotonic()
+        try:
+            yield
+        finally:
+            del self._write_times[key]
+
+    def list_stalled_addresses(self) -> list[str]:
+        """Return the other hosts for which a writer still waits after its checks of the link."""
+        max_time = time.monotonic() - STALLED_WRITE_SECONDS
+        times = list(self._write_times.items())
+        addresses = {address for (_, address), start_time in times if start_time < max_time}
+        return sorted(addresses - {self.address, SHARED_ADDRESS})
 
     def exclude_disk(self, address: str) -> None:
         self._failure_times[address] = time.monotonic()

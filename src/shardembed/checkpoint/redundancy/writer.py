@@ -30,6 +30,7 @@ from shardembed.errors import PeerError
 from shardembed.redundancy.groups import RedundancyGroup
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
+from shardembed.transport.rpc import UnreachableError
 
 # Per piece, so that producing, sending and writing overlap.
 MAX_PENDING_BLOCK_COUNT = 2
@@ -54,6 +55,14 @@ class DiskError(CommitWriteError):
         self.address: str = address
 
 
+class LinkError(PeerError):
+    """A call to `address` has failed. Unless `is_link_broken`, a new connection may work."""
+
+    def __init__(self, message: str, address: str, is_link_broken: bool) -> None:
+        super().__init__(message)
+        self.address, self.is_link_broken = address, is_link_broken
+
+
 @contextlib.contextmanager
 def attribute_disk_errors(piece: Piece) -> Iterator[None]:
     try:
@@ -70,11 +79,11 @@ class PieceSender:
         store: FileStore,
         piece: Piece,
         cancellation: Cancellation,
-        can_avoid_link: Callable[[str], bool] = lambda address: False,
+        locations: Locations | None = None,
         on_failure: Callable[[], None] = lambda: None,
     ) -> None:
         self._piece, self.address = piece, piece.address
-        self._can_avoid_link = can_avoid_link
+        self._locations = locations  # Those of a `store` that may be another host's.
         self._on_failure = on_failure
         self._cancellation = cancellation
         self._executor = ThreadPoolExecutor(1, "commit-send")
@@ -106,16 +115,19 @@ class PieceSender:
     def _wait_for_operation(self, operation: Future[None]) -> None:
         """No step may use this link, and then nothing else would notice that it is broken."""
         operation.add_done_callback(lambda _: self._cancellation.notify())
-        while True:
-            self._cancellation.wait_until(operation.done, LINK_CHECK_SECONDS)
-            is_done = operation.done()
-            is_suspect = not is_done or isinstance(operation.exception(), PeerError)
-            if is_suspect and self._can_avoid_link(self._piece.address):
-                raise DiskError(
-                    self._piece.address, self._piece.name, OSError("the link is broken")
-                )
-            if is_done:
-                return operation.result()
+        if self._locations is None:
+            return self._cancellation.get_result(operation)
+        with self._locations.track_write(self.address):
+            while True:
+                self._cancellation.wait_until(operation.done, LINK_CHECK_SECONDS)
+                error = operation.exception() if (is_done := operation.done()) else None
+                is_suspect = not is_done or isinstance(error, PeerError)
+                if is_suspect and self._locations.is_link_broken(self.address):
+                    raise LinkError(f"the link to {self.address} is broken", self.address, True)
+                if isinstance(error, UnreachableError):
+                    raise LinkError(str(error), self.address, False) from error
+                if is_done:
+                    return operation.result()
 
     def _submit_operation(self, function: Callable[..., None], *arguments: Bytes) -> None:
         def run() -> None:
@@ -162,6 +174,8 @@ class RedundantWriter:
         self._block_bytes = get_block_bytes(placement.data_stripe_count)
         self._copy = Piece(name.extend_uniquely("full"), placement.addresses[0])
         self._copy_writer: PieceWriter | None = None
+        self._routed_addresses: set[str] = set()
+        self._reconnected_addresses: set[str] = set()
         self.byte_queue = BoundedByteQueue(cancellation)
         store = self._locations.get_store(self._copy.address)
         self._is_local = self._copy.address == locations.address
@@ -223,6 +237,8 @@ class RedundantWriter:
                     raise CommitWriteError(str(error), error.address) from error
                 failed_addresses.add(error.address)
                 failure = error
+            except LinkError as error:
+                self._avoid_connection(error)
             else:
                 checksum, pieces = self._checksum.result(), (self._copy, *stripes)
                 stripe_count = placement.data_stripe_count
@@ -244,16 +260,24 @@ class RedundantWriter:
         return sender.writer.hasher.intdigest()
 
     def _create_sender(self, piece: Piece) -> PieceSender:
-        is_copy = piece is self._copy
-        store = self._copy_store if is_copy else self._locations.get_store(piece.address)
+        is_routed = piece.address in self._routed_addresses
+        locations = self._locations.route_calls() if is_routed else self._locations
+        store = self._copy_store if piece is self._copy else locations.get_store(piece.address)
         # The producer notices a failed write only in a later call, so it must not block before it.
-        on_failure = self.byte_queue.close
-        return PieceSender(store, piece, self._cancellation, self._can_avoid_link, on_failure)
+        return PieceSender(store, piece, self._cancellation, locations, self.byte_queue.close)
 
-    def _can_avoid_link(self, address: str) -> bool:
-        """Return whether the link to `address` is broken, and other hosts can take its piece."""
-        has_spare_disk = len(self._group.addresses) > self._group.loss_count + 1
-        return has_spare_disk and self._locations.is_link_broken(address)
+    def _avoid_connection(self, error: LinkError) -> None:
+        """Prepare another attempt at the stripes, or raise `error` if none can succeed.
+
+        The stripe behind a broken link goes to another host, or through one if its disk is needed.
+        """
+        self.byte_queue.close()
+        if error.is_link_broken:
+            self._locations.exclude_disk(error.address)
+        addresses = self._routed_addresses if error.is_link_broken else self._reconnected_addresses
+        if error.address in addresses or error.address == self._copy.address:
+            raise error
+        addresses.add(error.address)
 
     def _write_stripes(self, placement: PiecePlacement) -> list[Piece]:
         stripe_count = placement.data_stripe_count

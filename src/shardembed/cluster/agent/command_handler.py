@@ -60,6 +60,7 @@ from shardembed.export_format.location import check_output_location, raise_unava
 from shardembed.export_format.rows import RowSource
 from shardembed.faults import reach_fault_point
 from shardembed.models.evaluation.evaluation_result import EvaluationResult
+from shardembed.outages import suppress_outage
 from shardembed.planner.cluster import LinkDescription
 from shardembed.planner.cost.memory import compute_max_heap_bytes
 from shardembed.storage.plan import Plan
@@ -158,7 +159,9 @@ class CommandHandler:
         meter, trainer = self._meter, self.trainer
         if meter is None or trainer is None:
             return ResourceUsage()
-        return meter.measure_usage(trainer.get_task_seconds())
+        with suppress_outage():  # Each read of /proc needs a descriptor.
+            return meter.measure_usage(trainer.get_task_seconds())
+        return ResourceUsage()
 
     def list_pending_peers(self) -> list[int]:
         """Return the hosts whose connection, message or receive window this host waits for."""

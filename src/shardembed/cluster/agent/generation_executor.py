@@ -23,6 +23,7 @@ from shardembed.cluster.common.messages import (
 )
 from shardembed.errors import AbortedError, PeerError, WorkerError
 from shardembed.faults import reach_fault_point
+from shardembed.outages import suppress_outage
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import (
@@ -215,7 +216,7 @@ class GenerationExecutor:
             self._end_connections(mesh.close, trainer)
         if trainer and self._needs_recovery:
             # The old workers are gone in either case. The next generation tries again.
-            with contextlib.suppress(WorkerError):
+            with contextlib.suppress(WorkerError), suppress_outage():
                 handler.prepared.workers.pool.fence_workers()
 
     def _end_connections(self, end: Callable[[], None], trainer: HostTrainer | None) -> None:

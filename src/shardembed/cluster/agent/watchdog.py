@@ -8,6 +8,7 @@ from shardembed.cluster.agent.generation_executor import GenerationExecutor
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.messages import Failure
 from shardembed.cluster.common.workers import Workers
+from shardembed.outages import suppress_outage
 
 MAX_PINGED_PEER_COUNT = 8
 # Workers that get less than this share of a core are blocked or stopped, unless they are runnable.
@@ -26,7 +27,7 @@ class Watchdog:
         self._host = host
         self._workers = workers
         self._activity: tuple[GenerationExecutor, int] | None = None
-        self._activity_time = 0.0
+        self._activity_time = self._receiver_check_time = 0.0
         self._cpu_sample: tuple[float, dict[int, float]] | None = None
         self._runnable_pids: set[int] = set()
         # Doubles while tasks are declared hung at one step, since they may wait for something.
@@ -36,15 +37,25 @@ class Watchdog:
 
     def check_executor(self, executor: GenerationExecutor) -> None:
         """Abort `executor` if it cannot continue. This may block for a probe timeout."""
+        with suppress_outage():  # Each read of /proc needs a descriptor.
+            self._run_checks(executor)
+
+    def _run_checks(self, executor: GenerationExecutor) -> None:
         now = self._host.clock.get_time()
         activity = (executor, executor.get_activity_counter())
         if stopped := self._find_stopped_worker(executor, now):
             executor.abort(stopped.message, stopped)
-        elif activity != self._activity or executor.command_name is None:
+        elif unreachable := self._find_unreachable_receiver():
+            executor.abort(unreachable.message, unreachable)
+        elif activity != self._activity:
             self._activity, self._activity_time, self._cpu_sample = activity, now, None
         elif now - self._activity_time >= self._host.timeouts.host_seconds / 4:
             self._activity_time = now
-            failure = self._find_hung_worker(executor, now) or self._find_unreachable_peer(executor)
+            # Peers may still wait for the last frames of a command that has ended here.
+            failure = self._find_lost_connection(executor)
+            if executor.command_name and not failure:
+                failure = self._find_hung_worker(executor, now)
+                failure = failure or self._find_unreachable_peer(executor)
             if failure and executor.get_activity_counter() == activity[1]:
                 executor.abort(failure.message, failure)
 
@@ -89,12 +100,31 @@ class Watchdog:
             return Failure(kind="host", message=message)
         return None
 
+    def _find_lost_connection(self, executor: GenerationExecutor) -> Failure | None:
+        mesh = executor.handler.mesh
+        addresses = [mesh.addresses[peer] for peer in mesh.list_lost_peers()] if mesh else []
+        if (address := next(filter(self._is_peer_heard, addresses), None)) is None:
+            return None
+        message = f"a connection to {address} drops its packets, although new ones work"
+        return Failure(kind="peer", message=message, peer_address=address)
+
+    def _find_unreachable_receiver(self) -> Failure | None:
+        """Commits run beside steps and between commands. Their writers first try other routes."""
+        interval = self._host.timeouts.host_seconds
+        if (now := time.monotonic()) < self._receiver_check_time + interval:
+            return None
+        self._receiver_check_time = now
+        addresses = self._host.checkpointer.locations.list_stalled_addresses()
+        return self._ping_peers(addresses) if addresses else None
+
     def _find_unreachable_peer(self, executor: GenerationExecutor) -> Failure | None:
         # Without a pending exchange, the host may be waiting for a connection or a commit file.
         peers = executor.handler.list_pending_peers() or list(range(len(executor.addresses)))
-        peers = random.sample(peers, min(len(peers), MAX_PINGED_PEER_COUNT))
+        return self._ping_peers([executor.addresses[index] for index in peers])
+
+    def _ping_peers(self, addresses: list[str]) -> Failure | None:
+        addresses = random.sample(addresses, min(len(addresses), MAX_PINGED_PEER_COUNT))
         timeout = 0.75 * self._host.timeouts.host_seconds
-        addresses = [executor.addresses[index] for index in peers]
         start_time, start_clock_time = time.monotonic(), self._host.clock.get_time()
         unreachable = self._host.control_rpc.find_unreachable(addresses, timeout)
         unreachable = list(filter(self._is_peer_heard, unreachable))

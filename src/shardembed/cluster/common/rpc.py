@@ -6,7 +6,6 @@ from concurrent.futures import Future
 from typing import Any
 
 import msgspec
-import psutil
 
 from shardembed.cluster.common.messages import Command, CommandHeader
 from shardembed.errors import PeerError
@@ -16,6 +15,7 @@ from shardembed.transport.event_loop import start_coroutine
 from shardembed.transport.handlers import ThreadPool
 from shardembed.transport.rpc import Caller, RpcClient
 from shardembed.transport.server import Server
+from shardembed.transport.sockets import build_ping_payload
 
 # A command reaches 1,000 hosts in three hops, and no host sends it more than this many times.
 BROADCAST_FANOUT = 16
@@ -23,14 +23,6 @@ MAX_CONCURRENT_CALLS = 128
 # More pings would wait for each other, and time out although their links work.
 MAX_CONCURRENT_PINGS = 32
 METHOD_PREFIX = "cluster."
-MIN_PING_BYTES = 2048
-JUMBO_FRAME_BYTES = 9216
-
-
-def build_ping_payload() -> bytes:
-    """A ping and its reply fill a frame, since a wrong MTU drops only large packets."""
-    mtus = [each.mtu for name, each in psutil.net_if_stats().items() if name != "lo"]
-    return bytes(min(max([MIN_PING_BYTES, *mtus]), JUMBO_FRAME_BYTES))
 
 
 def call_control_method(
