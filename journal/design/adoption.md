@@ -17,7 +17,7 @@ could not be delivered also ended the generation, so a commit in that time faile
 
 ## Protocol
 
-1. Before `Train`, the driver stores a `TrainingRecord` on host 0: its state, placement and cluster state.
+1. Before `Train`, the driver stores a `TrainingRecord` on host 0: its state, placement, cluster state and ID rules.
 2. Each member keeps its last three results (two commit parts, and that of `Train`), and repeats a
    delivery until it succeeds. Its heartbeats carry its host index for as long as it can be adopted.
 3. A new coordinator that hears all members of the stored generation increments `term` in the
@@ -26,7 +26,7 @@ could not be delivered also ended the generation, so a commit in that time faile
 5. If the head is of this generation, it repeats that head's confirmation from the members' parts.
 6. It enters the driver's commit loop. Any error before that is a fault, and a new generation follows.
 
-Only training can be adopted. Planning and restoring start again, and so do the final evaluation and
+Only training with steps can be adopted. Planning and restoring start again, and so do the final evaluation and
 the export, at which point every step is committed. A member can adopt too, and keeps its shards until
 the next generation.
 

@@ -38,6 +38,19 @@ Detection met its share of the budget under that load, and no recovery was false
 0.3 s. The rest is the restore. A shorter host timeout would gain at most 2 s, etcd's minimum lease,
 and leave no margin for an etcd election.
 
+## Connections that drop their packets
+
+One connection can lose all packets while new ones work. That must be told from a silent host, for which the job [waits](returning-hosts.md).
+
+| Option | Outcome |
+|---|---|
+| `TCP_USER_TIMEOUT` | Rejected on paper. It also ends the connections of a paused or briefly cut-off host, which the job awaits for up to 60 s |
+| No acknowledgment while a ping succeeds | Rejected on paper. After a partition has healed, TCP's backoff keeps a healthy connection silent for about as long again |
+| A thread that samples all sockets | Not built: thousands of system calls a second on each of 1,000 hosts |
+| **During a stall: 5 unanswered retransmissions, one of them after a new connection has succeeded** | Chosen. About 7 s, and no system call without a stall |
+
+A caller that only awaits a reply retransmits nothing, so it sends keepalive probes once a second until a byte arrives.
+
 ## Wrong guesses
 
 - The slow host was first taken to be the one with the longest wait for samples. That named a healthy
