@@ -4,7 +4,8 @@
 
 **Cause.** No model is exported without a step, but the stop for the deadline interrupted each wait for samples, so every generation began that wait again.
 
-**Fix.** The deadline does not interrupt the first step. If that still lacks its samples or storage at the deadline itself, the job ends with status 2,
-like one that would start too late. Exporting step 0 was rejected: a first job would publish its initial values.
+**Fix.** Only one generation tries that step. Its successor runs none, so the job ends within its reserve, and withholds its untrained model with status 3.
 
-**Cost.** None. **Tests.** `test_deadline_waits_for_the_samples_of_the_first_step` and `test_job_without_a_step_ends_at_its_deadline` in `tests/cluster/test_stalled_stop.py`.
+**Rejected.** Waiting for the first step until the deadline itself. That was built first. It used up the reserve to publish a model of one step, and needed an outcome of its own.
+
+**Cost.** None. **Test.** `test_deadline_ends_a_job_that_waits_for_its_first_samples` in `tests/cluster/test_stalled_stop.py`.

@@ -22,6 +22,8 @@ def find_failure_time(workers):
     host, executor = Mock(timeouts=Timeouts()), Mock(addresses=[])
     host.recorder.get_recent_times().step_seconds = 0.1
     host.control_rpc.find_unreachable.return_value = []
+    host.checkpointer.locations.list_stalled_addresses.return_value = []
+    executor.handler.mesh.list_lost_peers.return_value = []
     executor.get_activity_counter.return_value = 0
     executor.handler.list_pending_peers.return_value = []
     watchdog = Watchdog(host, workers, lambda address: True)

@@ -7,7 +7,6 @@ import pytest
 
 from shardembed.checkpoint.inspection import verify_commit
 from shardembed.checkpoint.reader import open_commit
-from shardembed.cluster.common.messages import Failure
 from shardembed.cluster.coordinator.decisions import Continue, Pause
 from shardembed.cluster.coordinator.observation import GenerationView
 from shardembed.cluster.coordinator.rules.action import decide_action
@@ -123,36 +122,25 @@ def test_deadline_publishes_the_model_during_an_input_outage(harness, etcd, has_
     harness.check_history()
 
 
-def test_deadline_waits_for_the_samples_of_the_first_step(harness):
-    harness.write_job()
-    harness.faults.add_rule("stall", "input.read", "block", is_repeated=True, step=0)
+@pytest.mark.parametrize("action", ["block", "reply_503"])
+def test_deadline_ends_a_job_that_waits_for_its_first_samples(harness, action):
+    harness.write_job(eval_sample_count=0)
+    harness.faults.add_rule("stall", "input.read", action, is_repeated=True, step=0)
     harness.faults.add_rule(
         "deadline", "cluster.control_loop", "reach_deadline", after_rule="stall"
     )
-    # The coordinator has one pass per 0.1 s, so these outlast the host timeout and the stop's wait.
-    options = {"after_rule": "deadline", "skip_count": 100}
-    harness.faults.add_rule("late", "cluster.control_loop", "delay", **options)
     deadline = datetime.datetime.now(datetime.UTC) + datetime.timedelta(hours=1)
     settings = ("stop_at_deadline=true", "deadline_reserve_seconds=5", f'deadline="{deadline}"')
-    command = harness.start_train(1, *OPTIONS, *(f"--set=training.{each}" for each in settings))
-    harness.wait_for_fault("late")
-    assert not harness.read_events("training_paused")
-    harness.faults.release("stall")
-    summary = command.get_summary()
-    assert summary["stop_reason"] == "deadline"
-    assert summary["model_digest"] == harness.reference[1][summary["committed_step"]]
-
-
-@pytest.mark.parametrize("failures", [(), (("b", Failure(kind="storage", message="503")),)])
-def test_job_without_a_step_ends_at_its_deadline(failures):
-    fields = {"is_deadline_due": True, "is_input_wait_interruptible": True, "is_untrained": True}
-    generation = replace(STALLED, failures=failures, **fields)
-    decision = decide_action(observe(generation=generation), POLICY)
-    assert isinstance(decision, Pause if failures else Continue)
-    generation = replace(generation, is_deadline_passed=True)
-    decision = decide_action(observe(generation=generation), POLICY)
-    assert decision.exit_status == 2
-    assert "before the first step" in decision.message
+    options = [f"--set=training.{each}" for each in settings]
+    command = harness.start_train(1, *OPTIONS, *options)
+    wait_until(
+        lambda: command.process.poll() or len(harness.read_events("training_started")) > 3,
+        "the exit",
+    )
+    assert command.process.poll() == 3
+    summary = command.get_summary(3)
+    assert (summary["stop_reason"], summary["committed_step"]) == ("deadline", 0)
+    assert not (harness.output_directory / "model.json").exists()
 
 
 def test_leaving_members_hand_over_during_a_blocked_adoption(harness, etcd):

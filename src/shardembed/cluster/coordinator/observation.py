@@ -106,9 +106,7 @@ class GenerationView:
     uncommitted_seconds: float = 0.0
     replay_seconds: float = 0.0  # The same at the measured rate.
     is_deadline_due: bool = False
-    is_deadline_passed: bool = False  # Whether it is due, and its reserve has passed too.
-    is_untrained: bool = False  # Whether the members train, and have not finished step 1.
-    # Until it is due. It includes no time for a recovery.
+    # Until then. It includes no time for a recovery.
     deadline_seconds: float = math.inf
     # Whether the confirmed commit has its full redundancy on the members alone.
     is_redundant: bool = True

@@ -138,7 +138,9 @@ class GenerationDriver:
             baseline=baseline, warm_start_report=cluster_state.warm_start_report
         )
         # A stop is agreed within a step, and that would wait for the input.
-        runs_steps = not (self.deadline_reached.is_set() and progress.step)
+        # A model without a step is withheld, so one generation tries to finish the first one.
+        has_tried_step = progress.step > 0 or self.request.is_recovery
+        runs_steps = not (self.deadline_reached.is_set() and has_tried_step)
         if self._context.state.has_live_state:
             parts = self.result_collector.gather_results(get_commit_key(0), CommitPart)
             self._committer.commit_snapshot(commits, parts, cluster_state)

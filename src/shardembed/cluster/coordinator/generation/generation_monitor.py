@@ -154,10 +154,6 @@ class GenerationMonitor:
             preloading_ids=self._preloading_ids,
             preloaded_ids=self._preloaded_ids,
             is_deadline_due=deadline_seconds <= 0,
-            is_deadline_passed=deadline_seconds <= 0
-            and bool(self.state.deadline and self.state.deadline.time < time.time()),
-            is_untrained=self.state.phase == "training"
-            and not (self.get_step() or self.state.start_step),
             deadline_seconds=deadline_seconds,
             key=self.driver.request.key,
             pending_head=self.state.pending_head,

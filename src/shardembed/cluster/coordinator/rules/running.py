@@ -6,7 +6,6 @@ from shardembed.cluster.common.messages import Failure
 from shardembed.cluster.coordinator.decisions import (
     Continue,
     Decision,
-    End,
     Pause,
     Preload,
     Stop,
@@ -39,7 +38,6 @@ from shardembed.cluster.coordinator.rules.returning import (
     select_silent_members,
 )
 from shardembed.cluster.coordinator.rules.stragglers import handle_stragglers
-from shardembed.errors import InvalidJobError
 from shardembed.redundancy.groups import MIN_LOSS_COUNT, get_cluster_loss_count
 
 
@@ -76,22 +74,10 @@ def handle_blocked_member(
     return None
 
 
-def end_untrained_job(cause: str) -> End:
-    """It has the exit status of a job that would start after its deadline."""
-    return End(
-        InvalidJobError.exit_status,
-        f"training.deadline has passed before the first step, so nothing was published: {cause}. "
-        "Check that storage, and set a later deadline.",
-    )
-
-
 def decide_during_generation(
     observation: Observation, generation: GenerationView, policy: Policy
 ) -> Decision:
     if fault := find_fault(observation, generation, policy):
-        is_missed = generation.is_untrained and generation.is_deadline_passed
-        if is_missed and isinstance(fault, Pause) and fault.failure.kind == "storage":
-            return end_untrained_job(fault.failure.message)
         return fault
     if pause := handle_blocked_member(observation, generation, policy):
         return pause
@@ -104,14 +90,10 @@ def decide_during_generation(
     ready = select_ready(connected)
     if refusal := find_refusal(observation, ready):
         return refusal
-    is_interrupted = observation.is_stop_requested or any(agent.is_leaving for agent in connected)
-    is_ending = is_interrupted or generation.is_deadline_due
+    is_ending = observation.is_stop_requested or generation.is_deadline_due
+    is_ending = is_ending or any(agent.is_leaving for agent in connected)
     if is_ending and (pause := interrupt_input_stall(observation, generation, policy)):
-        if is_interrupted or not generation.is_untrained:
-            return pause
-        # No model is exported without a step, so the next generation would wait for samples again.
-        if generation.is_deadline_passed:
-            return end_untrained_job("the samples of data.train have not arrived")
+        return pause
     if departure := handle_leaving_hosts(observation, generation, policy):
         return departure
     # A requested stop commits every step, however long that takes.
