@@ -88,6 +88,8 @@ still run no cluster with AVX2 code, whose compilation takes 5 minutes of a core
 Its cost is within the noise of a busy machine. On 2 hosts of one worker, in microseconds of tasks per sample and alternating
 runs, `marketplace` took 73, 75 and 72 before, and 65, 74 and 103 after; `narrow` took 26, 21 and 39, and then 27, 26 and 28.
 
+Since a new LLVM can miscompile both a cluster and its reference, `pyproject.toml` bounds Numba and llvmlite to the tested minor releases.
+
 ## Details of the implementation in 0.5.0
 
 ### Containers and resource limits

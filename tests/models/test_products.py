@@ -203,3 +203,10 @@ def test_avx2_has_the_same_bits():
     )
     environment = os.environ | variables | {"PYTHONPATH": os.pathsep.join(sys.path)}
     subprocess.run([sys.executable, "-c", code], env=environment, check=True)
+
+
+def test_layouts_follow_the_target_of_the_kernels_and_not_the_host():
+    """Hosts with and without AVX-512 share the cached kernels of this target."""
+    code = "from shardembed.models.kernels import tiles\nassert not tiles.HAS_AVX512"
+    environment = os.environ | {"NUMBA_CPU_NAME": "generic"}
+    subprocess.run([sys.executable, "-c", code], env=environment, check=True)

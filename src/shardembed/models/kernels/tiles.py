@@ -4,12 +4,11 @@ Each output is one chain of fused multiply-adds in ascending depth order. The ti
 affects only speed, and the bits are the same on every CPU and at every address.
 """
 
-import os
 from typing import Any
 
 from llvmlite import ir
 from numba.core import cgutils, types
-from numba.core.codegen import get_host_cpu_features
+from numba.core.registry import cpu_target
 
 from shardembed.jit.simd import (
     INT32,
@@ -29,7 +28,8 @@ TILE_WIDTH = TILE_VECTOR_COUNT * LANE_COUNT
 TILE_ROW_BYTES = 4 * TILE_WIDTH
 VECTOR_BYTES = 4 * LANE_COUNT
 
-CPU_FEATURES = os.environ.get("NUMBA_CPU_FEATURES", get_host_cpu_features()).split(",")
+# Those of the generated code, which are in the key of each cached kernel. The host may have others.
+CPU_FEATURES = cpu_target.target_context.codegen().magic_tuple()[2].split(",")
 # Without the 32 registers of AVX-512, the accumulators of a tile or a row take several passes.
 HAS_AVX512, HAS_BFLOAT16 = (f"+{name}" in CPU_FEATURES for name in ("avx512f", "avx512bf16"))
 PASS_VECTOR_COUNT = 4 if HAS_AVX512 else 1
