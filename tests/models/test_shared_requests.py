@@ -8,15 +8,18 @@ import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 import shardembed
 from shardembed.config.loader import load_job
+from shardembed.data.batch import NO_KEY, create_empty_batch
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
 from shardembed.errors import InvalidInputError
 from shardembed.export.serving.serving_model import ServingModel
 from shardembed.export.serving.writer import write_serving_export
 from shardembed.models.checks.determinism import create_synthetic_input
+from shardembed.models.execution.skipped_samples import remove_samples
 from shardembed.models.graphs.tracing import create_arguments
 from shardembed.models.specification import ModelSpec
 from shardembed.reference.trainer import run_reference
@@ -48,9 +51,34 @@ def test_updates_equal_those_without_sharing(tmp_path, execution):
     assert shared.get_digest() != plain.get_digest()
 
 
-def test_digest_does_not_depend_on_the_plan(tmp_path, monkeypatch):
+@pytest.mark.parametrize("setting", ["data.shuffle=true", "training.micro_batch_order=interleaved"])
+def test_reordering_merges_no_requests_with_one_value(tmp_path, setting):
+    write_request_log(tmp_path, "traced")
+    for path in tmp_path.glob("*/*.parquet"):
+        samples = pq.read_table(path)
+        sessions = [int(each[1:]) % 2 for each in samples["request"].to_pylist()]
+        pq.write_table(samples.append_column("session", pa.array(sessions)), path)
+    overrides = [f"model.factory={architectures.__name__}:SharedSequentialUnit", setting]
+    jobs = (
+        load_job(tmp_path / "job.toml", each)
+        for each in ([*overrides, "data.request_column=session"], [setting])
+    )
+    (shared, initial), (plain, _) = map(train_reference, jobs)
+    check_updates(initial, read_model(shared), read_model(plain), 1e-4)
+
+
+def test_removal_of_skipped_rows_merges_no_requests(tmp_path):
+    batch = create_empty_batch(load_job(write_job(tmp_path)), 4)
+    batch = batch._replace(request_keys=np.array([7, 7, NO_KEY, 7]))
+    keys = remove_samples(batch, batch.request_keys == NO_KEY).request_keys
+    assert keys[0] == keys[1] != keys[2]
+
+
+@pytest.mark.parametrize("order", ["consecutive", "interleaved"])
+def test_digest_does_not_depend_on_the_plan(tmp_path, monkeypatch, order):
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
     job, rng = write_request_log(tmp_path, "compiled")[0], np.random.default_rng(0)
+    job = replace(job, training=replace(job.training, micro_batch_order=order))
     gc.collect()  # The address space holds only 15 arenas, those of earlier tests included.
     with hosts.ThreadCluster(job, worker_counts=[1, 2]) as cluster:
         expected = hosts.train_reference(job)

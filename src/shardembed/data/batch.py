@@ -45,7 +45,7 @@ class SampleBatch(NamedTuple):
     sequence_masks: Bags | None = None
     # Which values of `dense` were null, if any. Only the host that has decoded them knows it.
     dense_nulls: NDArray[np.bool_] | None = None
-    # The hash of each sample's `data.request_column`, or NO_KEY. None if it was not read.
+    # The hash of each sample's `data.request_column`, or NO_KEY. None if each sample is a request.
     request_keys: NDArray[np.int64] | None = None
     # [sample_count, data.sequence_value_count], or None without groups. See `sequence_groups`.
     sequence_values: NDArray[np.float32] | None = None
@@ -89,6 +89,11 @@ def find_placeholders(batch: SampleBatch) -> NDArray[np.bool_]:
 def get_request_keys(batch: SampleBatch) -> NDArray[np.int64]:
     keys = batch.request_keys
     return np.full(batch.sample_count, NO_KEY) if keys is None else keys
+
+
+def find_request_starts(batch: SampleBatch) -> NDArray[np.bool_]:
+    keys = get_request_keys(batch)
+    return (keys == NO_KEY) | (np.diff(keys, prepend=NO_KEY) != 0)
 
 
 def allocate_array(dtype: DTypeLike, length: int) -> NDArray:
@@ -136,7 +141,10 @@ def slice_batch(batch: SampleBatch, start: int, stop: int) -> SampleBatch:
 def permute_batch(
     batch: SampleBatch, order: NDArray[np.int64], allocate: Allocator = allocate_array
 ) -> SampleBatch:
-    """Return a batch whose sample `i` is sample `order[i]` of the non-empty `batch`."""
+    """Return a batch whose sample `i` is sample `order[i]` of the non-empty `batch`.
+
+    Each sample becomes a request of its own: equal keys identify one only while they are adjacent.
+    """
 
     def permute_bags(bags: Bags) -> Bags:
         offsets, ids, id_weights = bags
@@ -151,7 +159,7 @@ def permute_batch(
         *permute_bags(batch.bags),
         batch.sequence_masks and permute_bags(batch.sequence_masks),
         None if batch.dense_nulls is None else batch.dense_nulls[order],
-        None if batch.request_keys is None else batch.request_keys[order],
+        None,
         None if batch.sequence_values is None else batch.sequence_values[order],
     )
 

@@ -7,7 +7,7 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from shardembed.data.batch import NO_KEY, get_request_keys
+from shardembed.data.batch import find_request_starts
 from shardembed.data.decoding.sequence_groups import split_sequence_values
 from shardembed.errors import InvalidJobError
 from shardembed.models.kernels.interaction import copy_slices
@@ -213,8 +213,7 @@ class EmbeddingBatch:
 
     def get_requests(self) -> Requests:
         """Group adjacent samples with one value of `data.request_column`, if it was read."""
-        keys = get_request_keys(self.flat_vectors.batch)
-        is_first = (keys == NO_KEY) | (np.diff(keys, prepend=NO_KEY) != 0)
+        is_first = find_request_starts(self.flat_vectors.batch)
         is_first[-1] |= not is_first[1:].any()  # A compiled program needs two requests.
         return Requests(*map(torch.from_numpy, (np.flatnonzero(is_first), is_first.cumsum() - 1)))
 

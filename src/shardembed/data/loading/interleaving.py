@@ -40,6 +40,6 @@ def predict_interleaved(
 ) -> NDArray[np.float32]:
     """Call `predict` on the interleaved samples, and return its rows in the order of `batch`."""
     if batch.sample_count <= job.training.micro_batch_size:
-        return predict(batch)
+        return predict(batch._replace(request_keys=None))  # As after `permute_batch`.
     order = compute_interleaved_order(job, PREDICTION_STEP, batch.sample_count)
     return predict(permute_batch(batch, order))[np.argsort(order)]

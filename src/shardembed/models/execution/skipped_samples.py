@@ -8,7 +8,7 @@ from collections.abc import Callable
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.data.batch import SampleBatch, find_placeholders
+from shardembed.data.batch import SampleBatch, find_placeholders, find_request_starts
 
 
 def count_empty_micro_batches(batch: SampleBatch, micro_batch_size: int) -> int:
@@ -27,11 +27,13 @@ def remove_samples(batch: SampleBatch, is_removed: NDArray[np.bool_]) -> SampleB
     def select_offsets(offsets: NDArray[np.int32]) -> NDArray[np.int32]:
         return np.append(offsets[:-1].reshape(-1, batch.sample_count)[:, is_kept], offsets[-1:])
 
+    if (keys := batch.request_keys) is not None:  # Two requests with one key may become adjacent.
+        keys = find_request_starts(batch).cumsum()[is_kept]
     return batch._replace(
         labels=batch.labels[is_kept],
         sample_weights=batch.sample_weights[is_kept],
         dense=batch.dense[is_kept],
-        request_keys=None if batch.request_keys is None else batch.request_keys[is_kept],
+        request_keys=keys,
         sequence_values=None if sequence_values is None else sequence_values[is_kept],
         offsets=select_offsets(batch.offsets),
         sequence_masks=masks and (select_offsets(masks[0]), *masks[1:]),
