@@ -14,8 +14,10 @@ def main() -> None:
         reach_fault_point("agent.launched")
 
     from shardembed.cli import main as cli
+    from shardembed.system.floating_point import reset_floating_point_mode
     from shardembed.telemetry.error_stream import install_error_stream
 
+    reset_floating_point_mode()
     install_error_stream()
     cli.main()
 

@@ -330,3 +330,12 @@ def test_overlapping_buffers_are_refused_only_if_one_is_written_in_place(tmp_pat
     describe_host(create_model_job(tmp_path / "a", constructor, "self.sums = self.sums + 1"))
     with pytest.raises(InvalidJobError, match="'sums', which shares memory with 'first'"):
         describe_host(create_model_job(tmp_path / "b", constructor, "self.sums += 1"))
+
+
+def test_model_cannot_change_the_floating_point_mode(tmp_path):
+    statement = "torch.set_flush_denormal(True)"
+    try:
+        run_reference(create_model_job(tmp_path, statement, statement, statement))
+        assert (np.float32(1e-40) * np.float32(2)).view(np.int32)
+    finally:
+        torch.set_flush_denormal(False)

@@ -25,6 +25,7 @@ from shardembed.models.user_modules.sources import (
     is_local_module,
 )
 from shardembed.models.user_modules.thread_limit import limit_thread_count
+from shardembed.system.floating_point import use_default_floating_point_mode
 
 LIBRARY_DIRECTORIES = (f"{Path(torch.__file__).parent}/", f"{Path(__file__).parents[2]}/")
 # PyTorch raises RuntimeError with these texts instead of MemoryError.
@@ -57,10 +58,11 @@ sys.meta_path.insert(0, model_code_finder)
 def report_model_errors(activity: str) -> Iterator[None]:
     """Convert an exception in the model to InvalidJobError: a restart would raise it again.
 
-    It encloses all calls of the user's code, which it also limits to one thread.
+    It encloses all calls of the user's code, which it also limits to one thread. A change of the
+    floating-point mode ends with the call.
     """
     try:
-        with limit_thread_count():
+        with limit_thread_count(), use_default_floating_point_mode():
             yield
     except (ShardembedError, MemoryError):
         raise
