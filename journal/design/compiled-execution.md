@@ -23,11 +23,31 @@ effects. Products become calls of our kernel, and Inductor generates C++ for the
 | Evaluation | The stored scoring graph | A second program: a loaded model would need a compiler, or have other metrics than training reported |
 | `"auto"` | Operations of one epoch, counted on a fixed micro-batch | Timing, `epochs` or the host count: a resume or a retry would choose differently |
 
-A failure of the model to compile is cached, and `"auto"` then traces. A failure of the host (no compiler, no memory,
+A [known kind of failure](../bugs/program-cache-changed-results.md) of the model to compile is cached, and `"auto"` then traces. A failure of the host (no compiler, no memory,
 a full disk) is an error, since tracing would give that host other bits. Invalid generated code counts as the model's
 only if an empty file compiles.
 
 A commit of 0.4.1 resumes in either mode. Its later steps have other rounding than that release's in any case.
+
+## What a program may contain
+
+Independent tests of 0.5.0 found seven ways in which a program silently differed from the code. All passed the one comparison at the launch.
+Since 0.5.1, lists decide, and the comparison is only a backstop.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Python calls | Those of a stored graph, reads of metadata, and `register_hook`, observed in a real pass at each launch | A list of known failures. Capturing `tensor.data = value` as a copy: earlier aliases keep the old values in PyTorch |
+| Hooks that no tensor shows, as on an accumulator | The captured backward pass must make each call of the real one | Reading the hook dictionaries |
+| Operators | Generated code for a tested list, and a call of ATen for the rest | Refusing the rest, which would trace a model for one `topk`. Correcting each decomposition |
+| Buckets | ATen for each rounded operator between untrained values and a jump, followed through storages | Only `//`: `log10(x).floor()` and `linspace` have the same defect. ATen for trained values too, whose last bits differ anyway |
+| The launch's tolerance | 0.2% of each tensor and feature, if the error repeats on two perturbed inputs and is 4 times the effect of a change of the last bits | A fixed 0.2%, which a switched ReLU or a saturated softmax can exceed. Real micro-batches, with which one night of a job could be compiled and the next not |
+| Commits of 0.5.0 | Resume with any program, or none | Comparing fingerprints: a job that was right can now have other roundings, or be traced |
+
+The programs of the benchmark's four models have the same bytes as in 0.5.0, both their library and their Python function. HSTU with shared requests
+gains a check of its indices. With a cached program, the selection at the launch takes 0.6 to 1.5 s instead of 0.4 to 1.1 s, on a loaded machine.
+
+The first list lacked `glu`, and a decoder of the tests lost its subgraph: an operator on tokens should get a case in
+`tests/support/operator_models.py` and an entry. `smooth_l1_loss_backward` failed its case, with 0 for NaN, and is not listed.
 
 ## Measurements
 

@@ -54,9 +54,14 @@ def get_marker_name(key: str) -> str:
 
 def describe_layout(dense_layout: DenseLayout) -> dict[str, Any]:
     """Return the dense tensors, the code and its constants, without what changes no score."""
-    # Late ties follow from the code, and the same model of release 0.4.0 lacks them.
+    # Late ties and retained tensors follow from the code, and earlier releases lack them.
     layout = msgspec.to_builtins(
-        replace(dense_layout, late_ties=(), external_inputs=dense_layout.external_inputs or None)
+        replace(
+            dense_layout,
+            late_ties=(),
+            retained_hashes={},
+            external_inputs=dense_layout.external_inputs or None,
+        )
     )
     if code := dense_layout.code:  # Comments and formatting change no score.
         layout["code"]["sources"] = {name: each.syntax_hash for name, each in code.sources.items()}

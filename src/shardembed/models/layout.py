@@ -1,7 +1,7 @@
 """The position of each tensor of the dense model in the dense table. Does not import torch."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Literal
 
 import msgspec
@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shardembed.config.tables import DENSE_ROW_WIDTH
+from shardembed.errors import InvalidJobError
 
 # Functions such as sin and exp differ in their last bits between CPUs and PyTorch releases.
 CONSTANT_TOLERANCE = 1e-5
@@ -54,6 +55,9 @@ class DenseTensor(Struct, frozen=True):
         if np.dtype(self.dtype).kind != "f":
             stored = np.rint(stored)  # The mean of integer changes can be fractional.
         return stored.astype(self.dtype).reshape(self.shape)
+
+    def hash_values(self, values: NDArray[np.float32]) -> str:
+        return xxhash.xxh3_64_hexdigest((self.get_stored_values(values) + np.float32(0)).data)
 
     def write(self, values: NDArray[np.float32], array: NDArray) -> None:
         """Store `array`, which has this tensor's shape, in the dense table `values`."""
@@ -148,11 +152,19 @@ class TracedGraphs(Struct, frozen=True):
     # The graph file. Empty without a factory, in an index, and in a manifest if it is large.
     content: bytes = b""
     interleaves_predictions: bool = False
+    # See `Trace`. None in records of release 0.5.0, whose hashes do not cover them.
+    further_constants: tuple[ArrayConstant, ...] | None = None
 
     def is_equivalent(self, other: "TracedGraphs") -> bool:
-        return self.operator_hash == other.operator_hash and all(
-            map(ArrayConstant.is_equivalent, self.constants, other.constants)
-        )
+        own, others = self.constants, other.constants
+        if self.further_constants is not None and other.further_constants is not None:
+            own, others = own + self.further_constants, others + other.further_constants
+        has_same_structure = (self.operator_hash, len(own)) == (other.operator_hash, len(others))
+        return has_same_structure and all(map(ArrayConstant.is_equivalent, own, others))
+
+    def has_narrower_hashes(self, current: "TracedGraphs") -> bool:
+        """Return whether only `is_equivalent` can compare this record with `current`."""
+        return self.further_constants is None and bool(current.further_constants)
 
 
 # Without `omit_defaults`, `code` would change the model fingerprints in existing commits.
@@ -172,6 +184,18 @@ class DenseLayout(Struct, frozen=True, omit_defaults=True):
     graphs: TracedGraphs | None = None
     # With `model.execution = "eager"`, the hash of each file and `$VARIABLE` that the code reads.
     external_inputs: dict[str, str] | None = None
+    # By name, the hash of each untrained tensor whose initial values the code keeps in a view or a
+    # cache. Empty in `DenseRunner.layout`, and in files of releases before 0.5.1.
+    retained_hashes: dict[str, str] = {}
+
+    def check_retained_values(
+        self, values: NDArray[np.float32], loaded: Iterable[DenseTensor], source: str
+    ) -> None:
+        """Raise InvalidJobError if the model would ignore what `source` has put in `values`."""
+        for tensor in loaded:
+            expected = self.retained_hashes.get(tensor.name)
+            if expected and tensor.hash_values(values) != expected:
+                raise build_retention_error(tensor.name, f"{source} has other values for it")
 
     @property
     def code_hash(self) -> str:
@@ -238,6 +262,13 @@ def has_same_logits(
     tolerance = relative_tolerance * np.abs(expected[is_finite]).max(initial=1)
     return expected.shape == actual.shape and np.allclose(
         actual[is_finite], expected[is_finite], rtol=0, atol=tolerance
+    )
+
+
+def build_retention_error(name: str, change: str) -> InvalidJobError:
+    return InvalidJobError(
+        f"the model keeps a view or a cached result of the initial value of {name!r}, but "
+        f"{change}. Take the view or compute the result in every forward pass"
     )
 
 

@@ -4,9 +4,15 @@ import contextlib
 
 from shardembed.config.job import Job
 from shardembed.errors import InvalidJobError
-from shardembed.models.layout import DenseLayout
+from shardembed.models.layout import DenseLayout, TracedGraphs
 from shardembed.system.arena import Arena
 from shardembed.workers.pool import WorkerPool
+
+
+def has_same_scoring_graph(stored: TracedGraphs, current: TracedGraphs) -> bool:
+    if stored.has_narrower_hashes(current):
+        return stored.is_equivalent(current)
+    return stored.scoring_hash == current.scoring_hash
 
 
 def restore_large_graph(job: Job, layout: DenseLayout) -> DenseLayout:
@@ -16,7 +22,7 @@ def restore_large_graph(job: Job, layout: DenseLayout) -> DenseLayout:
     try:
         with contextlib.closing(WorkerPool(job, Arena(), 0, lambda _: None)) as pool:
             graphs = pool.describe_model().layout.graphs
-        if graphs is None or graphs.scoring_hash != layout.graphs.scoring_hash:
+        if graphs is None or not has_same_scoring_graph(layout.graphs, graphs):
             raise InvalidJobError("its operations or constants differ from those in training")
     except InvalidJobError as error:
         raise InvalidJobError(

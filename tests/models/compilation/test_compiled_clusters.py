@@ -37,6 +37,11 @@ def test_resume_with_other_execution_is_refused(harness, first, second):
     command = harness.start_train(1, f"--set=model.execution={second}")
     command.wait_for_exit(2)
     assert f"`execution = {json.dumps(first)}`" in command.stderr
+    if first == "compiled":  # This setting changes the program's bits, but not the choice.
+        options = ["--set=training.portable_arithmetic=true", f"--set=model.execution={second}"]
+        command = harness.start_train(1, *options)
+        command.wait_for_exit(2)
+        assert '`execution = "compiled"`' in command.stderr
 
 
 @pytest.mark.parametrize("name", ["WideCrossNetwork", "StackedExperts", "NonEmptyBags"])

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from shardembed.errors import InvalidJobError
-from shardembed.models.compilation import selection
+from shardembed.models.compilation import program_check
 from shardembed.models.kernels.tiles import HAS_BFLOAT16
 from shardembed.models.products import gradients
 from shardembed.reference.trainer import run_reference
@@ -23,7 +23,7 @@ BFLOAT16 = {"precision": "bfloat16"}
 def test_updates_are_close_to_those_of_float32(tmp_path, monkeypatch):
     """The job is too small for "auto" to compile it in float32."""
     for name in ("TOLERANCE", "BFLOAT16_TOLERANCE"):  # The launch's comparison does not round.
-        monkeypatch.setattr(selection, name, 1e-3)
+        monkeypatch.setattr(program_check, name, 1e-3)
     jobs = [
         create_ranker_job(tmp_path, "GatedSequentialUnit", None, 17, "auto", precision=each)
         for each in ("bfloat16", "float32")

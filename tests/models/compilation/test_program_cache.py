@@ -10,8 +10,8 @@ import torch
 
 from shardembed.config.loader import load_job
 from shardembed.errors import InvalidJobError
-from shardembed.models.compilation import cache
-from shardembed.reference.trainer import run_reference
+from shardembed.models.compilation import cache, code_generation
+from shardembed.reference.trainer import ReferenceTrainer, run_reference
 from tests.support.compiled_jobs import create_ranker_job
 
 REFERENCE_SOURCE = """
@@ -101,3 +101,45 @@ def test_portable_programs_of_two_caches_have_equal_bits(tmp_path):
         )
     first, second = (each.communicate()[0] for each in programs)
     assert first == second != ""
+
+
+def test_python_without_memfd_create_loads_the_program(compiled, cache_directory, monkeypatch):
+    monkeypatch.delattr(os, "memfd_create", raising=False)
+    assert run_reference(load_job(compiled[0]))["model_digest"] == compiled[1]
+
+
+def test_variables_of_inductor_change_no_bit(compiled, tmp_path):
+    """PyTorch has read them before the compiler's fork if the model imports its settings."""
+    source = "import torch._inductor.config" + REFERENCE_SOURCE
+    variables = os.environ | {"TORCHINDUCTOR_CPP_WRAPPER": "1"}
+    output = subprocess.check_output(
+        [sys.executable, "-c", source, tmp_path, compiled[0]], env=variables, text=True
+    )
+    assert output.strip() == compiled[1]
+
+
+def raise_thread_error(*_):
+    raise RuntimeError("can't start new thread")
+
+
+def test_failure_of_one_process_selects_no_other_bits(compiled, tmp_path, monkeypatch):
+    monkeypatch.setattr(cache, "get_cache_directory", lambda: tmp_path)
+    job = load_job(compiled[0], ["model.execution=auto"])
+    with monkeypatch.context() as patch:
+        patch.setattr(code_generation, "raise_source", raise_thread_error)
+        with pytest.raises(InvalidJobError, match=r"on this host raised .*new thread"):
+            ReferenceTrainer(job, sample_count=10**11)
+    with monkeypatch.context() as patch:  # Nothing distinguishes it from an error of the model.
+        patch.setattr(code_generation, "capture_training", raise_thread_error)
+        assert not ReferenceTrainer(job, sample_count=10**11).runner.program
+    assert not list(tmp_path.glob(f"*{cache.SUFFIX}"))
+    capture_training = code_generation.capture_training
+
+    def fail_once(*arguments):
+        if not (tmp_path / "failed").exists():
+            (tmp_path / "failed").touch()
+            raise_thread_error()
+        return capture_training(*arguments)
+
+    monkeypatch.setattr(code_generation, "capture_training", fail_once)
+    assert run_reference(load_job(compiled[0]))["model_digest"] == compiled[1]

@@ -7,7 +7,7 @@ from shardembed.config.loader import load_job
 from shardembed.data.batch import concatenate_batches
 from shardembed.data.reading.invalid_rows import create_placeholder
 from shardembed.errors import InvalidJobError, NumericError
-from shardembed.models.checks.determinism import create_synthetic_input
+from shardembed.models.checks.determinism import create_synthetic_input, draw_synthetic_input
 from shardembed.models.compilation import selection
 from shardembed.reference.trainer import ReferenceTrainer
 from tests.support.compiled_jobs import MICRO_BATCH_SIZE, create_ranker_job
@@ -68,7 +68,7 @@ def test_index_out_of_range_is_raised_by_the_code(tmp_path):
     lengths = np.full((3, MICRO_BATCH_SIZE), 4)
     lengths[0, 3] = 100
     with pytest.raises(InvalidJobError, match=r"IndexError.*architectures.py, line"):
-        runner.train_micro_batch(*selection.draw_synthetic_input(runner.spec, lengths, 0, 1), 0, 0)
+        runner.train_micro_batch(*draw_synthetic_input(runner.spec, lengths, 0, 1), 0, 0)
 
 
 @pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf])
@@ -95,7 +95,7 @@ def test_skipped_rows_change_no_gradient(tmp_path, name):
 
 def test_length_outside_the_assumed_range_runs_the_code(tmp_path):
     runner = ReferenceTrainer(create_ranker_job(tmp_path, "TrimmedAttention", None, 20)).runner
-    inputs = selection.draw_synthetic_input(runner.spec, np.ones((3, MICRO_BATCH_SIZE), int), 0, 1)
+    inputs = draw_synthetic_input(runner.spec, np.ones((3, MICRO_BATCH_SIZE), int), 0, 1)
     gradients = runner.train_micro_batch(*inputs, 0, 0).vector_gradients.copy()
     runner.program = None
     assert np.array_equal(gradients, runner.train_micro_batch(*inputs, 0, 0).vector_gradients)

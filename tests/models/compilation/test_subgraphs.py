@@ -11,7 +11,7 @@ import pytest
 
 from shardembed.config.loader import load_job
 from shardembed.models.compilation import code_generation
-from shardembed.models.compilation.selection import create_example
+from shardembed.models.compilation.program_check import EXAMPLE_KIND, create_input
 from shardembed.models.execution.runner import DenseRunner
 from shardembed.models.programs.subgraphs import SubgraphRun
 from shardembed.reference.trainer import ReferenceTrainer
@@ -53,7 +53,7 @@ def describe_subgraphs(job):
 
     code_generation.extract_subgraphs, runner = raise_subgraphs, DenseRunner(job)
     with pytest.raises(GeneratorExit) as raised:
-        code_generation.generate_program(runner, create_example(runner))
+        code_generation.generate_program(runner, create_input(runner, EXAMPLE_KIND), "optional")
     return raised.value.args[0]
 
 
@@ -108,7 +108,7 @@ def test_mask_in_a_buffer_skips_padding_unless_it_has_changed(tmp_path):
     (mask,) = (each for each in runner.layout.tensors if each.name == "causal_mask")
     mask.get_stored_values(trainer.dense_values)[5] = 1
     runner.module.register_forward_pre_hook(lambda *_: calls.append("eager"))
-    runner.train_micro_batch(*create_example(runner), 0, 0)
+    runner.train_micro_batch(*create_input(runner, EXAMPLE_KIND), 0, 0)
     assert calls == ["eager"]
 
 

@@ -31,9 +31,11 @@ class JobIdentity(Struct, frozen=True):
     # The model fingerprint covers only what its fixed samples read. See `ModelDescription`.
     constant_hashes: dict[str, str] = {}
     line_hashes: dict[str, str] = {}
-    # A hash of the compiled program's results, or "" without one. None before release 0.5.0, whose
-    # commits resume in either mode.
+    # A hash of the compiled program's results, or "" without one. None before release 0.5.0.
     program_fingerprint: str | None = None
+    # None before release 0.5.1, which compiles other models and operators. Such a commit resumes
+    # with any program, or without one.
+    is_compiled: bool | None = None
 
     def get_fingerprint(self) -> str:
         parts = (
@@ -91,6 +93,7 @@ def build_identity(
         model.constant_hashes,
         model.line_hashes,
         program_fingerprint,
+        is_compiled=bool(program_fingerprint),
     )
 
 
@@ -102,18 +105,23 @@ def build_constant_error(path: str, line: str | None = None) -> InvalidJobError:
     )
 
 
-def build_program_error(stored: str | None, current: str | None) -> InvalidJobError:
-    if stored and current:
-        return InvalidJobError(
-            "The compiled model computes other bits than the one that the job was started with "
-            f"(fingerprint {current}, expected {stored}). The release of shardembed or of the C "
-            f"library, or the CPU type differs. {PORTABLE_ARITHMETIC_ADVICE}"
+def check_same_program(stored: JobIdentity, current: JobIdentity) -> None:
+    if stored.is_compiled is None:
+        return
+    if stored.is_compiled != current.is_compiled:
+        execution = "compiled" if stored.is_compiled else "traced"
+        raise InvalidJobError(
+            f"The job was started {'with' if stored.is_compiled else 'without'} compiled "
+            f'execution, which has its own bits. Set `execution = "{execution}"` in [model], or '
+            "use a new state directory."
         )
-    return InvalidJobError(
-        f"The job was started {'with' if stored else 'without'} compiled execution, which has its "
-        f'own bits. Set `execution = "{"compiled" if stored else "traced"}"` in [model], or use a '
-        "new state directory."
-    )
+    if stored.program_fingerprint not in (None, current.program_fingerprint):
+        raise InvalidJobError(
+            "The compiled model computes other bits than the one that the job was started with "
+            f"(fingerprint {current.program_fingerprint}, expected {stored.program_fingerprint}). "
+            "The release of shardembed or of the C library, or the CPU type differs. "
+            f"{PORTABLE_ARITHMETIC_ADVICE}"
+        )
 
 
 def check_resumable(stored: JobIdentity, current: JobIdentity) -> None:
@@ -137,8 +145,7 @@ def check_resumable(stored: JobIdentity, current: JobIdentity) -> None:
         )
     if PROBE_KEY in keys:
         raise build_constant_error(PROBE_KEY)
-    if stored.program_fingerprint not in (None, current.program_fingerprint):
-        raise build_program_error(stored.program_fingerprint, current.program_fingerprint)
+    check_same_program(stored, current)
 
 
 def check_same_identity(expected: JobIdentity, current: JobIdentity) -> None:

@@ -154,6 +154,9 @@ def check_commit(
             constant_hashes={},
             program_fingerprint=None,
         )
+    stored_graphs, graphs = manifest.dense_layout.graphs, prepared.dense_layout.graphs
+    if stored_graphs and graphs and stored_graphs.has_narrower_hashes(graphs):
+        stored = replace(stored, constant_hashes={})  # `check_same_constants` compares them.
     check_resumable(stored, prepared.identity)
     if enables_portable:
         check_same_definition(manifest.dense_layout, prepared.dense_layout)

@@ -235,6 +235,10 @@ def read_dense_arrays(
 def build_dense_table(runner: DenseRunner, arrays: dict[str, NDArray]) -> tuple[DenseLayout, Rows]:
     """Return the layout and values of a table that stores `arrays`, if necessary as words."""
     layout = build_stored_layout(runner)
+    values, loaded = runner.get_initial_values(), [x for x in layout.tensors if x.name in arrays]
+    for tensor in loaded:
+        tensor.write(values, arrays[tensor.name])
+    layout.check_retained_values(values, loaded, "the checkpoint")
     if exact_names := [name for name, array in arrays.items() if not fits_float32(array)]:
         runner = DenseRunner(runner.job, exact_names)
         layout = replace(runner.layout, code=layout.code, late_ties=layout.late_ties)

@@ -24,7 +24,7 @@ from shardembed.export.keys.transfer import KeyTransfer
 from shardembed.export_format.directory import ExportDirectory
 from shardembed.export_format.index import ExportIndex, InvalidExportError
 from shardembed.export_format.reader import create_table_readers
-from shardembed.export_format.rows import Region, RowChunk, select_rows
+from shardembed.export_format.rows import Region, RowChunk, get_table_region, select_rows
 from shardembed.models.layout import DenseLayout, DenseTensor
 from shardembed.system.threads import map_lazily
 
@@ -200,6 +200,8 @@ class WarmStart:
                 f"warm_start.path: no table or tensor of {self._directory.url} matches the job"
             )
         self._check_tensor_precision(job)
+        if dense_layout.retained_hashes:
+            self._check_retained_values()
         self.key_transfer = KeyTransfer(job, layouts, self._index, self._readers)
         self.export_id = self._index.export_id
         self.report = WarmStartReport(redact_text(self.url), self.export_id, tuple(entries))
@@ -340,6 +342,18 @@ class WarmStart:
             self._has_state[-1] = True
             return
         yield WarmStartEntry("optimizer state", "dense", "initialized", detail)
+
+    def _check_retained_values(self) -> None:
+        layout = self._layouts[-1]
+        values = np.zeros((layout.row_count, layout.width), np.float32)
+        loaded = [*self._loaded_tensors, *self._resized_tensors]
+        for chunk in (
+            self.iterate_dense_chunks(get_table_region(len(self._layouts) - 1, layout))
+            if loaded
+            else ()
+        ):
+            values[chunk.row_ids] = chunk.weights
+        self._dense_layout.check_retained_values(values, loaded, "the warm start")
 
     def _check_new_ties(self) -> None:
         """An export of release 0.4.0 does not show which tensor its forward pass never read."""

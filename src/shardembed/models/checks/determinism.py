@@ -178,6 +178,15 @@ def check_other_history(
         repeated.module.train(False)
         is_equal = hash_training_result(repeated, synthetic) == expected
         others = summarize_attributes(repeated.module)
+    if is_equal and repeated.has_mode_hooks:  # No hook clears a cache between two steps.
+        repeated.bind_values(values)
+        repeated.module.train(False)
+        with contextlib.suppress(InvalidJobError, SystemExit):
+            repeated.train_micro_batch(*other, 1, 1)
+        repeated.module.zero_grad()
+        repeated.bind_values(runner.get_initial_values())
+        is_equal = hash_training_result(repeated, synthetic) == expected
+        others = summarize_attributes(repeated.module)
     if not is_equal:
         names = [repr(name) for name in own | others if own.get(name) != others.get(name)]
         subject = f"attribute {', '.join(names[:3])}" if names else "its result"

@@ -51,6 +51,7 @@ def load_entry(key: str, create_entry: Callable[[], CacheEntry]) -> CacheEntry:
     with lock_kernel(path.name, is_cached=False):
         if (entry := read_entry(path)) is None:
             entry = create_entry()
-            with contextlib.suppress(OSError):  # The disk may be full.
-                write_entry(path, entry)
+            if entry.is_cacheable:
+                with contextlib.suppress(OSError):  # The disk may be full.
+                    write_entry(path, entry)
     return entry

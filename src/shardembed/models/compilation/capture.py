@@ -1,6 +1,7 @@
 """Captures a micro-batch's loss and gradients as one graph of ATen operators. Call it in a fork."""
 
-from collections.abc import Callable, Mapping, Sequence
+import collections
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -17,21 +18,27 @@ from torch.utils._pytree import tree_leaves, tree_map_only
 
 from shardembed.models.checks.determinism import SyntheticInput
 from shardembed.models.compilation.causal_masks import find_causal_masks
+from shardembed.models.compilation.eager_pass import (
+    CapturedEmbeddings,
+    OperatorMode,
+    compute_loss,
+    is_data_assignment,
+    run_backward,
+    run_eager_pass,
+)
+from shardembed.models.compilation.operator_isolation import isolate_operators
 from shardembed.models.compilation.subgraphs.selection import SequenceInput
-from shardembed.models.embedding_batch import EmbeddingBatch
 from shardembed.models.execution.packed_sequences import PaddedRecurrenceMode
 from shardembed.models.execution.runner import DenseRunner
-from shardembed.models.graphs.recorder import get_storage_key, list_tensors
+from shardembed.models.graphs.recorder import get_call_names
 from shardembed.models.graphs.records import SELECTING_METHODS
-from shardembed.models.loss import check_shape, extract_logits
-from shardembed.models.programs.inputs import ProgramInputs
+from shardembed.models.operator_log import get_storage_key, list_tensors
 from shardembed.models.programs.records import (
     NO_GRADIENT_METHODS,
     InputCall,
     UncompilableModelError,
 )
 from shardembed.models.specification import ModelSpec
-from shardembed.models.vectors import PooledVectors, ReusableBuffer
 
 aten = torch.ops.aten
 MAX_PRODUCT_KERNEL_SIZE = 8
@@ -46,64 +53,6 @@ class Capture(NamedTuple):
     size_count: int
     constants: list[Tensor]
     sequences: list[SequenceInput]
-
-
-class CapturedEmbeddings(EmbeddingBatch):
-    """Each distinct call is answered by `get_result`."""
-
-    def __init__(
-        self, spec: ModelSpec, sample_count: int, get_result: Callable[[InputCall], Any]
-    ) -> None:
-        self.spec, self.sample_count, self._get_result = spec, sample_count, get_result
-        self._features: Sequence[Tensor] = ()
-
-    def get_feature(self, name: str, table: str | None = None) -> Any:
-        """One input and one gradient for all features are cheaper to copy than one for each."""
-        if not self._features:
-            widths = np.diff(self.spec.columns.padded_starts).tolist()
-            self._features = self._get_result(("get_padded", 0)).split(widths, 1)
-        feature = self._features[self._find_feature(name, table, False)]
-        return feature.clone(memory_format=torch.contiguous_format)
-
-    def get_padded(self) -> Any:
-        return self._copy_result("get_padded", 0)
-
-    def get_bags(self, embedding_dim: int | None = None) -> Any:
-        return self._copy_result("get_bags", self._find_width(embedding_dim))
-
-    def get_sequence(self, name: str, table: str | None = None) -> Any:
-        return self._copy_result("get_sequence", self._find_feature(name, table, True))
-
-    def get_unpadded_sequence(self, name: str, table: str | None = None) -> Any:
-        return self._copy_result("get_unpadded_sequence", self._find_feature(name, table, True))
-
-    def get_group_values(self, index: int) -> Any:
-        return self._copy_result("get_group_values", index)
-
-    def get_lengths(self, name: str, table: str | None = None) -> Any:
-        return self._copy_result("get_lengths", self.spec.get_feature_index(name, table))
-
-    def get_requests(self) -> Any:
-        return self._copy_result("get_requests", 0)
-
-    def _copy_result(self, method_name: str, argument: int) -> Any:
-        return tree_map_only(Tensor, Tensor.clone, self._get_result((method_name, int(argument))))
-
-
-class BranchRecorder(TorchFunctionMode):
-    """Records the outcome of each condition on a tensor, as in an `assert` statement."""
-
-    def __init__(self) -> None:
-        super().__init__()
-        self.outcomes: list[bool] = []
-
-    def __torch_function__(
-        self, function: Any, types: object, args: Sequence[Any] = (), kwargs: Any = None
-    ) -> Any:
-        result = function(*args, **(kwargs or {}))
-        if function is Tensor.__bool__:
-            self.outcomes.append(result)
-        return result
 
 
 def convolve_as_product(
@@ -128,11 +77,18 @@ class CaptureMode(TorchFunctionMode):
         super().__init__()
         self._outcomes, self._substitutes = iter(outcomes), substitutes
         self.has_same_branches = torch.ones((), dtype=torch.bool)
+        self.calls = collections.Counter[str]()
 
     def __torch_function__(
         self, function: Any, types: object, args: Sequence[Any] = (), kwargs: Any = None
     ) -> Any:
-        args, kwargs = self._substitute(args), kwargs or {}
+        if is_data_assignment(function):  # The eager pass has shown that it has no effect.
+            return None
+        result = self._call_function(function, self._substitute(args), kwargs or {})
+        self.calls[get_call_names(function)[1]] += bool(list_tensors(result))
+        return result
+
+    def _call_function(self, function: Any, args: Sequence[Any], kwargs: dict[str, Any]) -> Any:
         if (
             function is torch.conv1d
             and not kwargs
@@ -167,24 +123,6 @@ class CaptureMode(TorchFunctionMode):
         if type(value) in (list, tuple):
             return type(value)(map(self._substitute, value))
         return self._substitutes.get(id(value), value)
-
-
-def compute_loss(runner: DenseRunner, samples: list[Tensor], embeddings: EmbeddingBatch) -> Tensor:
-    dense, labels, weights = samples
-    names, count = runner.spec.label_names, embeddings.sample_count
-    outputs = runner.module(dense.clone(), embeddings)
-    logits = extract_logits(outputs, names, count)
-    if runner.loss_function is None:
-        # float64 keeps the gradient of a confident prediction, a difference of close numbers.
-        arguments = logits.double(), labels.double()
-        losses = functional.binary_cross_entropy_with_logits(*arguments, reduction="none")
-        losses = losses * torch.where(logits.isfinite(), 1.0, torch.nan)  # Also its gradient.
-    else:
-        named_outputs = dict(outputs) if isinstance(outputs, Mapping) else {}
-        named_outputs.update(zip(names, logits.unbind(1), strict=True))
-        named_labels = {name: labels[:, index].clone() for index, name in enumerate(names)}
-        losses = check_shape(runner.loss_function(named_outputs, named_labels), (count, 1), "loss")
-    return (losses * weights[:, None]).sum()
 
 
 def substitute_tensors(module: nn.Module, substitutes: dict[int, Tensor]) -> None:
@@ -240,16 +178,17 @@ def relax_operators(graph: fx.Graph) -> None:
 
 
 def lift_constants(
-    module: fx.GraphModule, dense_values: np.ndarray
+    module: fx.GraphModule, dense_tensors: list[Tensor]
 ) -> tuple[fx.GraphModule, list[Tensor]]:
     """Make the graph's tensor attributes its last arguments."""
     graph, constants = module.graph, list[Tensor]()
+    dense_keys = set(map(get_storage_key, dense_tensors))
     for node in graph.find_nodes(op="get_attr"):
         if isinstance(tensor := getattr(module, node.target), Tensor):
             if tensor.layout != torch.strided:
                 raise UncompilableModelError("it reads a sparse tensor")
-            if 0 <= tensor.data_ptr() - dense_values.ctypes.data < dense_values.nbytes:
-                raise UncompilableModelError("it reads a parameter outside a PyTorch function")
+            if get_storage_key(tensor) in dense_keys:
+                raise UncompilableModelError("it holds another reference to a parameter or buffer")
             with graph.inserting_after(graph.find_nodes(op="placeholder")[-1]):
                 node.replace_all_uses_with(graph.placeholder(f"constant_{len(constants)}"))
             graph.erase_node(node)
@@ -273,20 +212,7 @@ def capture_training(
     runner: DenseRunner, example: SyntheticInput, fuses_attention: bool = False
 ) -> Capture:
     spec, layout, batch = runner.spec, runner.layout, example.batch
-    samples = [torch.tensor(each) for each in (batch.dense, batch.labels, batch.sample_weights)]
-    real_inputs = ProgramInputs(PooledVectors(spec, *example, example.vectors, ReusableBuffer()))
-    results: dict[InputCall, Any] = {}
-
-    def record_call(call: InputCall) -> Any:
-        result = results.setdefault(call, real_inputs.call_method(call))
-        if call[0] in NO_GRADIENT_METHODS:
-            return result
-        return tree_map_only(Tensor, lambda x: x.requires_grad_(x.is_floating_point()), result)
-
-    runner.prepare_module(True, "capture")
-    with BranchRecorder() as branches:
-        compute_loss(runner, samples, CapturedEmbeddings(spec, batch.sample_count, record_call))
-    runner.state.load_copies()
+    samples, results, outcomes, backward_calls, _ = run_eager_pass(runner, example)
     tensors, masks = runner.state.tensors, find_causal_masks(runner)
     shapes, hints = list_shapes(spec, results)
     fake_mode, sizes = create_symbolic_sizes(hints)
@@ -313,12 +239,17 @@ def capture_training(
         traced = tree_map_only(Tensor, lambda _: next(inputs), results)
         embeddings = CapturedEmbeddings(spec, batch.sample_count, traced.__getitem__)
         substitute_tensors(runner.module, substitutes)
-        with CaptureMode(branches.outcomes, substitutes) as mode, PaddedRecurrenceMode():
+        with CaptureMode(outcomes, substitutes) as mode, PaddedRecurrenceMode():
             loss = compute_loss(runner, leaves[len(tensors) :][: len(samples)], embeddings)
         sources = [x for x in (*leaves[len(tensors) :], *leaves[: len(tensors)]) if x.requires_grad]
         gradients: Sequence[Tensor | None] = [None] * len(sources)
+        mode.calls.clear()
         if loss.requires_grad:
-            gradients = torch.autograd.grad(loss, sources, allow_unused=True)
+            gradient = torch.ones_like(loss)
+            with OperatorMode(), mode:
+                gradients = run_backward(loss, gradient, sources)
+        if omitted := backward_calls - mode.calls:  # As of a hook on a gradient's accumulator.
+            raise UncompilableModelError(f"a hook that calls `{min(omitted)}` cannot be captured")
         changed = runner.module.state_dict(keep_vars=True)
         changes = [
             (changed[entry.name].detach().double() - leaf.double()).float()
@@ -329,14 +260,22 @@ def capture_training(
         is_valid = mode.has_same_branches
         for index, mask in masks.items():
             is_valid = is_valid & (leaves[index] == mask).all()
+        for entry, tensor, leaf in zip(layout.tensors, tensors, leaves, strict=False):
+            current = changed[entry.name]
+            is_written = current is not substitutes[id(tensor)] or current._version
+            if entry.row_start >= layout.constant_row_start and is_written:  # The code raises.
+                is_valid = is_valid & (current == leaf).all()
         return [loss.detach(), is_valid, *gradients, *changes]
 
     backends = [SDPBackend.MATH, *[SDPBackend.FLASH_ATTENTION] * fuses_attention]
     with torch.enable_grad(), sdpa_kernel(backends):
         trace = make_fx(compute_results, tracing_mode="symbolic", _allow_non_fake_inputs=True)
         module = trace(*sizes, *arguments)
+    pairs = zip(module.graph.find_nodes(op="placeholder")[len(sizes) :], examples, strict=True)
+    with fake_mode:
+        isolate_operators(module.graph, [node for node, each in pairs if each.requires_grad])
     relax_operators(module.graph)
-    module, constants = lift_constants(module, runner.bound_values)
+    module, constants = lift_constants(module, tensors)
     arguments = [*sizes, *arguments, *map(fake_mode.from_tensor, constants)]
     sequences = list_sequence_inputs(spec, results, len(sizes) + len(tensors) + len(samples))
     return Capture(

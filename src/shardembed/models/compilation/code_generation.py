@@ -5,13 +5,12 @@ imports in every later process.
 """
 
 import ast
-import functools
 import math
 import os
 import sys
 import tempfile
 from collections.abc import Callable
-from typing import Any, Literal
+from typing import Any
 from unittest import mock
 
 import safetensors.torch
@@ -22,6 +21,7 @@ from torch._inductor import compile_fx as inductor
 from torch._inductor.codegen.cpp import CppKernel
 from torch._inductor.cpu_vec_isa import VecISA
 from torch._inductor.decomposition import select_decomp_table
+from torch._inductor.fx_passes.joint_graph import UniformValueConstantFolder
 from torch._inductor.graph import GraphLowering
 from torch._subclasses import FakeTensorMode
 from torch.fx.experimental.proxy_tensor import make_fx
@@ -30,6 +30,7 @@ from torch.fx.experimental.symbolic_shapes import SYMPY_INTERP
 from shardembed.models.checks.determinism import SyntheticInput
 from shardembed.models.compilation.capture import Capture, capture_training, create_symbolic_sizes
 from shardembed.models.compilation.elementwise_rewriting import (
+    POWER_DECOMPOSITIONS,
     rewrite_dropout,
     store_broadcast_operands,
 )
@@ -38,12 +39,12 @@ from shardembed.models.compilation.native_build import (
     Kernel,
     build_library,
     get_vector_bit_count,
-    raise_host_failure,
 )
 from shardembed.models.compilation.product_rewriting import PRODUCT_DECOMPOSITIONS, ProductRewriter
 from shardembed.models.compilation.subgraphs.selection import Extraction, extract_subgraphs
 from shardembed.models.execution.runner import DenseRunner
 from shardembed.models.layout import DenseLayout
+from shardembed.models.programs.execution import meets_size_condition
 from shardembed.models.programs.recording import Recorder
 from shardembed.models.programs.records import (
     MIN_TOKEN_COUNT,
@@ -51,10 +52,11 @@ from shardembed.models.programs.records import (
     Program,
     Signature,
     Subgraph,
+    SubgraphUse,
     UncompilableModelError,
 )
 from shardembed.models.programs.subgraphs import compile_function
-from shardembed.system.forks import call_in_fork
+from shardembed.models.specification import ModelSpec
 
 # Up to the first length, attention as two products is faster than PyTorch's fused operator. Up to
 # the second it is if the products skip the padding.
@@ -69,9 +71,6 @@ INDUCTOR_SETTINGS = {
     "fallback_random": True,  # PyTorch's generator, with the numbers of eager execution.
     "pattern_matcher": False,  # It would turn products back into attention operators.
 }
-
-
-SubgraphUse = Literal["none", "optional", "trimmed"]
 
 
 class SourceGenerated(BaseException):
@@ -99,6 +98,8 @@ class CallRewriter(ast.NodeTransformer):
             text = f"multiply({', '.join(arguments)}, precision=precision)"
         elif name == "torch.ops.shardembed.draw_mask.default":
             text = f"draw_mask({', '.join(arguments)})"
+        elif name == "torch.ops.shardembed.call_aten.default":
+            text = f"call_aten({', '.join(arguments)})"
         elif name == "torch.ops.shardembed.multiply_shared.default":
             text = f"(yield {', '.join(arguments)})"
         elif name == "torch.ops.shardembed.run_stage.default":
@@ -152,6 +153,8 @@ def generate_source(
     GraphLowering.compile_to_module = raise_source  # type: ignore[method-assign, assignment]
     # Otherwise it compiles a test program for each instruction set.
     VecISA.check_build = lambda *_: True  # type: ignore[method-assign]
+    # It would replace `x * 0` by zeros, also where `x` is NaN or infinite.
+    UniformValueConstantFolder._add_peephole_patterns = lambda _: None  # type: ignore[method-assign, assignment]
     settings = INDUCTOR_SETTINGS | {"cpp.simdlen": get_vector_bit_count()}
     with (
         tempfile.TemporaryDirectory() as directory,
@@ -160,7 +163,7 @@ def generate_source(
         torch._inductor.config.patch(settings),
     ):
         os.environ["TORCHINDUCTOR_CACHE_DIR"] = directory
-        decompositions = select_decomp_table() | PRODUCT_DECOMPOSITIONS
+        decompositions = select_decomp_table() | PRODUCT_DECOMPOSITIONS | POWER_DECOMPOSITIONS
         try:
             inductor.compile_fx(module, arguments, lower_graph, decompositions=decompositions)
         except SourceGenerated as generated:
@@ -211,35 +214,38 @@ def generate_subgraph(
     except (NameError, AttributeError, TypeError, ValueError) as error:
         raise UncompilableModelError(f"a subgraph needs PyTorch: {error}") from None
     for count, length in list_group_sizes(subgraph, sample_count):
-        if not eval(condition, dict(SYMPY_INTERP), {"L": {"t0": count, "t1": length}}):
+        if not meets_size_condition(condition, dict(SYMPY_INTERP), (count, length)):
             raise UncompilableModelError(f"a subgraph excludes {count} samples of length {length}")
     kernels = {name: kernel._replace(takes_array=True) for name, kernel in kernels.items()}
     return replace(subgraph, source=source), kernels
 
 
-def try_compilation(compile_program: Callable[[], Program]) -> Program | None:
-    try:
-        return compile_program()
-    except Exception as error:
-        raise_host_failure(error)
-        return None
+def generate_trivial_source() -> None:
+    fake_mode, _ = create_symbolic_sizes([])
+    with fake_mode:
+        arguments = [torch.empty(64)]
+    module = make_fx(lambda values: [values.exp().sum()], tracing_mode="symbolic")(*arguments)
+    split_source(generate_source(module, arguments, fake_mode, lambda _: None)[0])
 
 
-def generate_program(runner: DenseRunner, example: SyntheticInput) -> Program:
-    """A model whose subgraphs do not compile gets a program without them."""
-    features = [each for each in runner.spec.features if each.pooling == "none"]
-    length = max((each.max_length or math.inf for each in features), default=0)
-    is_long = length > MAX_UNFUSED_ATTENTION_LENGTH
+def get_longest_length(spec: ModelSpec) -> float:
+    return max((x.max_length or math.inf for x in spec.features if x.pooling == "none"), default=0)
 
-    def compile_trimmed_attention() -> Program:
-        return compile_capture(capture_training(runner, example), runner.layout, example, "trimmed")
 
-    may_trim = is_long and length <= MAX_TRIMMED_ATTENTION_LENGTH
-    if may_trim and (program := call_in_fork(try_compilation, compile_trimmed_attention)):
-        return program
-    capture = capture_training(runner, example, is_long)
-    compile_program = functools.partial(compile_capture, capture, runner.layout, example)
-    return try_compilation(lambda: compile_program("optional")) or compile_program("none")
+def list_subgraph_uses(spec: ModelSpec) -> list[SubgraphUse]:
+    """Return the kinds of program to try, the fastest first."""
+    may_trim = (
+        MAX_UNFUSED_ATTENTION_LENGTH < get_longest_length(spec) <= MAX_TRIMMED_ATTENTION_LENGTH
+    )
+    return ["trimmed", "optional", "none"] if may_trim else ["optional", "none"]
+
+
+def generate_program(
+    runner: DenseRunner, example: SyntheticInput, subgraph_use: SubgraphUse
+) -> Program:
+    is_long = get_longest_length(runner.spec) > MAX_UNFUSED_ATTENTION_LENGTH
+    capture = capture_training(runner, example, is_long and subgraph_use != "trimmed")
+    return compile_capture(capture, runner.layout, example, subgraph_use)
 
 
 def compile_capture(

@@ -24,6 +24,14 @@ DRAW_MASK = define_operator(
 )
 
 
+def decompose_power(base: Tensor, exponent: Any) -> Any:
+    """As ATen does. `pow` of C++ is slower, and has another result for negative infinity."""
+    return base.rsqrt() if isinstance(exponent, float) and exponent == -0.5 else NotImplemented
+
+
+POWER_DECOMPOSITIONS = {aten.pow.Tensor_Scalar: decompose_power}
+
+
 def is_pointwise(node: fx.Node) -> bool:
     is_conversion = node.target is torch.ops.prims.convert_element_type.default
     return is_conversion or torch.Tag.pointwise in getattr(node.target, "tags", ())

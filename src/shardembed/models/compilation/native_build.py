@@ -10,10 +10,9 @@ from typing import NamedTuple
 
 import torch
 
-from shardembed.errors import InvalidJobError, ShardembedError
+from shardembed.errors import InvalidJobError
 from shardembed.models.compilation.vector_functions import FUNCTION_SOURCE, substitute_functions
-from shardembed.models.programs.records import TRACED_REMEDY, UncompilableModelError
-from shardembed.models.user_modules.user_code import ALLOCATION_ERROR_TEXTS
+from shardembed.models.programs.records import TRACED_REMEDY
 
 # No flag lets the compiler change a rounding, so its version does not affect the results.
 FLAGS = """
@@ -60,18 +59,6 @@ def check_host() -> None:
         )
 
 
-def raise_host_failure(error: Exception) -> None:
-    """Return only if every host would raise `error`. Another one must not select other bits."""
-    if isinstance(error, UncompilableModelError):
-        return
-    if isinstance(error, ShardembedError):
-        raise error
-    text = f"{type(error).__name__}: {error}"
-    failures = ("MemoryError", "EOFError", "[Errno", "CxxCompiler", *ALLOCATION_ERROR_TEXTS)
-    if any(each in text for each in failures):
-        raise InvalidJobError(f"Compiling the model raised {text}. {TRACED_REMEDY}") from None
-
-
 def format_kernel(name: str, kernel: Kernel) -> str:
     """The exported function returns 2 without memory, and 1 after another exception."""
     parameters = ", ".join(f"{kind} x{index}" for index, kind in enumerate(kernel.argument_types))
@@ -107,7 +94,8 @@ def build_library(kernels: dict[str, Kernel]) -> bytes:
             return (directory / "kernels.so").read_bytes()
         error = re.search(r"kernels\.cpp:\d+:\d+: error: .*", result.stderr)
         if error and run_compiler("", directory).returncode == 0:
-            raise UncompilableModelError(f"PyTorch generates invalid code for it: {error[0]}")
+            # Another compiler may accept it, so this is no UncompilableModelError for the cache.
+            raise RuntimeError(f"the generated code is invalid: {error[0]}")
     raise InvalidJobError(
         f"{get_compiler_name()} exited with status {result.returncode} while compiling the model: "
         f"{result.stderr[-500:].strip()}. Install g++ 11 or later, or set CXX. {TRACED_REMEDY}"

@@ -35,6 +35,7 @@ from shardembed.models.execution.skipped_samples import (
     predict_without_placeholders,
     remove_samples,
 )
+from shardembed.models.layout import build_retention_error
 from shardembed.models.loss import (
     LossFunction,
     backpropagate_loss,
@@ -99,11 +100,12 @@ class DenseRunner:
         self._lockstep_buffers = defaultdict[int, ReusableBuffer](ReusableBuffer)
         # The model check clears it if no sample affects another's gradient.
         self.mixes_samples = True
+        self.retained_names = frozenset[str]()  # See `DenseLayout.retained_hashes`.
         # The training graph shows that a micro-batch of this size writes to no parameter.
         self.traced_sample_count = 0
         # The generator is global, so a process that has other threads seeds it only if it must.
         self.seeds_predictions = self.uses_user_code
-        self._has_mode_hooks = any(
+        self.has_mode_hooks = any(
             type(layer).train is not nn.Module.train for layer in self.module.modules()
         )
         self.overrides_eval = type(self.module).eval is not nn.Module.eval
@@ -218,6 +220,7 @@ class DenseRunner:
                 loss_sum, gradients = self._train_compiled_model(self._compiled, pooled)
         pooled.finish_gradients()
         gradients += self.state.collect_buffer_changes()
+        self._check_retained_buffers(gradients)
         return MicroBatchResult(loss_sum, gradient_output, gradients, pooled.is_rounded)
 
     def train_micro_batches(
@@ -253,10 +256,19 @@ class DenseRunner:
                 self.state.get_aligned_values(),
                 lambda index: self.seed_generator(f"{step}/{first_index + index}"),
             )
+        for result in filter(None, results):
+            self._check_retained_buffers(result.dense_gradients)
         return [
             result and MicroBatchResult(result.loss_sum, each[2], result.dense_gradients)
             for each, result in zip(inputs, results, strict=True)
         ]
+
+    def _check_retained_buffers(self, changes: list[DenseGradient]) -> None:
+        for tensor, change in zip(
+            self.layout.tensors, changes if self.retained_names else (), strict=False
+        ):
+            if tensor.name in self.retained_names and compute_gradient_values(change).any():
+                raise build_retention_error(tensor.name, "training changes it")
 
     def accumulate_gradients(
         self,
@@ -333,7 +345,7 @@ class DenseRunner:
 
     def prepare_module(self, is_training: bool, random_stream: str) -> None:
         self.state.restore_shared_layers()
-        repeats_hooks = self._has_mode_hooks and not (self.is_serving and self.overrides_eval)
+        repeats_hooks = self.has_mode_hooks and not (self.is_serving and self.overrides_eval)
         if repeats_hooks and (
             not self.module.training or self.state.layers.has_shared_components()
         ):

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from shardembed.config.job import MAX_BAG_LENGTH
+from shardembed.models.call_arguments import decode_argument
 from shardembed.models.execution.tensor_embeddings import TensorEmbeddingBatch, create_full_groups
 from shardembed.models.graphs.execution import GraphInputs
 from shardembed.models.graphs.functions import NUMBER_FUNCTIONS
@@ -24,7 +25,6 @@ from shardembed.models.graphs.records import (
     GUARD,
     STATE,
     Node,
-    decode_argument,
     iterate_references,
 )
 from shardembed.models.graphs.size_replay import SHAPE_FUNCTIONS, SizeReplay, create_placeholder

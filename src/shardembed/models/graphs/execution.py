@@ -9,6 +9,7 @@ from torch import Tensor, nn
 from torch.utils._pytree import tree_map_only
 
 from shardembed.errors import InvalidJobError
+from shardembed.models.call_arguments import ArgumentGetter, decode_argument
 from shardembed.models.embedding_batch import EmbeddingBatch
 from shardembed.models.execution.tensor_embeddings import TensorEmbeddingBatch, collect_inputs
 from shardembed.models.graphs.functions import list_functions
@@ -21,10 +22,8 @@ from shardembed.models.graphs.records import (
     OUTPUT,
     SAMPLE_COUNT,
     STATE,
-    ArgumentGetter,
     Graph,
     Node,
-    decode_argument,
     decode_graph_file,
     encode_graph_file,
     iterate_references,

@@ -2,6 +2,7 @@
 
 import contextlib
 import sys
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from torch import Tensor
@@ -21,7 +22,7 @@ from shardembed.models.graphs.tracing import (
     hash_nodes,
     trace_training,
 )
-from shardembed.models.layout import TracedGraphs
+from shardembed.models.layout import ArrayConstant, TracedGraphs
 from shardembed.models.user_modules.inspection import read_tensor
 from shardembed.models.user_modules.sources import is_local_module
 from shardembed.models.user_modules.user_code import imported_sources
@@ -31,6 +32,10 @@ from shardembed.system.forks import call_in_fork
 class TracedModel(NamedTuple):
     graphs: TracedGraphs
     line_hashes: dict[str, str]  # See `ModelDescription`.
+
+
+def describe_tensors(tensors: Iterable[Tensor]) -> tuple[ArrayConstant, ...]:
+    return tuple(describe_array(read_tensor(each)[""]) for each in tensors)
 
 
 def trace_model(runner: DenseRunner) -> TracedModel:
@@ -59,13 +64,13 @@ def trace_model(runner: DenseRunner) -> TracedModel:
     finally:
         runner.bind_values(bound_values)
     traces = [training, *tracer.traces]
-    arrays = (read_tensor(tensor)[""] for trace in traces for tensor in trace.read_constants)
     graphs = TracedGraphs(
         scoring_hash=hash_nodes([trace.graph_hash for trace in tracer.traces]),
         training_hash=training.graph_hash,
         operator_hash=hash_nodes([trace.operator_hash for trace in traces]),
-        constants=tuple(map(describe_array, arrays)),
+        constants=describe_tensors(x for trace in traces for x in trace.read_constants),
         content=content,
+        further_constants=describe_tensors(x for each in traces for x in each.further_constants),
     )
     lines = dict.fromkeys(line for trace in traces for line in trace.line_hashes)
     line_hashes = {x: hash_nodes([trace.line_hashes.get(x) for trace in traces])[:8] for x in lines}
@@ -81,7 +86,7 @@ def trace_new_import(runner: DenseRunner) -> Trace:
     inputs = create_synthetic_input(spec, spec.get_synthetic_sample_count(), key=0)
     with contextlib.redirect_stdout(None):
         trace = trace_training(DenseRunner(job), inputs)
-    return trace._replace(constants={}, read_constants=[])
+    return trace._replace(constants={}, read_constants=[], further_constants=[])
 
 
 def check_repeated_trace(runner: DenseRunner, expected: Trace) -> None:

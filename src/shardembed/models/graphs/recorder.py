@@ -19,8 +19,8 @@ import torch
 from torch import Tensor
 from torch.overrides import TorchFunctionMode
 from torch.utils._python_dispatch import TorchDispatchMode
-from torch.utils._pytree import tree_leaves
 
+from shardembed.models.call_arguments import UnsupportedArgumentError, encode_argument
 from shardembed.models.execution.random_draws import bind_arguments, is_random_call
 from shardembed.models.graphs.functions import (
     AUTOGRAD_NAMES,
@@ -35,11 +35,11 @@ from shardembed.models.graphs.records import (
     SELECTING_METHODS,
     STATE,
     Node,
-    UnsupportedArgumentError,
-    encode_argument,
     iterate_references,
 )
 from shardembed.models.graphs.traced_numbers import TracedFloat, TracedInteger, TracedNumber
+from shardembed.models.graphs.written_constants import AccessLog
+from shardembed.models.operator_log import OperatorLog, get_storage_key, list_tensors
 from shardembed.models.user_modules.user_code import LIBRARY_DIRECTORIES
 
 UNKNOWN_LOCATION = "outside the model's own code"
@@ -62,12 +62,28 @@ class Dependence(IntEnum):
     VALUES = 2  # Of the inputs, the `state_dict` or random numbers.
 
 
-def get_storage_key(tensor: Tensor) -> int:
-    return tensor.untyped_storage()._cdata if tensor.layout == torch.strided else id(tensor)
+def get_call_names(function: Any) -> tuple[str, str]:
+    """Return the function's name, and that name again or that of the property that it accesses."""
+    accessor = getattr(function, "__name__", "")
+    is_property = accessor in ("__get__", "__set__")
+    return accessor, getattr(function.__self__, "__name__", "") if is_property else accessor
 
 
-def list_tensors(value: object) -> list[Tensor]:
-    return [leaf for leaf in tree_leaves(value) if isinstance(leaf, Tensor)]
+def has_opaque_argument(arguments: object) -> bool:
+    """Return whether a node would have only the type of one, as of a function or a Series."""
+    try:
+        encode_argument(arguments, lambda value: 0 if is_node_value(value) else None)
+    except UnsupportedArgumentError:
+        return True
+    return False
+
+
+def is_node_value(value: object) -> bool:
+    return isinstance(value, TracedNumber | Tensor) or is_numeric_array(value)
+
+
+def is_numeric_array(value: object) -> bool:
+    return isinstance(value, np.ndarray | np.generic) and value.dtype.kind in "biufc"
 
 
 def remove_tracing(value: Any) -> Any:
@@ -119,7 +135,10 @@ class OperatorMonitor(TorchDispatchMode):
         self, function: Any, types: object, args: Sequence[Any] = (), kwargs: Any = None
     ) -> Any:
         with torch._C.DisableTorchFunction():
-            result = function(*args, **(kwargs or {}))
+            if log := self._recorder.call_log:
+                result = log.call_operator(function, args, kwargs or {})
+            else:
+                result = function(*args, **(kwargs or {}))
             self._recorder.observe_operator(function, args, kwargs or {}, result)
         return result
 
@@ -137,6 +156,11 @@ class GraphRecorder(TorchFunctionMode):
         self.nodes: list[Node] = []
         self.locations: list[str] = []
         self.constants: dict[int, Tensor] = {}  # By node, the values at their first use.
+        # By node, what the operators of a call with an opaque argument have read.
+        self.call_contents: dict[int, list[Tensor]] = {}
+        self.call_log: OperatorLog | None = None
+        self._access_log = AccessLog()
+        self._constant_tensors: dict[int, Tensor] = {}  # By node.
         self.effect_indices: set[int] = set()  # Of guards, writes and random draws.
         self.refusal: str | None = None
         self.is_backward = False
@@ -188,6 +212,11 @@ class GraphRecorder(TorchFunctionMode):
     def list_written_inputs(self) -> list[int]:
         return [i for i, key in self._input_storages.items() if key in self._written_storages]
 
+    def select_read_values(self, index: int) -> list[Tensor]:
+        """Return the initial values that matter of a constant to which the pass has written."""
+        tensor = self._constant_tensors[index]
+        return self._access_log.select_read_values(tensor, self.constants[index])
+
     def refuse_graph(self, reason: str) -> None:
         self.refusal = self.refusal or f"{reason} ({describe_location()})"
 
@@ -238,6 +267,7 @@ class GraphRecorder(TorchFunctionMode):
         if not self._is_in_call:
             self._observe_unrecorded_operator(function, args, kwargs, result)
             return
+        self._access_log.add_operator(function, args, kwargs)
         if function._schema.is_mutable:
             values = bind_arguments(function, args, kwargs)
             for argument in function._schema.arguments:
@@ -268,12 +298,10 @@ class GraphRecorder(TorchFunctionMode):
             self.refuse_graph("it handles an exception of a PyTorch function")
             raise
         finally:
-            self._is_in_call = False
+            self._is_in_call, self.call_log = False, None
 
     def _record_call(self, function: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
-        name = accessor = getattr(function, "__name__", "")
-        if accessor in ("__get__", "__set__"):
-            name = getattr(function.__self__, "__name__", "")
+        accessor, name = get_call_names(function)
         if (accessor, name) == ("__set__", "data") and len({(x.shape, x.dtype) for x in args}) == 1:
             if not args[0].is_set_to(args[1]):  # As after `data -= 1`, or in `Module.to`.
                 target = self._record_call(Tensor.detach, args[:1], {})
@@ -281,7 +309,10 @@ class GraphRecorder(TorchFunctionMode):
             return None
         for tensor in list_tensors((args, kwargs)):
             self._find_node(tensor)  # The call may change a constant.
+        log = OperatorLog(self._has_dependence) if has_opaque_argument((args, kwargs)) else None
+        self.call_log = log
         result = function(*remove_tracing(args), **remove_tracing(kwargs))
+        self.call_log = None
         if name in SIZE_NAMES | RANK_NAMES:
             return self._record_size(name, args, kwargs, result)
         if name in AUTOGRAD_NAMES:
@@ -296,6 +327,8 @@ class GraphRecorder(TorchFunctionMode):
         default_name = f"Tensor.{name}" if accessor == "__get__" else f"unknown.{name}"
         function_name = list_function_names().get(function, default_name)
         index = self.add_node(function_name, *args, **kwargs)
+        if log:
+            self.call_contents[index] = log.list_contents()
         if not (self._is_stored or torch.is_grad_enabled()):
             self.nodes[index].kwargs["no_grad"] = True
         if self._call_draws:
@@ -368,10 +401,13 @@ class GraphRecorder(TorchFunctionMode):
                 )
         elif function is torch.ops.aten.detach.default:  # As in `Variable(tensor)`.
             self._trace_result(result, self.add_node("Tensor.detach", args[0]))
-        elif is_random_call(function, args, kwargs) or any(
-            self._storage_dependences.get(get_storage_key(each)) for each in tensors
-        ):
+        elif is_random_call(function, args, kwargs) or any(map(self._has_dependence, tensors)):
             self.refuse_graph(f"it runs {function.name()} outside Python, as compiled code does")
+        elif function is torch.ops.aten.empty.memory_format:  # As in `torch.FloatTensor(8)`.
+            list_tensors(result)[0].zero_()
+
+    def _has_dependence(self, tensor: Tensor) -> bool:
+        return bool(self._storage_dependences.get(get_storage_key(tensor)))
 
     def _depends_on_values(self, tensor: Tensor) -> bool:
         return self._storage_dependences.get(get_storage_key(tensor)) == Dependence.VALUES
@@ -428,7 +464,7 @@ class GraphRecorder(TorchFunctionMode):
         """Return the node of a tensor, an array or a traced number. A new one is a constant."""
         if isinstance(value, TracedNumber):
             return value.node_index
-        if isinstance(value, np.ndarray | np.generic) and value.dtype.kind in "biufc":
+        if is_numeric_array(value):
             index = self._append_node(Node(ARRAY, [isinstance(value, np.generic)]), Dependence.NONE)
             self.constants[index] = torch.from_numpy(np.array(value, order="C"))
             return index
@@ -463,4 +499,6 @@ class GraphRecorder(TorchFunctionMode):
             if tensor.is_quantized:
                 self.refuse_graph("it reads a quantized tensor")
             copy = values.clone(memory_format=torch.contiguous_format)
-            self.constants[self.add_input(tensor, CONSTANT)] = copy
+            index = self.add_input(tensor, CONSTANT)
+            self.constants[index], self._constant_tensors[index] = copy, tensor
+            self._access_log.add_constant(tensor)

@@ -9,17 +9,17 @@ from torch import Tensor
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_map_only
 
+from shardembed.models.call_arguments import decode_argument
 from shardembed.models.graphs.execution import GraphInputs, compile_node
-from shardembed.models.graphs.recorder import list_tensors
 from shardembed.models.graphs.records import (
     GUARD,
     SAMPLE_COUNT,
     SELECTING_METHODS,
     Node,
-    decode_argument,
     iterate_references,
 )
 from shardembed.models.graphs.tracing import Trace
+from shardembed.models.operator_log import list_tensors
 
 MAX_ELEMENT_COUNT = 2**21
 RECURRENT_FUNCTIONS = frozenset({"torch.gru", "torch.lstm", "torch.rnn_tanh", "torch.rnn_relu"})

@@ -18,7 +18,7 @@ from shardembed.models.embedding_batch import EmbeddingBatch
 from shardembed.models.execution.attention import disable_attention_fast_path
 from shardembed.models.execution.module_state import build_parameter_write_error
 from shardembed.models.execution.runner import DenseRunner
-from shardembed.models.graphs.recorder import UNKNOWN_LOCATION, GraphRecorder, list_tensors
+from shardembed.models.graphs.recorder import UNKNOWN_LOCATION, GraphRecorder
 from shardembed.models.graphs.records import (
     DENSE,
     EMBEDDING_METHODS,
@@ -32,6 +32,7 @@ from shardembed.models.graphs.records import (
 )
 from shardembed.models.graphs.traced_numbers import TRACED_BUILTINS
 from shardembed.models.loss import check_shape, extract_logits
+from shardembed.models.operator_log import list_tensors
 from shardembed.models.specification import ModelSpec
 from shardembed.models.user_modules.user_code import (
     LIBRARY_DIRECTORIES,
@@ -54,6 +55,8 @@ class Trace(NamedTuple):
     graph: Graph
     constants: dict[str, Tensor]  # By the hash of their values.
     read_constants: list[Tensor]  # Those that no node writes to, in the order of the nodes.
+    # The initial values of written constants, and what calls with opaque arguments have read.
+    further_constants: list[Tensor]
     graph_hash: str
     operator_hash: str  # Like `graph_hash`, without the values of `constants`.
     line_hashes: dict[str, str]  # Of the functions and constants of each source line.
@@ -205,7 +208,8 @@ def finish_trace(recorder: GraphRecorder, outputs: object) -> Trace:
     new_indices = {index: new_index for new_index, index in enumerate(sorted(required))}
     written_indices = [index for index in recorder.list_written_inputs() if index in required]
     graph = Graph([], [new_indices[index] for index in written_indices], {})
-    constants, constant_names, lines = dict[str, Tensor](), [], defaultdict(list)
+    constants, constant_names, lines = dict[str, Tensor](), [], defaultdict[str, list[Any]](list)
+    further_constants: list[Tensor] = []
     for index, new_index in new_indices.items():
         node, location = recorder.nodes[index], recorder.locations[index]
         for reference in iterate_references(node):
@@ -213,21 +217,27 @@ def finish_trace(recorder: GraphRecorder, outputs: object) -> Trace:
         lines[location].append(node)
         if node.function == GUARD:
             graph.guard_locations[new_index] = location
+        contents = recorder.call_contents.get(index, [])
         if (tensor := recorder.constants.get(index)) is not None:
             constants[name := hash_tensor(tensor)] = tensor
             node = Node(node.function, [name, *node.args])
-            if index not in written_indices:  # It may be the memory of `torch.empty`.
+            if index in written_indices:
+                contents = recorder.select_read_values(index)
+            else:
                 constant_names.append(name)
                 lines[location].append(node)
+        further_constants += contents
+        lines[location] += map(hash_tensor, contents)
         graph.nodes.append(node)
     operator_hash = hash_nodes([recorder.nodes[index] for index in new_indices])
     lines.pop(UNKNOWN_LOCATION, None)
     line_hashes = {location: hash_nodes(nodes)[:8] for location, nodes in lines.items()}
-    graph_hash = hash_nodes([operator_hash, *constant_names])
+    graph_hash = hash_nodes([operator_hash, *constant_names, *map(hash_tensor, further_constants)])
     return Trace(
         graph,
         constants,
         [constants[x] for x in constant_names],
+        further_constants,
         graph_hash,
         operator_hash,
         line_hashes,

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from shardembed.models.checks.mixing import should_interleave_predictions
 from shardembed.models.checks.probes import record_probe_logits
+from shardembed.models.checks.retained_values import start_retention_check
 from shardembed.models.checks.synthetic_lengths import (
     call_with_accepted_inputs,
     copy_synthetic_settings,
@@ -19,8 +20,9 @@ from shardembed.models.user_modules.user_code import register_sources
 def build_stored_layout(runner: DenseRunner) -> DenseLayout:
     """Return the layout of `describe_code`, for a model that no check has run."""
     graphs = trace_model(runner).graphs if runner.job.model.is_traced else None
-    with record_inputs(job := runner.job):
-        return call_with_accepted_inputs(job, runner.spec, lambda: describe_code(runner, graphs))
+    with start_retention_check(runner) as wait_for_hashes, record_inputs(job := runner.job):
+        layout = call_with_accepted_inputs(job, runner.spec, lambda: describe_code(runner, graphs))
+        return replace(layout, retained_hashes=wait_for_hashes())
 
 
 def describe_code(runner: DenseRunner, graphs: TracedGraphs | None) -> DenseLayout:

@@ -5,10 +5,12 @@ import functools
 from collections.abc import Callable, Iterator
 
 import xxhash
+from msgspec.structs import replace
 
 from shardembed.errors import InvalidJobError
 from shardembed.models.checks.determinism import check_determinism, create_synthetic_input
 from shardembed.models.checks.mixing import detect_sample_mixing, should_interleave_predictions
+from shardembed.models.checks.retained_values import check_retained_buffers, start_retention_check
 from shardembed.models.checks.synthetic_lengths import call_with_accepted_inputs
 from shardembed.models.evaluation.evaluation_mode import create_graph_runner, create_serving_copy
 from shardembed.models.evaluation.metric_functions import (
@@ -50,7 +52,10 @@ def describe_model(runner: DenseRunner) -> ModelDescription:
     job, bound_values = runner.job, runner.bound_values
     assign_row_groups(job, runner.layout)  # It refuses a group without parameters.
     try:
-        with start_tracing(runner) as wait_for_trace:
+        with (
+            start_tracing(runner) as wait_for_trace,
+            start_retention_check(runner) as wait_for_hashes,
+        ):
             with record_inputs(job):
                 description = call_with_accepted_inputs(
                     job, runner.spec, lambda: run_checks(runner, wait_for_trace)
@@ -58,7 +63,9 @@ def describe_model(runner: DenseRunner) -> ModelDescription:
             # The checks come first: they may find a defect, which eager execution has too.
             if isinstance(refusal := wait_for_trace(), InvalidJobError):
                 raise refusal
-        apply_description(runner, description)
+            layout = replace(description.layout, retained_hashes=wait_for_hashes())
+        apply_description(runner, description := replace(description, layout=layout))
+        check_retained_buffers(runner)
         check_metric_functions(runner)
         if runner.spec.requires_full_micro_batches:
             # Workers otherwise import no reader.
@@ -125,6 +132,7 @@ def hash_constants(layout: DenseLayout) -> dict[str, str]:
 def apply_description(runner: DenseRunner, description: ModelDescription) -> None:
     """Give `runner` the findings of the checks, which another process may have run."""
     runner.spec.length_pattern = description.length_pattern
+    runner.retained_names = frozenset(description.layout.retained_hashes)
     runner.mixes_samples = description.mixes_samples
     runner.spec.requires_full_micro_batches = description.requires_full_micro_batches
     if description.layout.graphs and not runner.spec.list_unbounded_sequences():

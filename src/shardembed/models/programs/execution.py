@@ -17,6 +17,7 @@ from shardembed.models.compiled import DenseGradient
 from shardembed.models.layout import DenseLayout
 from shardembed.models.products.gradients import ProductGradient, StackedGradient
 from shardembed.models.products.operators import multiply, multiply_each
+from shardembed.models.programs.aten_calls import call_aten
 from shardembed.models.programs.dropout import draw_mask
 from shardembed.models.programs.inputs import ProgramInputs
 from shardembed.models.programs.kernel_library import check_status, get_addresses, load_kernels
@@ -30,6 +31,15 @@ NO_VALUES = np.empty(0, np.float32)
 EXTERNAL_KERNELS = types.SimpleNamespace(
     **{name: getattr(torch, name) for name in ("mm", "addmm", "bmm", "baddbmm", "convolution")}
 )
+
+
+def meets_size_condition(
+    condition: types.CodeType, functions: dict[str, Any], sizes: Sequence[int]
+) -> bool:
+    try:
+        return eval(condition, functions, {"L": {f"t{i}": size for i, size in enumerate(sizes)}})
+    except (ArithmeticError, ValueError):  # A term such as `64 % (t0 // 2)` precedes `2 <= t0`.
+        return False
 
 
 class PassResult(NamedTuple):
@@ -61,7 +71,7 @@ class Pass:
             self.operands = self._generator.send(product)
         except StopIteration as stop:
             self.outputs = stop.value
-        except (RuntimeError, IndexError, ArithmeticError) as error:
+        except (RuntimeError, IndexError, ArithmeticError, ValueError) as error:
             if any(text in str(error) for text in ALLOCATION_ERROR_TEXTS):
                 raise  # Another host would not run the code instead.
         if self._random_state is not None:
@@ -96,6 +106,7 @@ class ProgramRunner:
             "precision": precision,
             "multiply": multiply,
             "check_status": check_status,
+            "call_aten": call_aten,
             "draw_mask": draw_mask,
             "empty_strided": torch.empty_strided,
             "empty_strided_cpu": native._empty_strided_cpu,
@@ -170,8 +181,7 @@ class ProgramRunner:
                     sizes[~expected] = size
                 elif size != expected:
                     return None
-        names = {f"t{index}": size for index, size in enumerate(sizes)}
-        if not eval(self._size_condition, self._globals, {"L": names}):
+        if not meets_size_condition(self._size_condition, self._globals, sizes):
             return None
         arrays = (batch.dense, batch.labels, batch.sample_weights)
         samples = [

@@ -1,10 +1,10 @@
 """Loads the shared object with the kernels of a program."""
 
 import ctypes
-import os
 from typing import Any
 
 from shardembed.models.programs.records import Program
+from shardembed.system.linux import create_memfd
 
 SCALAR_TYPES = {"int64_t": ctypes.c_int64, "float": ctypes.c_float, "double": ctypes.c_double}
 
@@ -16,7 +16,7 @@ def check_status(status: int) -> None:
 
 def load_kernels(program: Program) -> dict[str, Any]:
     """A file in memory cannot be deleted or changed, and no mount option forbids executing it."""
-    descriptor = os.memfd_create("program")  # Never closed: the loader identifies it by its path.
+    descriptor = create_memfd("program")  # Never closed: the loader identifies it by its path.
     with open(descriptor, "wb", closefd=False) as file:
         file.write(program.library)
     library = ctypes.CDLL(f"/proc/self/fd/{descriptor}")

@@ -15,6 +15,8 @@ InputCall = tuple[str, int]
 NO_GRADIENT_METHODS = ("get_lengths", "get_requests", "get_group_values")
 # A gradient is absent, one output, or for each of its matrices the product of two outputs.
 GradientKind = Literal["none", "values", "product"]
+# Whether a program has no subgraphs, any number of them, or one that skips padding.
+SubgraphUse = Literal["none", "optional", "trimmed"]
 STATIC, SAMPLES, TOKENS = range(3)
 # A group keeps at least this many tokens, since the compiler assumes that of a symbolic size.
 MIN_TOKEN_COUNT = 2
@@ -119,3 +121,4 @@ class Program(Struct, frozen=True):
 class CacheEntry(Struct, frozen=True):
     program: Program | None
     refusal: str = ""  # Why the model has no program.
+    is_cacheable: bool = True  # False if it follows from an exception with an unknown cause.

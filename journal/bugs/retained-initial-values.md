@@ -1,0 +1,19 @@
+# A frozen layer's cache kept its initial values after a warm start
+
+**Found by** an independent model-run test of release 0.5.0.
+
+**Symptom.** A model cached the output of a frozen tower, or took a view of its weight in the constructor. After a warm start it trained
+on the random initial values, and its scores differed by up to 0.20.
+
+**Cause.** The checks for hidden state exempted untrained tensors. The workers' template fills such a cache before any load.
+
+**Fix.** `checks/retained_values.py` finds the tensors that the first pass reads more often than later ones, or that a pass reads
+through an earlier view. The layout has the hashes of their initial values. A warm start or an import with other values is refused, as is a
+pass that changes them. A cache of a trained weight that only `train()` clears is now refused too.
+
+Refusing every such model would have stopped cold starts, and nightly jobs with a fixed table, which were right. Loading before the first
+pass would not suffice: graphs and programs store the view as a constant, and a resume has no warm start to read.
+
+**Cost.** Five passes in a concurrent fork at the launch, for a model with an untrained tensor.
+
+**Tests.** `tests/models/test_retained_values.py`.

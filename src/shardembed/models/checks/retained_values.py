@@ -1,0 +1,94 @@
+"""Finds the untrained tensors whose initial values the model keeps, in a view or a cached result.
+
+That is correct for as long as the tensor has those values. The workers are forked from a process
+that has run the model on them, and graphs and programs store such a result as a constant.
+"""
+
+import collections
+import contextlib
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import Any
+
+from shardembed.errors import InvalidJobError
+from shardembed.models.checks.determinism import create_synthetic_input
+from shardembed.models.checks.parameter_access import AccessRecorder, select_read_arguments
+from shardembed.models.checks.synthetic_lengths import call_with_accepted_inputs, is_model_exception
+from shardembed.models.execution.runner import DenseRunner
+from shardembed.models.layout import DenseTensor
+from shardembed.models.operator_log import list_tensors
+from shardembed.system.forks import call_in_fork, start_fork
+
+
+class ReadCounter(AccessRecorder):
+    def __init__(self, runner: DenseRunner) -> None:
+        super().__init__(runner)
+        pairs = zip(runner.state.tensors, runner.layout.tensors, strict=True)
+        self._entries = {id(tensor): entry for tensor, entry in pairs}
+        self.counts = collections.Counter[DenseTensor]()
+
+    def __torch_function__(
+        self,
+        function: Callable[..., Any],
+        types: object,
+        args: Sequence[Any] = (),
+        kwargs: Mapping[str, Any] | None = None,
+    ) -> Any:
+        result = super().__torch_function__(function, types, args, kwargs)
+        name = getattr(function, "__name__", "")
+        arguments = select_read_arguments(name, args, kwargs or {}, result)
+        if name in ("__getitem__", "__get__") and list_tensors(result):  # The view may be kept.
+            arguments.append(args[0])
+        ids = set(map(id, list_tensors(arguments)))
+        self.counts.update(self._entries[each] for each in ids & self._entries.keys())
+        return result
+
+
+def compare_first_passes(runner: DenseRunner) -> set[str]:
+    """A cache makes the first pass read a tensor more often than the later ones do."""
+    inputs = create_synthetic_input(runner.spec, runner.spec.get_synthetic_sample_count(), key=0)
+    counts, names = [], set[str]()
+    for is_training in (True, True, False, True, False):
+        with contextlib.redirect_stdout(None), ReadCounter(runner) as counter:
+            if is_training:
+                runner.train_micro_batch(*inputs, 0, 0)
+            else:
+                runner.predict_logits(*inputs)
+        counts.append(counter.counts)
+        names.update(counter.stale_addresses)
+    return names | {each.name for each in (counts[0] - counts[1]) + (counts[2] - counts[4])}
+
+
+def hash_retained_values(runner: DenseRunner) -> dict[str, str]:
+    """Return `DenseLayout.retained_hashes`. Call it in a fork."""
+    try:
+        names = call_with_accepted_inputs(
+            runner.job, runner.spec, lambda: call_in_fork(compare_first_passes, runner)
+        )
+    except (InvalidJobError, SystemExit) as error:
+        if not is_model_exception(error):
+            raise
+        return {}  # The code does not support a function mode, so it is not traced either.
+    layout, values = runner.layout, runner.get_initial_values()
+    untrained = (each for each in layout.tensors if each.row_start >= layout.buffer_row_start)
+    return {each.name: each.hash_values(values) for each in untrained if each.name in names}
+
+
+def check_retained_buffers(runner: DenseRunner) -> None:
+    """Training would raise the same error at the buffer's first change."""
+    if runner.retained_names:
+        runner.bind_values(runner.get_initial_values())
+        inputs = create_synthetic_input(runner.spec, runner.spec.get_synthetic_sample_count(), 0)
+        runner.train_micro_batch(*inputs, 0, 0)
+
+
+@contextlib.contextmanager
+def start_retention_check(runner: DenseRunner) -> Iterator[Callable[[], dict[str, str]]]:
+    """Call this before the first pass. Yield a function that waits for the result, once."""
+    layout = runner.layout
+    if not runner.job.model.factory or all(
+        each.row_start < layout.buffer_row_start for each in layout.tensors
+    ):
+        yield dict
+        return
+    with start_fork(hash_retained_values, runner) as wait_for_hashes:
+        yield wait_for_hashes
