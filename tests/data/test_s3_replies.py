@@ -1,5 +1,6 @@
 """Conditional writes, repeated requests and silence of an S3-compatible store."""
 
+import contextlib
 import errno
 import http.server
 import socket
@@ -21,7 +22,7 @@ class ScriptedHandler(http.server.BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
 
     def reply_to_request(self):
-        self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.content = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         status, content, headers = self.server.build_reply(self) or (200, UPLOAD_REPLY, {})
         self.send_response(status)
         for name, value in {"ETag": "1", "Content-Length": len(content), **headers}.items():
@@ -63,6 +64,36 @@ def test_store_without_conditional_writes_is_refused_as_an_output(server, reply)
     with pytest.raises(InvalidJobError, match="does not support PutObject with If-Match") as raised:
         check_output("s3://bucket/model")
     assert get_exit_status(raised.value) == 2
+
+
+@pytest.mark.parametrize(
+    "defect", [None, "ignores_if_none_match", "ignores_if_match", "refuses_if_match"]
+)
+@pytest.mark.parametrize("is_reply_lost", [False, True])
+def test_output_is_accepted_only_if_each_condition_works(server, defect, is_reply_lost):
+    """With `is_reply_lost`, the store applies each write, and then the client repeats it."""
+    tags = {}
+
+    def apply_conditions(request):
+        path, headers = request.path, request.headers
+        if request.command in ("GET", "HEAD") and path in tags:
+            return 200, tags[path][1], {"ETag": tags[path][0]}
+        if request.command != "PUT":
+            return None
+        for _ in range(1 + is_reply_lost):
+            tag = tags.get(path, [None])[0]
+            if "If-None-Match" in headers and tag and defect != "ignores_if_none_match":
+                return build_error(412, "PreconditionFailed")
+            is_match = headers["If-Match"] == tag and defect != "refuses_if_match"
+            if "If-Match" in headers and not is_match and defect != "ignores_if_match":
+                return build_error(412, "PreconditionFailed")
+            tags[path] = f'"{headers["Content-MD5"]}"', request.content
+        return 200, b"", {"ETag": tags[path][0]}
+
+    server.build_reply = apply_conditions
+    directory = ExportDirectory("s3://bucket/model")
+    with pytest.raises(OSError, match="If-Match") if defect else contextlib.nullcontext():
+        directory.check_conditional_writes()
 
 
 @pytest.mark.parametrize(

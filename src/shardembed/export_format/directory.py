@@ -101,10 +101,13 @@ class ExportDirectory:
             return
         from shardembed.filesystems.s3.upload import has_conditional_writes
 
-        name = get_file_name(secrets.token_hex(8), "probe.pending")
-        is_supported = has_conditional_writes(self.get_path(name))
-        self.delete(name)
-        if not is_supported:
+        def run_probe() -> bool:
+            name = get_file_name(secrets.token_hex(8), "probe.pending")
+            is_supported = has_conditional_writes(self.get_path(name))
+            self.delete(name)
+            return is_supported
+
+        if not (run_probe() or run_probe()):  # Another job's publication can delete a probe.
             raise OSError(
                 errno.ENOTSUP,
                 "the store does not support PutObject with If-Match and If-None-Match, without "

@@ -91,11 +91,22 @@ def swap_object(path: str, content: bytes, expected_content: bytes | None) -> bo
 
 @translate_client_errors()
 def has_conditional_writes(probe_path: str) -> bool:
-    """Some S3-compatible stores ignore the conditions. This creates the object `probe_path`."""
+    """Some S3-compatible stores ignore or refuse a condition. This creates `probe_path`.
+
+    Only the contents decide, since a write whose reply was lost fails when it is repeated.
+    """
     client = get_client()
     try:
-        put_object_if(client, probe_path, b"", None)
-        return not put_object_if(client, probe_path, b"", f'"{"0" * 32}"')
+        put_object_if(client, probe_path, b"created", None)
+        put_object_if(client, probe_path, b"ignores If-None-Match", None)
+        put_object_if(client, probe_path, b"ignores If-Match", f'"{"0" * 32}"')
+        reply = client.get_object(**split_path(probe_path))
+        return reply["Body"].read() == b"created" and (
+            put_object_if(client, probe_path, b"replaced", reply["ETag"])
+            or client.get_object(**split_path(probe_path))["Body"].read() == b"replaced"
+        )
+    except client.exceptions.NoSuchKey:
+        return False
     except botocore.exceptions.ClientError as error:
         if error.response["ResponseMetadata"]["HTTPStatusCode"] == 501:
             return False
