@@ -31,8 +31,8 @@ All of them follow from one decision: agents began a job whenever etcd was empty
   can notice that at the time. So each coordinator's series of commits has a nonce, like a PostgreSQL timeline.
 - **32 entries.** Every member receives each head twice. Older entries merge into one that matches any head of the run with
   fewer commits and steps. Training is deterministic, so such a head has no step that the run lacks.
-- **One abandoned commit is accepted.** Disks store a head before it is reported. A host that was killed at that
-  moment would otherwise be refused after a loss of etcd, although it has nothing of value.
+- **One abandoned commit is accepted** if the job has reached its step, or if its report needed `commit.url`. Disks store a head
+  before it is reported, so it may have no value. But [no disk can know that](../bugs/unsynced-report-log.md).
 - **`resume --from-commit` takes a new ID.** Otherwise a returning disk with a later, incomplete commit would replace the
   chosen one, and spares that had seen it reported would block the job.
 - **Heads without an ID match only themselves.** 0.4.1 compared their start times, which only manifests have, and otherwise
@@ -67,9 +67,7 @@ continues, and would silently start again on another CPU type, where the compari
 ## Limits
 
 - An emptied etcd with only empty disks is a new job. The earlier disks are then refused, and the user chooses.
-- A disk's reported step is the last one in `events.jsonl`, which is not fsynced. After a power loss, one reported commit
-  of a diverged disk can count as abandoned.
-- A backup of etcd cannot know later commits on absent disks.
+- A backup of etcd [cannot know later commits on absent disks](../bugs/unsynced-report-log.md#later-commits-on-absent-disks).
 - A backup from before `resume --from-commit` has the earlier run, which refuses the disks of the new one. Adopting the run
   of a head that continues the backup's would not help if the chosen commit was older than that, so the command is repeated.
 

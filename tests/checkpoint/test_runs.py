@@ -166,11 +166,22 @@ def test_released_head_in_the_store_is_converted(run_id):
 
 
 def test_unreported_head_of_a_fenced_run_does_not_replace_its_successor():
-    late = build_head(ROOT, "root", 400)
+    late = replace(build_head(ROOT, "root", 400), commit_url="url")
     disk = build_inventory("a", late, reported_step=4, logged_step=4)
     selection = select(late, [disk], LATER, reported_head=ROOT)
     assert (selection.head, selection.refusals) == (LATER, {})
     assert select(LATER, [build_inventory("a", late)]).refusals
+
+
+@pytest.mark.parametrize("logged_step", [-1, 4])
+def test_diverged_head_with_more_steps_is_kept_although_its_log_lacks_the_report(logged_step):
+    """A power loss has removed the last lines of `events.jsonl`, and etcd is from a backup."""
+    reported = build_head(ROOT, "root", 400)
+    disk = build_inventory("a", reported, reported_step=logged_step, logged_step=logged_step)
+    assert list(select(LATER, [disk]).refusals) == ["a"]
+    assert select(ROOT, [disk, build_inventory("b", LATER)]).head == reported
+    caught_up = build_head(LATER, "caught-up", 400, generation=3)
+    assert not select(caught_up, [disk]).refusals
 
 
 def test_no_head_is_selected_below_a_step_that_a_spare_has_seen_in_the_run():

@@ -35,7 +35,7 @@ def merge_known_runs(own: KnownRun | None, others: Iterable[KnownRun | None]) ->
 def find_disk_refusal(inventory: Inventory, run: RunRecord, head: CommitHead | None) -> str | None:
     """Return why `run`, which is at `head`, must not use the disk of `inventory`."""
     disk_head = inventory.head
-    if disk_head is None or is_location_usable(disk_head, inventory.logged_step, run, head):
+    if disk_head is None or is_location_usable(disk_head, inventory.max_reported_step, run, head):
         return None
     position = (
         f"is at commit {head.commit_id} of step {head.step}, which is not known to continue it"

@@ -166,8 +166,8 @@ class Agent:
 
     def handle_copy(self, request):
         if head := request.head:
-            run, disk = self.run or ancestry.build_run_record(head), self.disk
-            if not ancestry.is_location_usable(disk.get_head(), disk.logged_step, run, head):
+            run, own = self.run or ancestry.build_run_record(head), self.get_inventory()
+            if not ancestry.is_location_usable(own.head, own.max_reported_step, run, head):
                 return CopyResult(error_message=f"{self.address} has the commits of another run")
         self._request_count += 1
         if self.is_leaving and not request.includes_leaving:

@@ -191,6 +191,14 @@ class Inventory(Struct, frozen=True, kw_only=True):
     def may_hide_commit(self) -> bool:
         return self.read_error is not None and not self.is_known_empty
 
+    @property
+    def max_reported_step(self) -> int:
+        """A host stores `head` before its report, and may never learn or durably log that report.
+
+        Only a head that needs `commit.url` for its report is known to be abandoned without it.
+        """
+        return self.head.step if self.head and not self.head.commit_url else self.logged_step
+
 
 class HostCommit(Struct, frozen=True, kw_only=True):
     """One host's durable part of a commit."""
@@ -245,11 +253,11 @@ def get_next_sequence(head: CommitHead | None) -> int:
 def collect_reported_steps(
     inventories: Iterable[Inventory], shared_head: CommitHead | None
 ) -> dict[CommitHead, int]:
-    """Return, by head, the highest step that one of its locations has reported."""
+    """Return, by head, the highest step that one of its locations may have reported."""
     steps = {shared_head: shared_head.step} if shared_head else {}
     for inventory in inventories:
-        if inventory.head:
-            steps[inventory.head] = max(steps.get(inventory.head, -1), inventory.logged_step)
+        if head := inventory.head:
+            steps[head] = max(steps.get(head, -1), inventory.max_reported_step)
     return steps
 
 

@@ -10,7 +10,6 @@ from shardembed.checkpoint.errors import CommitUnavailableError
 from shardembed.checkpoint.format.ancestry import (
     build_run_record,
     is_head_of_run,
-    is_location_usable,
     is_obsolete,
     select_latest_head,
 )
@@ -94,7 +93,7 @@ def select_run(
         is_related = head is not None and is_obsolete(shared_head, head, shared_head.step)
         if own_head and not stored.head:  # The URL may be a mistake, rather than every disk.
             disks = (each for each in inventories if each.head)
-            is_related &= any(is_location_usable(i.head, i.logged_step, run, head) for i in disks)
+            is_related &= any(find_disk_refusal(each, run, head) is None for each in disks)
         if not is_related:
             raise InvalidJobError(
                 f"commit.url {url} has step {shared_head.step} of another run with the job ID "
