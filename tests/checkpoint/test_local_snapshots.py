@@ -19,8 +19,16 @@ from shardembed.config.progress import TrainingProgress
 from shardembed.numerics.digest import format_digest
 from tests.checkpoint.test_relocated_rows import SHAPES
 from tests.checkpoint.test_resume import ResumingCluster
-from tests.support.checkpoints import Host, build_job, draw_plan, flip_byte, inject_faults
+from tests.support.checkpoints import (
+    Host,
+    build_job,
+    check_commit,
+    draw_plan,
+    flip_byte,
+    inject_faults,
+)
 from tests.support.clusters import wait_until
+from tests.support.replication import decommission_hosts
 
 HOST_NUMBERS = (0, 1, 2)
 
@@ -295,3 +303,24 @@ def test_disk_use_is_bounded(cluster):
         cluster.train_locally(1, fraction)
         assert count_bytes() <= 3 * full_bytes
         assert len(cluster.list_snapshot_files(f"*{local_snapshots.RECORD_SUFFIX}")) == 2 * 3
+
+
+@pytest.mark.parametrize("error_number", [errno.ENOSPC, errno.EDQUOT])
+@pytest.mark.parametrize("point_name", ["commit.create", "commit.write"])
+@pytest.mark.parametrize("operation", ["hand_over", "commit"])
+def test_commit_files_take_the_space_of_snapshots(cluster, operation, point_name, error_number):
+    def fill_disk(name, path=None, **context):
+        is_commit_file = name == point_name and path.parts[-3:-1] == ("host-0", "commits")
+        if is_commit_file and any(cluster.directory.glob("host-0/snapshots/*")):
+            raise OSError(error_number, "the snapshots have the remaining space")
+
+    cluster.train_locally(2)
+    if operation == "commit":
+        with inject_faults(fill_disk):
+            cluster.train()
+    else:
+        for path in cluster.list_files("*-h[12]-*", 0):
+            path.unlink()
+        with inject_faults(fill_disk):
+            assert decommission_hosts(cluster, [1, 2], [0]).error_message is None
+    check_commit([cluster.directory / "host-0"], cluster.head)

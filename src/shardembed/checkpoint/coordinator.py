@@ -139,10 +139,10 @@ class CommitCoordinator:
 
             future = start_thread("commit-manifest", read_files, head)
             self.manifest = self._cancellation.get_result(future)
+            self._corrupt_files |= index.find_truncated_pieces(self.list_files())
             self._record_locations(head)
             if not has_rows_in_memory:
                 self._check_readable(head, self.manifest.job.commit.url)
-            self._corrupt_files |= index.find_truncated_pieces(self.list_files())
             self._corrupt_files |= checkpointer.maintainer.corrupt_files
 
     def begin_generation(

@@ -1,11 +1,15 @@
 """Durable files in a local or shared directory. Every write, fsync and rename is a fault point."""
 
 import contextlib
+import errno
 import fcntl
+import io
 import os
 import secrets
 from collections.abc import Callable, Sequence
+from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 import numpy as np
 
@@ -19,6 +23,8 @@ from shardembed.system.durability import create_directory, fsync_directory, fsyn
 
 # Direct I/O needs addresses, offsets and sizes that are multiples of this.
 ALIGNMENT_BYTES = 4096
+
+Result = TypeVar("Result")
 
 
 def set_direct_io(descriptor: int, is_direct: bool) -> None:
@@ -41,11 +47,9 @@ def sync_directory(path: Path) -> None:
 class DurableFile:
     """A new file. Its whole blocks can be read as soon as `append` has returned."""
 
-    def __init__(self, path: Path) -> None:
-        create_directory(path.parent, sync_directory)
-        reach_fault_point("commit.create", path=path)
-        self._path = path
-        self._file = open(path, "xb", buffering=0, opener=open_private_file)  # noqa: SIM115
+    def __init__(self, path: Path, release_space: Callable[[], bool] = bool) -> None:
+        self._path, self._release_space = path, release_space
+        self._file = self._retry_if_full(self._open_file)
         self._buffer = acquire_buffer(BLOCK_BYTES)
         self._buffered_count = 0
         set_direct_io(self._file.fileno(), True)
@@ -82,20 +86,38 @@ class DurableFile:
 
     def _write(self, content: ByteArray) -> None:
         with disk_meter.measure_operation(len(content)):
-            reach_fault_point("commit.write", path=self._path)
+            self._retry_if_full(lambda: reach_fault_point("commit.write", path=self._path))
             while len(content):
-                content = content[self._file.write(content.data) :]
+                content = content[self._retry_if_full(partial(self._file.write, content.data)) :]
+
+    def _open_file(self) -> io.FileIO:
+        create_directory(self._path.parent, sync_directory)
+        reach_fault_point("commit.create", path=self._path)
+        return open(self._path, "xb", buffering=0, opener=open_private_file)
+
+    def _retry_if_full(self, operation: Callable[[], Result]) -> Result:
+        """A creation or a write that fails for lack of space has had no effect."""
+        try:
+            return operation()
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT) or not self._release_space():
+                raise
+        return operation()
 
 
 class CommitDirectory:
-    """A `ManagedFileStore`. The directory is created by the first write."""
+    """A `ManagedFileStore`. The directory is created by the first write.
 
-    def __init__(self, path: Path) -> None:
+    If the disk is full, `release_space` deletes dispensable files, and returns whether it had any.
+    """
+
+    def __init__(self, path: Path, release_space: Callable[[], bool] = bool) -> None:
         self.path = path
+        self._release_space = release_space
         self.location = str(path)
 
     def create_file(self, name: str) -> DurableFile:
-        return DurableFile(self.path / name)
+        return DurableFile(self.path / name, self._release_space)
 
     def publish_file(self, name: str, content: bytes) -> None:
         self.publish_contents(name, lambda file: file.append(content))

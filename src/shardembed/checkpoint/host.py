@@ -1,12 +1,15 @@
 """The checkpointer of one agent."""
 
 import contextlib
+import logging
 import secrets
 import threading
 from collections.abc import Callable
+from concurrent.futures import wait
 from pathlib import Path
 
 from shardembed.checkpoint.directory import CommitDirectory
+from shardembed.checkpoint.failure_domains import store_domain_record
 from shardembed.checkpoint.format.ancestry import (
     build_run_record,
     is_conflicting,
@@ -56,6 +59,7 @@ from shardembed.config.job import CommitConfig
 from shardembed.config.run_record import RunRecord
 from shardembed.errors import PeerError
 from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME
+from shardembed.system.threads import start_thread
 from shardembed.transport.call_tree import TreeRouter
 from shardembed.transport.methods import (
     register_bulk_method,
@@ -67,6 +71,9 @@ from shardembed.transport.server import Server
 START_METHOD = "checkpoint.start"
 HEAD_METHOD = "checkpoint.head"
 VIEW_METHOD = "checkpoint.view"
+DELETION_TIMEOUT_SECONDS = 10
+
+logger = logging.getLogger(__name__)
 
 
 class HostCheckpointer:
@@ -98,7 +105,13 @@ class HostCheckpointer:
         self.reported_run_id = ""
         self.reported_step = self.logged_step = -1
         self.before_accepting_files: Callable[[], None] = lambda: None
-        self._directory = CommitDirectory(Path(state_directory) / COMMIT_DIRECTORY_NAME)
+        self.local_snapshots = LocalSnapshotStore(
+            Path(state_directory), self.job_tag, sharing_host_count
+        )
+        self._directory = CommitDirectory(
+            Path(state_directory) / COMMIT_DIRECTORY_NAME, self.local_snapshots.release_space
+        )
+        store_domain_record(Path(state_directory), failure_domain)
         shared_store = open_store(config.url) if config.url else None
         if shared_store:
             check_separate_location(shared_store, Path(state_directory))
@@ -106,9 +119,6 @@ class HostCheckpointer:
         self.call_tree = router or TreeRouter(server.methods, client)
         self.locations.router = router or client
         self.maintainer = FileMaintainer(self._directory)
-        self.local_snapshots = LocalSnapshotStore(
-            Path(state_directory), self.job_tag, sharing_host_count
-        )
         is_striped = config.redundancy != "copies"
         self.files = HostFiles(
             self.job_tag, self.locations, self.maintainer, self.local_snapshots, is_striped
@@ -169,10 +179,17 @@ class HostCheckpointer:
         self.run, self.reported_step = run, max(self.reported_step, reported_step)
 
     def close(self) -> None:
-        """Abort, and finish deleting obsolete files."""
+        """Abort, and finish deleting obsolete files unless that stalls. The next commit would."""
         self.rows.cancellation.fence_accessors()
-        self._service.set_generation(-1)
         self.piece_copier.close()
+        task, deletion_count = start_thread("commit-close", self._finish_deletions), -1
+        while deletion_count < (deletion_count := self.maintainer.deletion_count):
+            if wait([task], DELETION_TIMEOUT_SECONDS).done:
+                return task.result()
+        logger.warning("No obsolete file was deleted for %g s.", DELETION_TIMEOUT_SECONDS)
+
+    def _finish_deletions(self) -> None:
+        self._service.set_generation(-1)
         self.maintainer.close()
         self.local_snapshots.close()
 
@@ -201,7 +218,8 @@ class HostCheckpointer:
         if head := request.head:
             self._may_have_head = True
             run = self.run or build_run_record(head)
-            if not is_location_usable(self.get_inventory().head, self.logged_step, run, head):
+            own = self.get_inventory()
+            if not is_location_usable(own.head, own.max_reported_step, run, head):
                 message = f"{self.locations.address} has the commits of another run"
                 return CopyResult(error_message=message)
         self.before_accepting_files()

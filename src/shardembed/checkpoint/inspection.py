@@ -3,9 +3,10 @@
 import contextlib
 import datetime
 import functools
-from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence, Set
 from itertools import chain
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -16,6 +17,7 @@ from shardembed.checkpoint.errors import (
     CommitUnavailableError,
     DigestMismatchError,
 )
+from shardembed.checkpoint.failure_domains import read_domain_record
 from shardembed.checkpoint.files import STORE_ERRORS, verify_file
 from shardembed.checkpoint.format.chunks import ChunkEntry
 from shardembed.checkpoint.format.names import HEAD_LABEL, get_job_tag
@@ -32,6 +34,7 @@ from shardembed.checkpoint.reader import (
     is_in_state_directory,
     open_commit,
 )
+from shardembed.checkpoint.redundancy.intact_pieces import locate_intact_pieces
 from shardembed.checkpoint.redundancy.retention import get_head_name, select_job_files
 from shardembed.checkpoint.redundancy.stripes import get_piece_size
 from shardembed.checkpoint.redundancy.tolerance import (
@@ -55,7 +58,7 @@ from shardembed.export_format.rows import RowSource
 from shardembed.models.layout import DenseLayout
 from shardembed.numerics.digest import format_digest
 from shardembed.outages import is_outage
-from shardembed.redundancy.groups import get_cluster_loss_count
+from shardembed.redundancy.groups import Domains, get_cluster_loss_count
 from shardembed.redundancy.policy import LossTolerance, measure_tolerance
 from shardembed.storage.plan import Shard
 from shardembed.storage.shards import LocalShard
@@ -79,15 +82,17 @@ def open_stored_commit(locations: list[str], job_id: str | None) -> Iterator[Sto
         raise ShardembedError(str(error)) from error
 
 
-def list_required_pieces(commit: StoredCommit) -> list[tuple[Piece, int]]:
-    """Return each copy of each piece, with its size.
+def list_required_pieces(
+    commit: StoredCommit, files: Sequence[StoredFile]
+) -> list[tuple[Piece, int]]:
+    """Return each copy of each piece of `files`, which are the located files of `commit`.
 
     With `commit.url`, the full copy on the writing host is only a cache. A missing piece is not
     required if copies of the others have replaced it.
     """
     pieces, url = [], commit.manifest.job.commit.url
     min_loss_count = get_cluster_loss_count(commit.manifest.plan.host_count)
-    for file, stored_file in zip(commit.files, commit.stored_files, strict=True):
+    for file, stored_file in zip(files, commit.stored_files, strict=True):
         loss_count = max(min_loss_count, count_tolerated_losses(stored_file))
         is_protected = not url and count_tolerated_losses(file) >= loss_count
         indices = range(1 if url else 0, len(file.pieces))
@@ -120,36 +125,44 @@ def list_required_heads(commit: StoredCommit) -> list[tuple[Piece, int]]:
     return heads
 
 
-def identify_locations(commit: StoredCommit) -> dict[str, str]:
-    """Return, for each location, the address at which the manifest records most of its pieces."""
-    origins: defaultdict[str, Counter[str]] = defaultdict(Counter)
-    for file, stored_file in zip(commit.files, commit.stored_files, strict=True):
-        for piece, stored in zip(file.pieces, stored_file.pieces, strict=True):
-            for location in piece.addresses:
-                origins[location].update(stored.addresses or [stored.address])
-    return {location: counts.most_common(1)[0][0] for location, counts in origins.items()}
-
-
 def measure_file_tolerance(
-    manifest: Manifest, files: Iterable[StoredFile], original_addresses: Mapping[str, str]
+    manifest: Manifest, files: Iterable[StoredFile], domains: Domains, url_addresses: Set[str]
 ) -> LossTolerance | None:
-    """`original_addresses` is from `identify_locations` if `files` have been located."""
-    layouts, domains = [], {}
+    """A file with a piece at one of `url_addresses` survives the loss of all hosts."""
+    layouts, holder_domains = [], {}
     for stripe_count, piece_addresses in set(map(get_layout, files)):
-        addresses = {each: original_addresses.get(each, each) for each in chain(*piece_addresses)}
-        if SHARED_ADDRESS not in addresses.values():
+        if url_addresses.isdisjoint(chain(*piece_addresses)):
             layouts.append((stripe_count, [set(piece) for piece in piece_addresses]))
-            domains.update({key: manifest.failure_domains.get(addresses[key]) for key in addresses})
-    if not layouts:  # All files are at `commit.url`.
+            holder_domains |= {address: domains.get(address) for address in chain(*piece_addresses)}
+    if not layouts:
         domain_count = len(set(manifest.failure_domains.values()))
         return LossTolerance(manifest.plan.host_count, domain_count or None)
-    return measure_tolerance(layouts, domains)
+    return measure_tolerance(layouts, holder_domains)
+
+
+def measure_actual_tolerance(
+    commit: StoredCommit, files: Sequence[StoredFile]
+) -> LossTolerance | None:
+    """`files` have the intact pieces. `domain_count` is None if a location's domain is unknown."""
+    locations = {address for file in files for address in chain(*file.piece_addresses)}
+    url_locations = {
+        location
+        for file, stored_file in zip(files, commit.stored_files, strict=True)
+        if SHARED_ADDRESS in stored_file.pieces[-1].addresses
+        for location in file.pieces[-1].addresses
+        if not is_in_state_directory(commit.stores[location])
+    }
+    records = {each: read_domain_record(Path(each).parent) for each in locations - url_locations}
+    domains = {location: each.failure_domain for location, each in records.items() if each}
+    known_domains = domains if len(domains) == len(records) else {}
+    return measure_file_tolerance(commit.manifest, files, known_domains, url_locations)
 
 
 def describe_commit(commit: StoredCommit) -> dict[str, Any]:
     """Return a JSON-serializable description. Only the manifest is read."""
     head, manifest = commit.head, commit.manifest
-    pieces = list_required_pieces(commit)
+    files = locate_intact_pieces(commit.files, commit.listings)
+    pieces = list_required_pieces(commit, files)
     created_at = datetime.datetime.fromtimestamp(head.time, datetime.UTC)
     return {
         "kind": "commit",
@@ -167,11 +180,11 @@ def describe_commit(commit: StoredCommit) -> dict[str, Any]:
         "live_row_byte_count": sum(segment.live_bytes for segment in manifest.segments),
         "file_count": len(pieces),
         "byte_count": sum(size for _, size in pieces),
-        "is_complete": all(map(is_readable, commit.files)),
-        "loss_tolerance": measure_file_tolerance(
-            manifest, commit.files, identify_locations(commit)
+        "is_complete": all(map(is_readable, files)),
+        "loss_tolerance": measure_actual_tolerance(commit, files),
+        "recorded_loss_tolerance": measure_file_tolerance(
+            manifest, commit.stored_files, manifest.failure_domains, {SHARED_ADDRESS}
         ),
-        "recorded_loss_tolerance": measure_file_tolerance(manifest, commit.stored_files, {}),
         "missing_files": [piece.name for piece, _ in pieces if piece.is_missing],
         "tables": [
             {
@@ -278,7 +291,7 @@ def verify_commit(commit: StoredCommit) -> dict[str, Any]:
             raise CommitUnavailableError(problem)
         return problem
 
-    tasks = list_required_pieces(commit)
+    tasks = list_required_pieces(commit, commit.files)
     results = map_lazily(verify_piece, [*tasks, *list_required_heads(commit)])
     problems = [problem for problem in results if problem]
     for _ in iterate_restored_shards(commit):

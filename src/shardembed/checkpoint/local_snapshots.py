@@ -6,10 +6,12 @@ them, and otherwise loads the commit.
 """
 
 import contextlib
+import math
 import re
 import secrets
 import shutil
 import threading
+import time
 from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -53,6 +55,8 @@ MAX_ATTEMPT_COUNT = 3
 # snapshot leaves a margin, and a commit also receives the pieces of other hosts.
 SNAPSHOT_SPACE_FACTOR = 2
 COMMIT_SPACE_FACTOR = 3
+# Concurrent writes find the disk full, although only one of them finds snapshots to delete.
+RELEASE_SECONDS = 10
 
 
 class SnapshotContext(Struct, frozen=True, kw_only=True):
@@ -110,6 +114,7 @@ class LocalSnapshotStore:
         self._job_tag = job_tag
         self._sharing_host_count = sharing_host_count
         self._lock = threading.Lock()
+        self._release_time = -math.inf
         self._deleter = ThreadPoolExecutor(1, "snapshot-delete")
         snapshots = filter(None, map(self._read_record, self.list_files().items()))
         self._snapshots = sorted(snapshots, key=lambda s: (s.generation, s.context.progress.step))
@@ -151,6 +156,13 @@ class LocalSnapshotStore:
         """Delete all snapshots if a commit of `row_bytes` may need their space."""
         if self._get_free_bytes() < COMMIT_SPACE_FACTOR * row_bytes:
             self.delete_snapshots()
+
+    def release_space(self) -> bool:
+        """Delete all snapshots for a commit file. Return whether its write may succeed now."""
+        if self.list_files():
+            self._release_time = time.monotonic()
+            self.delete_snapshots()
+        return time.monotonic() - self._release_time < RELEASE_SECONDS
 
     def add_snapshot(self, snapshot: LocalSnapshot) -> bool:
         """The segments of `snapshot` are durable. Return whether its record is too."""

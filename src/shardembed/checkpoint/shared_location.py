@@ -11,7 +11,7 @@ from msgspec import Struct
 
 from shardembed.checkpoint.directory import CommitDirectory
 from shardembed.checkpoint.errors import CommitUnavailableError, CorruptFileError
-from shardembed.checkpoint.files import ManagedFileStore
+from shardembed.checkpoint.files import MAGIC, TRAILER, ManagedFileStore
 from shardembed.checkpoint.format.names import HEAD_LABEL, get_job_tag
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, CommitHead, StoredFile
 from shardembed.checkpoint.redundancy.retention import select_job_files
@@ -77,12 +77,13 @@ def check_mount(
 
 
 def has_file(store: ManagedFileStore, name: str, size: int) -> bool:
-    """Open the file by name. An NFS client may list a directory from its cache."""
+    """Read the trailer by name. An NFS client may list a directory from its cache."""
+    byte_count = size - TRAILER.size
     try:
-        store.read_range(name, size, 0)
+        trailer = store.read_range(name, byte_count, TRAILER.size)
     except (FileNotFoundError, CorruptFileError):
         return False
-    return True
+    return TRAILER.unpack(trailer)[:2] == (MAGIC, byte_count)
 
 
 def list_absent_files(
@@ -90,10 +91,13 @@ def list_absent_files(
 ) -> list[StoredFile]:
     """Return those of `files` that lack a complete piece in `store`, whose listing is `sizes`."""
 
+    def has_piece(name: str, size: int) -> bool:
+        listed_size = sizes.get(name, -1)  # A cached size is at most that of the complete file.
+        return listed_size == size or (listed_size < size and has_file(store, name, size))
+
     def is_present(file: StoredFile) -> bool:
         return any(
-            sizes.get(piece.name) == (size := get_piece_size(file, index))
-            or has_file(store, piece.name, size)
+            has_piece(piece.name, get_piece_size(file, index))
             for index, piece in enumerate(file.pieces)
             if SHARED_ADDRESS in piece.addresses
         )

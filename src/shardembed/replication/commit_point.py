@@ -21,10 +21,9 @@ def needs_protection(state: ReplicationState) -> bool:
 
     A generation stays protected after the notice has ended. Its next commit may have pieces on
     the lost disks, and its confirmation would delete the copies that have replaced them.
+    `commit.url` is one more location in the inventories: its setting proves nothing.
     """
     cluster, generation = state.cluster, state.cluster.generation
-    if cluster.has_shared_storage:
-        return False
     holder_ids = {
         host.agent_id
         for host in cluster.hosts

@@ -39,7 +39,7 @@ Invariants
     - While `is_host_removable`, the head that a restore would select is readable without all
       removable hosts, and no earlier generation can replace that head.
     - `PublishHead` never replaces a commit that the connected remaining hosts can read by one that
-      they cannot, unless the commit is at `commit.url` or the leaving disks are expendable.
+      they cannot, unless the leaving disks are expendable. Files listed at `commit.url` count too.
     - No agent is sent a head that has not passed its commit point.
     - Without `is_coordinator`, no host is removable and nothing is fenced.
     - Once faults stop, every decommission and repair ends, and a pending head whose members are
@@ -49,6 +49,7 @@ Invariants
 import math
 from collections.abc import Iterable
 
+from shardembed.checkpoint.redundancy.intact_pieces import list_piece_keys
 from shardembed.replication.commands import Command, CompleteRepair
 from shardembed.replication.commit_point import (
     MAX_FAILURE_COUNT,
@@ -73,7 +74,7 @@ from shardembed.replication.events import (
     ManifestRead,
     RepairRequested,
 )
-from shardembed.replication.planning import PieceLocations, list_piece_keys
+from shardembed.replication.planning import PieceLocations
 from shardembed.replication.replies import (
     discard_manifest_errors,
     discard_slow_sources,

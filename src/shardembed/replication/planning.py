@@ -8,10 +8,10 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from shardembed.checkpoint.assignment import PieceIndex
 from shardembed.checkpoint.format.ancestry import is_conflicting
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, Inventory, StoredFile
-from shardembed.checkpoint.redundancy.copy_planning import CopyPlanner, list_file_keys
+from shardembed.checkpoint.redundancy.copy_planning import CopyPlanner
+from shardembed.checkpoint.redundancy.intact_pieces import list_piece_keys, locate_intact_pieces
 from shardembed.checkpoint.redundancy.piece_copier import CopyRequest, PieceCopy
 from shardembed.replication.state import MAX_RECEIVER_CHANGE_COUNT, Goal, ReplicationState
 
@@ -32,10 +32,6 @@ def list_addresses(state: ReplicationState) -> list[str]:
 def list_inventories(state: ReplicationState) -> dict[str, Inventory]:
     records = ((address, state.records.get(address)) for address in list_addresses(state))
     return {address: each.inventory for address, each in records if each and each.inventory}
-
-
-def list_piece_keys(files: Iterable[StoredFile]) -> set[tuple[str, int]]:
-    return {key for file in files for key in list_file_keys(file)}
 
 
 def select_avoided_addresses(state: ReplicationState, goal: Goal) -> set[str]:
@@ -104,9 +100,7 @@ class PieceLocations:
         return self.create_planner((), holders).protect_files(files, tolerates_loss=False)
 
     def locate_files(self, files: Sequence[StoredFile]) -> tuple[StoredFile, ...]:
-        keys = list_piece_keys(files)  # A truncated piece has another size.
-        listings = ((a, dict(sizes.items() & keys)) for a, sizes in self.listings.items())
-        return tuple(map(PieceIndex(listings).locate_file, files))
+        return locate_intact_pieces(files, self.listings)
 
 
 def has_remaining_head(state: ReplicationState, locations: PieceLocations) -> bool:

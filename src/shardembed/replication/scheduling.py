@@ -12,6 +12,7 @@ from shardembed.checkpoint.format.records import (
     StoredFile,
     collect_reported_steps,
 )
+from shardembed.checkpoint.redundancy.intact_pieces import list_piece_keys
 from shardembed.config.run_record import RunRecord
 from shardembed.replication.commands import (
     CopyPieces,
@@ -27,7 +28,6 @@ from shardembed.replication.planning import (
     is_retained,
     list_addresses,
     list_inventories,
-    list_piece_keys,
     plan_copies,
     select_avoided_addresses,
 )

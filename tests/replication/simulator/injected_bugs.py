@@ -69,8 +69,8 @@ BUGS = {
         "publication",
         10,
         commit_point.needs_protection,
-        "if cluster.has_shared_storage:",
-        "if True:",
+        "    holder_ids = {",
+        "    return False\n    holder_ids = {",
     ),
     "corrupt-piece-on-remaining-host": Bug(
         "release", 3103, decommission.list_goals, 'Goal("verified", head), ', ""

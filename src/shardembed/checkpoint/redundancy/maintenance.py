@@ -8,7 +8,8 @@ from collections.abc import Collection
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
-from shardembed.checkpoint.files import STORE_ERRORS, ManagedFileStore, verify_file
+from shardembed.checkpoint.errors import CorruptFileError
+from shardembed.checkpoint.files import ManagedFileStore, verify_file
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.checkpoint.redundancy.retention import delete_obsolete_files, select_obsolete_files
 from shardembed.errors import AbortedError
@@ -16,6 +17,8 @@ from shardembed.errors import AbortedError
 VERIFICATION_INTERVAL_SECONDS = 600
 VERIFICATION_BYTES_PER_SECOND = 2**26
 POLL_SECONDS = 1
+# A file whose reads fail for this long is replaced like a corrupt one.
+UNREADABLE_TIMEOUT_SECONDS = 5
 
 logger = logging.getLogger(__name__)
 
@@ -24,10 +27,15 @@ class FileMaintainer:
     """Finds the referenced files that are missing or corrupt, and deletes obsolete ones."""
 
     def __init__(self, directory: ManagedFileStore) -> None:
+        self.has_listing_error = False
+        self.deletion_count = 0
         self._directory = directory
         self._lock = threading.Lock()
         self._referenced_sizes: dict[str, int] = {}
         self._verification_times: dict[str, float] = {}
+        self._size_check_time = 0.0
+        # The first I/O error of each file that has not been verified since.
+        self._error_times: dict[str, float] = {}
         self._corrupt_files: frozenset[str] = frozenset()
         self._reported_files: frozenset[str] = frozenset()
         self._is_closed = threading.Event()
@@ -51,6 +59,11 @@ class FileMaintainer:
     def has_unreported_corruption(self) -> bool:
         return not self._corrupt_files <= self._reported_files
 
+    def list_unverified_files(self) -> frozenset[str]:
+        """Return this host's referenced files that are corrupt, missing or unreadable."""
+        names = self._corrupt_files.union(self._error_times.copy())
+        return frozenset(name for name in names if name in self._referenced_sizes)
+
     def report_corruption(self, name: str) -> None:
         """Record a corrupt piece of this or of another host."""
         with self._lock:
@@ -61,11 +74,12 @@ class FileMaintainer:
         with self._lock:
             self._corrupt_files -= {name}
             self._reported_files -= {name}
+            self._error_times.pop(name, None)
 
     def collect_corruption(self) -> frozenset[str]:
-        """Return the corrupt files, for the coordinator."""
+        """Return the files that the next commit must verify or replace, for the coordinator."""
         self._reported_files = self._corrupt_files
-        return self._reported_files
+        return self._reported_files | self.list_unverified_files()
 
     def set_referenced_files(self, sizes: dict[str, int], are_new_files_verified: bool) -> None:
         """A file that has just been written need not be verified before the next interval."""
@@ -76,30 +90,34 @@ class FileMaintainer:
             times = self._verification_times
             self._verification_times = {name: times.get(name, default_time) for name in sizes}
             self._referenced_sizes = sizes
+            self._error_times = {n: t for n, t in self._error_times.items() if n in sizes}
             self._corrupt_files -= self._reported_files - sizes.keys()
 
     def check_sizes(self) -> None:
         """Find deleted and truncated files."""
-        expected_sizes, sizes = self._referenced_sizes, {}
-        with contextlib.suppress(OSError):
+        expected_sizes, self._size_check_time = self._referenced_sizes, time.monotonic()
+        try:
             sizes = self._directory.list_files()
+        except OSError:
+            self.has_listing_error = True
+            for name in expected_sizes:
+                self._record_read_error(name)
+            return
+        self.has_listing_error = False
         for name, size in expected_sizes.items():
             if sizes.get(name) != size:
                 self._report_own_corruption(name)
 
     def verify_files(self, max_age_seconds: float = 0) -> None:
-        """Read each referenced file that was last verified at least `max_age_seconds` ago."""
+        """Read each referenced file that has had an I/O error, or is `max_age_seconds` old."""
         self.check_sizes()
         for name, size in self._referenced_sizes.items():
-            now = time.monotonic()
-            age = now - self._verification_times.get(name, now)
-            if age >= max_age_seconds and name not in self._corrupt_files:
-                try:
-                    verify_file(self._directory, name, size, self._limit_rate)
-                except STORE_ERRORS:
-                    self._report_own_corruption(name)
-                with self._lock:
-                    self._verification_times[name] = time.monotonic()
+            now, has_error = time.monotonic(), name in self._error_times
+            is_due = now - self._verification_times.get(name, now) >= max_age_seconds
+            if (has_error or (is_due and name not in self._corrupt_files)) and (
+                not self.has_listing_error
+            ):
+                self._verify_file(name, size)
 
     def schedule_deletion(
         self,
@@ -158,20 +176,49 @@ class FileMaintainer:
 
     def _delete_files(self, store: ManagedFileStore, *arguments: Any) -> None:
         try:
-            delete_obsolete_files(store, *arguments)
+            delete_obsolete_files(store, *arguments, report_progress=self._count_deletion)
             self._deletion_errors.pop(store.location, None)
         except OSError as error:
             if self._deletion_errors.get(store.location) != str(error):
                 logger.warning("Cannot delete an obsolete file in %s: %s", store.location, error)
             self._deletion_errors[store.location] = str(error)
 
+    def _count_deletion(self) -> None:
+        self.deletion_count += 1
+
+    def _verify_file(self, name: str, size: int) -> None:
+        try:
+            verify_file(self._directory, name, size, self._limit_rate)
+        except (FileNotFoundError, CorruptFileError):
+            self._report_own_corruption(name)
+        except OSError:
+            self._record_read_error(name)
+        else:
+            if name in self._error_times:
+                self.clear_corruption(name)
+        with self._lock:
+            self._verification_times[name] = time.monotonic()
+
+    def _record_read_error(self, name: str) -> None:
+        """An I/O error says nothing about a file, unless it persists."""
+        with self._lock:
+            if name in self._referenced_sizes:
+                first_time = self._error_times.setdefault(name, time.monotonic())
+                if time.monotonic() - first_time >= UNREADABLE_TIMEOUT_SECONDS:
+                    self._corrupt_files |= {name}
+
     def _report_own_corruption(self, name: str) -> None:
-        if name in self._referenced_sizes:  # Otherwise a later commit has made it obsolete.
-            self.report_corruption(name)
+        with self._lock:
+            if name in self._referenced_sizes:  # Otherwise a later commit has made it obsolete.
+                self._corrupt_files |= {name}
+                self._error_times.pop(name, None)
 
     def _limit_rate(self, block: memoryview) -> None:
+        """The size checks continue, since the checksums of a large host take minutes."""
         if self._is_closed.wait(len(block) / VERIFICATION_BYTES_PER_SECOND):
             raise AbortedError("the checkpointer was closed")
+        if time.monotonic() - self._size_check_time >= POLL_SECONDS:
+            self.check_sizes()
 
     def _run_verification(self) -> None:
         with contextlib.suppress(AbortedError):

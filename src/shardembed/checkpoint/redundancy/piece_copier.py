@@ -173,10 +173,11 @@ class PieceCopier:
         self._cancellation.cancel()
 
     def has_pieces(self) -> bool:
+        """A directory that cannot be listed may have some."""
         try:
             names = select_job_files(self._locations.directory.list_files(), self._job_tag)
         except OSError:
-            return False
+            return True
         return any(name.label != HEAD_LABEL for name in names.values())
 
     def handle_request(self, request: CopyRequest) -> CopyResult:

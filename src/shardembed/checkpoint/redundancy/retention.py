@@ -4,7 +4,7 @@ import contextlib
 import re
 import secrets
 import time
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 
 from shardembed.checkpoint.errors import CorruptFileError
 from shardembed.checkpoint.files import (
@@ -88,12 +88,15 @@ def is_pin_expired(store: ManagedFileStore, name: str, head: CommitHead) -> bool
     return pin_time is not None and head_time is not None and head_time - pin_time > PIN_SECONDS
 
 
-def delete_files(store: ManagedFileStore, names: Iterable[str]) -> None:
+def delete_files(
+    store: ManagedFileStore, names: Iterable[str], report_progress: Callable[[], object] = bool
+) -> None:
     """Continue after a file that cannot be deleted, and then raise the first error."""
     errors = []
     for name in names:
         try:
             store.delete_file(name)
+            report_progress()
         except OSError as error:
             errors.append(error)
             if is_outage(error):
@@ -138,6 +141,7 @@ def delete_obsolete_files(
     head: CommitHead,
     referenced_files: Collection[str],
     candidates: Collection[str] | None = None,
+    report_progress: Callable[[], object] = bool,
 ) -> None:
     """Delete the files of commits up to the confirmed `head` that it does not reference.
 
@@ -160,7 +164,7 @@ def delete_obsolete_files(
     obsolete_names += (n for n, each in obsolete_files.items() if each.sequence > pinned_sequence)
     if pinned_sequence < 0 and candidates is None:
         obsolete_names += list_interrupted_copies(store, names, head)
-    delete_files(store, obsolete_names)
+    delete_files(store, obsolete_names, report_progress)
 
 
 def delete_abandoned_files(

@@ -5,9 +5,11 @@ from collections.abc import Callable
 
 from shardembed.checkpoint.coordinator import CommitCoordinator
 from shardembed.checkpoint.format.ancestry import is_ancestor
-from shardembed.checkpoint.format.records import get_next_sequence
+from shardembed.checkpoint.format.records import SHARED_ADDRESS, get_next_sequence
 from shardembed.checkpoint.host import HostCheckpointer
+from shardembed.checkpoint.redundancy.intact_pieces import locate_intact_pieces
 from shardembed.checkpoint.redundancy.retention import get_proven_sequence, select_job_files
+from shardembed.checkpoint.redundancy.tolerance import is_readable
 from shardembed.cluster.agent.heartbeat_client import HeartbeatClient
 from shardembed.cluster.common.host import Host
 from shardembed.errors import RESUMABLE_EXIT_STATUS, ShardembedError
@@ -23,12 +25,14 @@ def is_head_at_url(checkpointer: HostCheckpointer) -> bool:
     inventory = checkpointer.get_inventory()
     try:
         head = checkpointer.files.read_shared_head()
-        CommitCoordinator(checkpointer, head, [])  # It raises an error if a file is missing.
+        files = CommitCoordinator(checkpointer, head, []).list_files()
+        listings = {SHARED_ADDRESS: checkpointer.files.list_shared_files()}
     except ShardembedError:
         return False
     names = select_job_files(inventory.files, checkpointer.job_tag).values()
     return (
         head is not None
+        and all(map(is_readable, locate_intact_pieces(files, listings)))
         and (inventory.head is None or is_ancestor(inventory.head, head))
         and get_proven_sequence(names) < get_next_sequence(head)
     )

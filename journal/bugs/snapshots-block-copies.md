@@ -1,0 +1,16 @@
+# Local snapshots kept the space that a hand-over needed
+
+**Found by** an independent model-run test of 0.5.0.
+
+**Symptom.** Of 5 members, one was destroyed and three got SIGTERM. The remaining disk had 1.13 times the model's size. Copies failed with ENOSPC for the whole
+notice, beside 9 MB of snapshots that were useless without the other members, and the commit was lost.
+
+**Cause.** Only a host's own commit made room, by an estimate from the free space.
+
+**Fix.** Any creation or write in the commit directory that fails with ENOSPC or EDQUOT deletes the snapshots, and is repeated once. That covers hand-overs, repairs,
+heads and the stripes of other hosts. An estimate before each copy was rejected: it misses quotas and concurrent writers. The estimate before a commit remains, since
+some file systems report a full disk only at the fsync, which is never repeated.
+
+**Cost.** None while the disk has space.
+
+**Test.** `test_commit_files_take_the_space_of_snapshots` in `tests/checkpoint/test_local_snapshots.py`.
