@@ -9,7 +9,7 @@ from shardembed.telemetry.status import read_latest_status
 
 
 def read_status_commit(directory: Path) -> StepCommittedEvent | None:
-    """A spare that arrived during a generation has only the job's status as its record.
+    """A spare that started during a generation has only the job's status as its record.
 
     A step without `commit_time` is that of another job's export, which a retry found published.
     """
@@ -31,16 +31,23 @@ def load_reported_commit(host: Host) -> StepCommittedEvent | None:
 
     The directory's head is stored before it is reported, so it proves no report.
     """
-    checkpointer = host.checkpointer
+    checkpointer, status = host.checkpointer, read_latest_status([host.directory])
     if (head := checkpointer.get_inventory().head) is None:
         event = read_status_commit(host.directory)
         checkpointer.reported_step = event.step if event else -1
-        if status := read_latest_status([host.directory]):
+        if status:
             checkpointer.reported_run_id = status.run_id
         return event
     event = max(read_logged_commits(host.events), key=lambda e: e.step, default=None)
-    if event and event.step > head.step:  # In a copy of a running job's directory.
+    is_copy = event is not None and event.step > head.step  # Of a running job's directory.
+    if is_copy:
         event = StepCommittedEvent(head.step, head.model_digest, time=head.time)
-    checkpointer.reported_run_id = build_run_record(head).run_id
+    checkpointer.reported_run_id = run_id = build_run_record(head).run_id
     checkpointer.logged_step = event.step if event else -1
+    # `train` has all disks, so a later step in its status is that of a copy too.
+    if is_copy or host.settings.local_agent_count or not (status and status.run_id == run_id):
+        return event
+    if (later := read_status_commit(host.directory)) and later.step > checkpointer.logged_step:
+        checkpointer.reported_step = later.step
+        return later
     return event

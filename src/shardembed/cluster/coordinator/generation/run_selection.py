@@ -69,8 +69,8 @@ def check_reported_steps(inventories: Sequence[Inventory], head: CommitHead | No
         raise CommitUnavailableError(
             f"the agent at {latest.address} has seen step {latest.reported_step} reported as "
             "committed, but no reachable host has the head of that commit. Bring back a host that "
-            "has it. To give up that commit, stop that agent and delete its state directory, or "
-            "only restart it if it has taken the files of leaving hosts"
+            "has it. To give up that commit, stop that agent and delete the status.json in its "
+            "state directory"
         )
 
 
