@@ -11,6 +11,9 @@ notice, beside 9 MB of snapshots that were useless without the other members, an
 heads and the stripes of other hosts. An estimate before each copy was rejected: it misses quotas and concurrent writers. The estimate before a commit remains, since
 some file systems report a full disk only at the fsync, which is never repeated.
 
+The pieces of a commit that was never published also stayed until the next generation. After its fence, a hand-over now tells a receiver that has failed to delete them. It names
+only generations that were known before the fence, since a replaced coordinator could otherwise delete its successor's next commit.
+
 **Cost.** None while the disk has space.
 
-**Test.** `test_commit_files_take_the_space_of_snapshots` in `tests/checkpoint/test_local_snapshots.py`.
+**Tests.** `test_commit_files_take_the_space_of_snapshots` and `test_copies_take_the_space_of_a_commit_that_was_never_published` in `tests/checkpoint`.

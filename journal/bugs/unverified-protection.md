@@ -6,7 +6,7 @@
 the addresses in the manifest.
 
 **Current rule.** A piece counts only where a location lists it with its expected size. `locate_intact_pieces` serves the hand-over,
-the check whether a leaving disk is expendable, and `inspect`. A generation marks the other pieces as corrupt, which
+the check whether a leaving disk is expendable, `status` and `inspect`. A generation marks the other pieces as corrupt, which
 withholds the head from `commit.url`, its deletions and their share of `status`. An I/O error means unknown.
 The tests are in `tests/checkpoint/test_verified_pieces.py`.
 
@@ -18,7 +18,8 @@ The tests are in `tests/checkpoint/test_verified_pieces.py`.
 **Cause.** `needs_protection` returned False whenever the URL was set. Copies then began only after the last commit, which was that upload.
 
 **Fix.** The URL is one more location in the inventories. What it lacks is copied first, and the upload is suspended meanwhile.
-A host that has found the whole commit at the URL needs no protection, as before.
+A host that has found the whole commit at the URL needs no protection, as before. The rules for repairs, resignations and stalled disks
+now also ask whether the head is known to be at the URL.
 
 **Cost.** If the coordinator hears of a signal before the host has checked the URL, it lists the URL and reads the manifest twice more,
 and suspends the last commit for that time. No piece is copied: `test_notice_copies_nothing_that_the_url_has`.
@@ -36,6 +37,19 @@ On S3, such a read succeeds for any existing object. A longer file passed in a d
 It costs nothing while the listing is right.
 
 **Test.** `test_file_of_another_size_at_the_url_is_rewritten`.
+
+## `status` counted a failed disk
+
+**Symptom.** While a job waited for a host, a second host's file system failed. 45 s later `loss_tolerance` still promised one more loss.
+
+**Cause.** The coordinator learned of defects only with a commit or an inventory.
+
+**Fix.** Each heartbeat has the pieces that have failed the host's last check, and whether its listing has. Those do not count, nor does a disk that blocks
+for two host timeouts. An agent without a coordinator states no tolerance. Polling the inventories was rejected: it sends every file name of every host.
+
+**Cost.** A few bytes per heartbeat while the disk is intact. The coordinator keeps the file lists of two commits.
+
+**Test.** `test_tolerance_omits_the_pieces_that_a_waiting_host_has_lost` in `tests/cluster/test_status_of_disks.py`.
 
 ## `inspect` counted truncated pieces
 

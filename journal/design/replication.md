@@ -18,7 +18,8 @@ events, commands and invariants. `cluster/coordinator/replicator.py` executes th
 It is level-triggered. After each change it lists its goals in the order of their priority, and plans one round of
 requests for the first that the inventories do not satisfy. No attempt is therefore restarted or superseded: a further
 signal, a lost receiver and a corrupt piece only change the next plan. A hedge is a round that begins while overdue
-requests continue. An agent without a coordinator runs the same machine, in which no host becomes removable.
+requests continue. An agent runs the same machine, in which no host becomes removable, for the
+[receivers that no common coordinator hears](../bugs/hand-over-needs-one-coordinator.md).
 
 | Question | Options | Choice |
 |---|---|---|

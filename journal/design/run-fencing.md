@@ -39,7 +39,10 @@ The lease remains, so that a second run does not supersede a healthy one.
 ## Limits
 
 - Fence files are empty and never deleted: one per run and one per generation.
-- NFS clients that cache directory listings can hide a new token for the duration of that cache.
+- An NFS client caches listings, which was once thought to hide a new token. But each listing on which safety rests follows a write of the
+  same client to that directory, and Linux then discards the cache if another client has changed it (`nfs_post_op_update_inode_locked`,
+  `nfs4_update_changeattr_locked`). `test_cached_listings_hide_no_token` has a model of that cache. No real NFS server was tested.
+  The check before an export follows no write. If it misses a token, the run publishes the model of its last reported commit.
 - Up to 0.4.0 agents were fenced only by etcd. They now [use this fence too](../bugs/merged-commit-chains.md#two-etcd-clusters-share-commit-url).
 
 ## Details of the implementation in 0.5.0

@@ -9,6 +9,7 @@ import pytest
 from shardembed.checkpoint.coordinator import CommitCoordinator
 from shardembed.checkpoint.errors import CommitUnavailableError
 from shardembed.checkpoint.redundancy import piece_copier
+from shardembed.system.threads import start_thread
 from tests.checkpoint.test_decommission import check_restore_without
 from tests.support.checkpoints import CheckpointCluster, build_job, inject_faults
 from tests.support.replication import ReplicationRun, decommission_hosts
@@ -123,3 +124,37 @@ def test_hung_deletion_at_the_url_does_not_block_a_receiver(tmp_path):
             assert blocked.wait(TIMEOUT_SECONDS)
             assert decommission_hosts(cluster, [1, 2], [0]).error_message is None
         check_restore_without(cluster, [1, 2])
+
+
+def test_copies_take_the_space_of_a_commit_that_was_never_published(cluster):
+    def fill_disk(name, path=None, **context):
+        if name == "commit.write" and any(cluster.directory.glob("host-3/commits/*-c000001-*")):
+            raise OSError(errno.ENOSPC, "No space left on device")
+
+    cluster.begin_generation(range(4))
+    cluster.train(fraction=1.0)
+    cluster.update_rows(1.0)
+    cluster.take_snapshot()
+    for future in cluster.futures:
+        future.result()
+    run = ReplicationRun(cluster, range(3), [3], generation_number=cluster.generation)
+    with inject_faults(fill_disk):
+        assert "No space" in run.finish_decommission().error_message
+        run.start_decommission()
+        assert run.finish_decommission().error_message is None
+    check_restore_without(cluster, range(3))
+
+
+def test_requests_of_a_peer_and_of_the_coordinator_do_not_cancel_each_other(cluster):
+    cluster.begin_generation(range(3), spares=[3])
+    cluster.train(fraction=1.0)
+    blocked, copier = threading.Event(), cluster.hosts[3].checkpointer.piece_copier
+    path = cluster.list_files("*.full", 0)[0]
+    copy = piece_copier.PieceCopy(path.name, path.stat().st_size, cluster.hosts[0].server.address)
+    request = piece_copier.CopyRequest([copy], [], None, 0, is_from_peer=True)
+    with block_operations("commit.create", "host-3", blocked.set):
+        result = start_thread("copy", copier.handle_request, request)
+        blocked.wait()
+        copier.handle_request(piece_copier.CopyRequest([], [], None, 0))
+    assert result.result() == piece_copier.CopyResult()
+    assert cluster.list_files(path.name, 3)[0].read_bytes() == path.read_bytes()

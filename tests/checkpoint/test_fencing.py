@@ -1,6 +1,7 @@
 """Two runs of one job that share `commit.url` but no metadata store."""
 
 import errno
+import functools
 import shutil
 
 import pytest
@@ -55,6 +56,42 @@ def test_latest_head_is_restorable_after_a_late_commit(tmp_path, successor_commi
         assert first.members[0].checkpointer.confirmed_head == reported_head
         latest = second if successor_commit_count else first
         start_run(third, latest, latest.head)
+
+
+def cache_listings(store):
+    """Like an NFS client, list the directory again only after a change by this client."""
+    list_files = store.list_files = functools.cache(store.list_files)
+
+    def invalidate_listing(method, *arguments):
+        result = method(*arguments)
+        list_files.cache_clear()
+        return result
+
+    for name in ("create_file", "publish_file", "delete_file"):
+        setattr(store, name, functools.partial(invalidate_listing, getattr(store, name)))
+    return store
+
+
+def test_cached_listings_hide_no_token(tmp_path):
+    job = build_job(url=str(tmp_path / "shared"))
+    with CheckpointCluster(tmp_path / "first", job) as first:
+        first.hosts[0] = host = Host(job, first.layouts, first.directory / "host-0")
+        store = cache_listings(host.checkpointer.locations.shared_store)
+        first.fence = RunFence(store, JOB_ID, acquire_run_token(store, JOB_ID))
+        first.fence.register_generation(1)
+        first.begin_generation([0])
+        first.train()
+        first.update_rows(1.0)
+        first.take_snapshot()
+        first.swap_head()
+        first.list_files()  # Waits for deletions.
+        names = set(store.list_files())
+        acquire_run_token(open_store(job.commit.url), JOB_ID)
+        assert set(store.list_files()) == names
+        with pytest.raises(RunSupersededError):
+            first.coordinator.confirm_commit(first.head)
+        first.list_files()
+        assert names <= set(open_store(job.commit.url).list_files())
 
 
 def test_unreadable_head_is_not_absent(tmp_path):

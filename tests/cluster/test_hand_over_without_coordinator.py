@@ -28,9 +28,15 @@ def build_heartbeat(name, is_leaving=False):
     return Heartbeat(member=member, worker_count=1, is_leaving=is_leaving)
 
 
-def build_report(name, **fields):
-    defaults = {"has_coordinator": False, "has_last_copies": True, "has_attempt": False}
-    return PeerReport(heartbeat=build_heartbeat(name), **defaults | {"peer_count": 4} | fields)
+def build_report(name, has_last_copies=True, coordinator_name=None, **fields):
+    defaults = {"attempt_phase": None, "peer_count": 4}
+    return PeerReport(
+        heartbeat=build_heartbeat(name, is_leaving=has_last_copies),
+        has_last_copies=has_last_copies,
+        coordinator_name=coordinator_name,
+        is_attempt_due=coordinator_name == name or (has_last_copies and not coordinator_name),
+        **defaults | fields,
+    )
 
 
 @pytest.mark.parametrize(
@@ -38,14 +44,21 @@ def build_report(name, **fields):
     [
         ({}, "b"),
         ({"peer_count": 5}, "a"),
-        ({"has_attempt": True, "peer_count": 3}, "a"),
+        ({"attempt_phase": "pending", "peer_count": 3}, "a"),
         ({"has_last_copies": False, "peer_count": 5}, "b"),
-        ({"has_last_copies": False, "has_coordinator": True}, None),
+        ({"has_last_copies": False, "coordinator_name": "receiver"}, "b"),
+        ({"coordinator_name": "a", "peer_count": 3}, "a"),
     ],
 )
-def test_one_leaving_agent_requests_copies_unless_a_coordinator_exists(fields, expected_id):
-    reports = [build_report("a", **fields), build_report("b")]
+def test_one_agent_requests_copies_for_holders_without_a_coordinator(fields, expected_id):
+    reports = [build_report("a", **fields), build_report("b"), build_report("receiver", False)]
     assert select_driver_id(reports) == select_driver_id(reports[::-1]) == expected_id
+
+
+@pytest.mark.parametrize(("name", "expected_id"), [("a", None), ("other", "a"), (None, "a")])
+def test_no_peer_requests_copies_if_one_coordinator_hears_all_agents(name, expected_id):
+    holders = [build_report(each, coordinator_name="a") for each in "ab"]
+    assert select_driver_id([*holders, build_report("receiver", False, name)]) == expected_id
 
 
 def test_replies_of_a_large_cluster_name_the_spares_that_remain():

@@ -9,6 +9,7 @@ from shardembed.cluster.coordinator import decisions
 from shardembed.cluster.coordinator.generation.failure_history import FailureHistory
 from shardembed.cluster.coordinator.observation import GenerationView, ProbeResult
 from shardembed.cluster.coordinator.rules.action import decide_action
+from shardembed.cluster.coordinator.rules.resignation import can_continue_in_minority
 from tests.cluster.test_decisions import POLICY, observe
 
 COMMIT_URL_POLICY = replace(POLICY, required_host_count=1, has_shared_storage=True)
@@ -69,3 +70,14 @@ def test_new_host_with_other_settings_does_not_end_the_job_of_absent_members(pha
     observation = observe("a", changes, generation=generation, committed_host_count=3)
     end = decisions.End(2, message, refused_fingerprints=expected)
     assert decide_action(observation, COMMIT_URL_POLICY) == end
+
+
+@pytest.mark.parametrize("is_missing", [False, True])
+def test_minority_relies_on_the_url_only_if_that_has_the_commit(is_missing):
+    """Five of nine members are connected, but only six could restore the commit."""
+    changes = {name: {"is_commit_member": True} for name in "abcde"}
+    observation = observe(
+        "abcde", changes, committed_host_count=9, is_head_missing_at_url=is_missing
+    )
+    result = can_continue_in_minority(observation, COMMIT_URL_POLICY, observation.agents)
+    assert result != is_missing

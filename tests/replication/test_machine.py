@@ -13,6 +13,7 @@ from shardembed.config.run_record import RunRecord
 from shardembed.replication import commands, events
 from shardembed.replication.decommission import is_host_removable
 from shardembed.replication.machine import apply_event
+from shardembed.replication.peer_copies import PeerCopies, PeerCopyResult
 from shardembed.replication.state import ReplicationState
 
 
@@ -282,3 +283,44 @@ def test_pending_head_is_withheld_if_a_full_disk_lacks_only_the_stored_head():
             machine.apply(events.CopyFinished(command.request_id, "d", result))
         machine.finish_requests()
     assert machine.state.pending_error and not machine.list_commands(commands.PublishHead)
+
+
+def test_head_waits_for_the_copies_to_agents_of_another_coordinator():
+    machine, peer_copies = Machine(), PeerCopies()
+
+    def observe_cluster(generation):
+        hosts = tuple(events.HostStatus(each, each, is_leaving=True) for each in "abcd")
+        event = events.ClusterObserved(hosts, HEAD, generation=generation)
+        machine.apply(peer_copies.annotate_event(event, machine.state))
+
+    observe_cluster(GENERATION)
+    assert machine.state.is_commit_suspended
+    peer_copies.result = PeerCopyResult(peer_copies.request, "complete")
+    observe_cluster(GENERATION)
+    assert not machine.state.is_commit_suspended
+    observe_cluster(generation := machine.write_next_commit())
+    for phase in ("pending", "failed", "complete"):
+        assert peer_copies.delays_exit and not machine.list_commands(commands.PublishHead)
+        peer_copies.result = PeerCopyResult(peer_copies.request, phase)
+        observe_cluster(generation)
+    assert machine.list_commands(commands.PublishHead) == [commands.PublishHead(NEXT_HEAD)]
+
+
+@pytest.mark.parametrize(
+    ("fence_error", "generation_number", "is_deleted"),
+    [(None, 1, True), ("etcd is down", 1, False), (None, 0, False)],
+)
+def test_full_receiver_deletes_the_pieces_of_a_fenced_commit(
+    fence_error, generation_number, is_deleted
+):
+    """A generation with a higher number than the fence knew may be that of a later coordinator."""
+    machine = Machine()
+    machine.write_next_commit()
+    machine.observe_cluster("abc", "d", generation_number=generation_number)
+    machine.fence_generation(error_message=fence_error)
+    result = CopyResult(error_message="No space left on device")
+    machine.apply(events.CopyFinished(machine.running.pop("d").request_id, "d", result))
+    machine.finish_requests()
+    machine.fence_generation(error_message=fence_error)
+    expected = [NEXT_HEAD.manifest.pieces[3].name] * is_deleted
+    assert machine.running["d"].request.abandoned_names == expected

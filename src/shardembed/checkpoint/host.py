@@ -50,10 +50,10 @@ from shardembed.checkpoint.redundancy.retention import (
     select_job_files,
     write_head,
 )
-from shardembed.checkpoint.redundancy.tolerance_tracker import ToleranceTracker
 from shardembed.checkpoint.relocation.all_to_all import AllToAll
 from shardembed.checkpoint.restorer import ShardRestorer
 from shardembed.checkpoint.shared_location import check_separate_location
+from shardembed.checkpoint.tolerance_tracker import ToleranceTracker
 from shardembed.checkpoint.tracked_rows import TrackedRows
 from shardembed.config.job import CommitConfig
 from shardembed.config.run_record import RunRecord

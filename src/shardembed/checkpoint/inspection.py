@@ -28,13 +28,13 @@ from shardembed.checkpoint.format.records import (
     Segment,
     StoredFile,
 )
+from shardembed.checkpoint.intact_pieces import locate_intact_pieces
 from shardembed.checkpoint.reader import (
     StoredCommit,
     check_readable,
     is_in_state_directory,
     open_commit,
 )
-from shardembed.checkpoint.redundancy.intact_pieces import locate_intact_pieces
 from shardembed.checkpoint.redundancy.retention import get_head_name, select_job_files
 from shardembed.checkpoint.redundancy.stripes import get_piece_size
 from shardembed.checkpoint.redundancy.tolerance import (
@@ -129,7 +129,7 @@ def measure_file_tolerance(
     manifest: Manifest, files: Iterable[StoredFile], domains: Domains, url_addresses: Set[str]
 ) -> LossTolerance | None:
     """A file with a piece at one of `url_addresses` survives the loss of all hosts."""
-    layouts, holder_domains = [], {}
+    layouts, holder_domains = [], dict[str, str | None]()
     for stripe_count, piece_addresses in set(map(get_layout, files)):
         if url_addresses.isdisjoint(chain(*piece_addresses)):
             layouts.append((stripe_count, [set(piece) for piece in piece_addresses]))

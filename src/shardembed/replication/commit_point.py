@@ -79,6 +79,7 @@ def protect_commits(state: ReplicationState, now: float) -> bool:
         for each in state.records.values()
     )
     state.is_commit_suspended = result is None and has_receiver and has_attempts
+    state.is_commit_suspended |= cluster.awaits_peer_copies
     if result and pending_head:
         goal = Goal("readable", pending_head)
         if result := advance_goal(state, goal, now):
@@ -90,6 +91,8 @@ def protect_commits(state: ReplicationState, now: float) -> bool:
         return False
     if state.is_restorable or (cluster.remaining_ids and may_be_protected(state)):
         state.pending_error = describe_errors(state, goal) if pending_head else None
+    elif cluster.awaits_peer_copies:
+        return False
     elif generation and generation.member_ids <= cluster.leaving_ids | cluster.remaining_ids:
         publish_pending_head(state)
     if cluster.remaining_ids and not (pending_head or state.repair):  # A receiver may recover.

@@ -43,10 +43,12 @@ class ClusterObserved:
     # The head of a compare-and-swap that has timed out, and that the store may still apply.
     proposed_head: CommitHead | None = None
     generation: GenerationStatus | None = None
+    generation_number: int = -1  # The highest that is known to have been stored.
     # Hosts with idle links, which restore the loss tolerance of the head among themselves.
     repair_addresses: tuple[str, ...] = ()
     checks_restorability: bool = False  # Whether to compute `ReplicationState.is_restorable`.
     is_coordinator: bool = True  # If False, the same copies are made, but no host is removable.
+    awaits_peer_copies: bool = False  # See `PeerCopies`.
     has_shared_storage: bool = False
     timeout_seconds: float = 4.0  # The host timeout.
     transfer_seconds: float = 0.0  # The predicted time to transfer one host's committed rows.

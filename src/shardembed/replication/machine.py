@@ -28,11 +28,12 @@ Priorities. Only the first unsatisfied goal uses the links, with requests from `
 
 Assumptions about an agent
     - A piece's name always has the same contents. A copy is listed only once it is durable.
-    - A `CopyRequest` cancels the previous one, and resumes the urgent copies that it repeats.
+    - A `CopyRequest` cancels the previous one with the same `is_from_peer`, and resumes the
+      urgent copies that it repeats.
       After it, the agent deletes no piece of a commit up to `request.sequence` until a later
       commit is confirmed, or until it restarts.
     - Otherwise, a confirmed head makes it delete every piece that the manifest does not place on
-      its disk. So `PublishHead` and `request.sequence` together decide every deletion.
+      its disk. So `PublishHead`, `request.sequence` and `abandoned_names` decide every deletion.
     - After its signal, it refuses a request without `includes_leaving`.
 
 Invariants
@@ -49,7 +50,7 @@ Invariants
 import math
 from collections.abc import Iterable
 
-from shardembed.checkpoint.redundancy.intact_pieces import list_piece_keys
+from shardembed.checkpoint.intact_pieces import list_piece_keys
 from shardembed.replication.commands import Command, CompleteRepair
 from shardembed.replication.commit_point import (
     MAX_FAILURE_COUNT,

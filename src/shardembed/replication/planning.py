@@ -10,9 +10,10 @@ from msgspec.structs import replace
 
 from shardembed.checkpoint.format.ancestry import is_conflicting
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, Inventory, StoredFile
+from shardembed.checkpoint.intact_pieces import list_piece_keys, locate_intact_pieces
 from shardembed.checkpoint.redundancy.copy_planning import CopyPlanner
-from shardembed.checkpoint.redundancy.intact_pieces import list_piece_keys, locate_intact_pieces
 from shardembed.checkpoint.redundancy.piece_copier import CopyRequest, PieceCopy
+from shardembed.checkpoint.redundancy.retention import get_proven_sequence, select_job_files
 from shardembed.replication.state import MAX_RECEIVER_CHANGE_COUNT, Goal, ReplicationState
 
 # Assumed until a generation has measured the links. A lower rate suspends fewer copies.
@@ -256,11 +257,36 @@ def build_copy_requests(
                 head,
                 sequence,
                 includes_leaving=goal.kind == "repaired",
+                abandoned_names=list_abandoned_names(state, goal, locations, address),
             )
     if goal.is_urgent:
         urgent_requests = {address: requests[address] for address in copies}
         requests |= allow_suspension(state, goal, locations, planner, urgent_requests, now)
     return requests
+
+
+def list_abandoned_names(
+    state: ReplicationState, goal: Goal, locations: PieceLocations, address: str
+) -> list[str]:
+    """Return the pieces of a fenced commit on a receiver that has failed, and may need their space.
+
+    The next generation would delete them too, but none may begin before the notice ends.
+    """
+    attempt, fence, head = state.decommission, state.fence, state.head
+    is_fenced = attempt and attempt.is_running and fence and fence.stored_head
+    if not (is_fenced and head and goal.kind == "readable"):
+        return []
+    if not state.records[address].failed_request_count or any(
+        each.reported_step > head.step  # The store is from a backup.
+        or get_proven_sequence(select_job_files(each.files, None).values()) > head.sequence
+        for each in locations.inventories.values()
+    ):
+        return []
+    return [
+        name
+        for name, parsed in select_job_files(locations.listings[address], None).items()
+        if parsed.sequence > head.sequence and parsed.generation <= state.fenced_generation_number
+    ]
 
 
 def allow_suspension(

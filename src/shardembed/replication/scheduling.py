@@ -12,7 +12,7 @@ from shardembed.checkpoint.format.records import (
     StoredFile,
     collect_reported_steps,
 )
-from shardembed.checkpoint.redundancy.intact_pieces import list_piece_keys
+from shardembed.checkpoint.intact_pieces import list_piece_keys
 from shardembed.config.run_record import RunRecord
 from shardembed.replication.commands import (
     CopyPieces,

@@ -129,6 +129,7 @@ class ReplicationState:
     repair: RepairRequested | None = None
     fence_request_id: int | None = None
     fence: GenerationFenced | None = None
+    fenced_generation_number: int = -1  # Known before the request, so no later coordinator's.
     # The generation whose heads wait for copies, even after its leaving hosts have disappeared.
     protected_generation_key: int | None = None
     has_member_left: bool = False  # Of that generation.

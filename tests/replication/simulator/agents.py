@@ -195,6 +195,7 @@ class Agent:
         self._retained_sequence = max(self._retained_sequence, request.sequence)
         while self._loop.now <= self.deletion_end_time:
             yield POLL_SECONDS
+        self._delete_files(request.abandoned_names)
         if request.copies or request.rebuilds:
             cluster.receiver_address = self.address
             cluster.reach_fault_point("copy")

@@ -137,7 +137,7 @@ class FileMaintainer:
                     previous.cancel()
                 deleter = self._local_deleter if store is self._directory else self._shared_deleter
                 arguments = head, referenced_files, candidates
-                task = deleter.submit(self._delete_files, store, *arguments)
+                task = deleter.submit(self._delete_files, store, *arguments, self._count_deletion)
                 self._deletions[store.location] = task
                 if store is self._directory:
                     self._local_deletions[task] = arguments
@@ -176,7 +176,7 @@ class FileMaintainer:
 
     def _delete_files(self, store: ManagedFileStore, *arguments: Any) -> None:
         try:
-            delete_obsolete_files(store, *arguments, report_progress=self._count_deletion)
+            delete_obsolete_files(store, *arguments)
             self._deletion_errors.pop(store.location, None)
         except OSError as error:
             if self._deletion_errors.get(store.location) != str(error):

@@ -4,6 +4,7 @@ Readers locate pieces by name, so such a copy counts without a new manifest. A l
 rebuilt under its name too. See journal/design/piece-repair.md.
 """
 
+import contextlib
 import math
 import threading
 import time
@@ -21,7 +22,7 @@ from shardembed.checkpoint.redundancy.maintenance import FileMaintainer
 from shardembed.checkpoint.redundancy.piece_download import PieceDownload
 from shardembed.checkpoint.redundancy.rebuild import rebuild_piece
 from shardembed.checkpoint.redundancy.remote import READ_TIMEOUT_SECONDS
-from shardembed.checkpoint.redundancy.retention import select_job_files, write_head
+from shardembed.checkpoint.redundancy.retention import delete_files, select_job_files, write_head
 from shardembed.checkpoint.redundancy.stripes import get_piece_size
 from shardembed.errors import PeerError, RecoverableError
 from shardembed.system.cancellation import Cancellation
@@ -82,6 +83,9 @@ class CopyRequest(Struct, frozen=True):
     # The copies that have an untried substitute, and the time after which the others have one too.
     replaceable_names: frozenset[str] = frozenset()
     retry_seconds: float = math.inf
+    abandoned_names: list[str] = []  # Of a commit that can no longer be stored. Deleted first.
+    # Whether it bypasses the receiver's coordinator. Neither kind of request cancels the other.
+    is_from_peer: bool = False
 
     def choose_read_ahead_count(self, copy: PieceCopy) -> int:
         """`RateMonitor` assumes that an urgent copy has one block in flight."""
@@ -148,7 +152,7 @@ class CopyProgress:
 
 
 class PieceCopier:
-    """A request cancels the previous one, and fails after STALL_SECONDS without progress."""
+    """A request cancels the previous of its kind, and fails after STALL_SECONDS of no progress."""
 
     def __init__(
         self,
@@ -161,7 +165,8 @@ class PieceCopier:
         self._locations = locations
         self._maintainer = maintainer
         self._report_activity = report_activity
-        self._cancellation = Cancellation()
+        self._cancellations = {False: Cancellation(), True: Cancellation()}  # By `is_from_peer`.
+        self.peer_copy_time = -math.inf  # When a request of a peer was last seen running.
         self._downloads: dict[PieceCopy, PieceDownload] = {}
         self._download_lock = threading.Lock()
         self._activity_time = 0.0
@@ -170,7 +175,8 @@ class PieceCopier:
     def close(self) -> None:
         """Refuse further copies, because this host is leaving."""
         self._is_closed = True
-        self._cancellation.cancel()
+        for cancellation in self._cancellations.values():
+            cancellation.cancel()
 
     def has_pieces(self) -> bool:
         """A directory that cannot be listed may have some."""
@@ -183,11 +189,12 @@ class PieceCopier:
     def handle_request(self, request: CopyRequest) -> CopyResult:
         pieces = [piece for rebuild in request.rebuilds for piece in rebuild.file.pieces]
         copies = [*request.copies, *request.checks]
-        for name in [copy.name for copy in copies] + [piece.name for piece in pieces]:
+        names = [copy.name for copy in copies] + [piece.name for piece in pieces]
+        for name in names + request.abandoned_names:
             if (parsed := parse_file_name(name)) is None or parsed.job_tag != self._job_tag:
                 raise PeerError(f"{name!r} is not a commit file of this job")
-        self._cancellation.cancel()
-        self._cancellation = cancellation = Cancellation()
+        self._cancellations[request.is_from_peer].cancel()
+        self._cancellations[request.is_from_peer] = cancellation = Cancellation()
         if self._is_closed and not request.includes_leaving:
             return CopyResult(
                 error_message=f"{self._locations.address} is leaving", is_leaving=True
@@ -197,6 +204,8 @@ class PieceCopier:
         task = start_thread("piece-copy", self._copy_pieces, request, progress, cancellation)
         try:
             while wait([task], POLL_SECONDS).not_done:
+                if request.is_from_peer:
+                    self.peer_copy_time = time.monotonic()
                 if slow_copies := progress.select_slow_copies():
                     cancellation.cancel()
                     return CopyResult(slow_copies=slow_copies)
@@ -204,7 +213,7 @@ class PieceCopier:
                     raise PeerError(f"no byte was copied for {STALL_SECONDS:g} s")
             return task.result()
         except (OSError, RecoverableError) as error:
-            if cancellation is not self._cancellation:
+            if cancellation is not self._cancellations[request.is_from_peer]:
                 return CopyResult(is_canceled=True)
             cancellation.cancel()
             return CopyResult(
@@ -215,6 +224,8 @@ class PieceCopier:
         self, request: CopyRequest, progress: CopyProgress, cancellation: Cancellation
     ) -> CopyResult:
         self._maintainer.retain_files(request.sequence)
+        with contextlib.suppress(OSError):  # The copies may fit anyway.
+            delete_files(self._locations.directory, request.abandoned_names, self._record_activity)
         map_in_threads(
             lambda rebuild: self._rebuild_stripe(rebuild, cancellation),
             request.rebuilds,

@@ -13,7 +13,7 @@ from shardembed.system.threads import start_thread
 class PieceDownload:
     """Runs in its own thread. `result` is whether the source's piece was intact.
 
-    Once its request is canceled, it waits `resume_timeout` seconds for `resume`, and then deletes
+    Once its requests are canceled, it waits `resume_timeout` seconds for `resume`, and then deletes
     its temporary file. The piece's name appears only with verified contents.
     """
 
@@ -30,7 +30,7 @@ class PieceDownload:
     ) -> None:
         self.byte_count = 0
         self._name, self._size, self._source = name, size, source
-        self._cancellation, self._resume_timeout = cancellation, resume_timeout
+        self._cancellations, self._resume_timeout = [cancellation], resume_timeout
         self._report_activity, self._read_ahead_count = report_activity, read_ahead_count
         self._condition, self._has_expired = threading.Condition(), False
         self.result = start_thread("piece-download", self._copy_piece, directory)
@@ -40,17 +40,18 @@ class PieceDownload:
         with self._condition:
             if self._has_expired or self.result.done():
                 return False
-            self._cancellation = cancellation
+            self._cancellations = [*self._list_requests(), cancellation]
             self._condition.notify()
             return True
 
+    def _list_requests(self) -> list[Cancellation]:
+        return [each for each in self._cancellations if not each.canceled.is_set()]
+
     def _wait_for_request(self) -> None:
         with self._condition:
-            if not self._condition.wait_for(
-                lambda: not self._cancellation.canceled.is_set(), self._resume_timeout
-            ):
+            if not self._condition.wait_for(self._list_requests, self._resume_timeout):
                 self._has_expired = True
-                self._cancellation.raise_if_canceled()
+                self._cancellations[-1].raise_if_canceled()
 
     def _copy_piece(self, directory: CommitDirectory) -> bool:
         try:

@@ -7,7 +7,7 @@ from shardembed.checkpoint.coordinator import CommitCoordinator
 from shardembed.checkpoint.format.ancestry import is_ancestor
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, get_next_sequence
 from shardembed.checkpoint.host import HostCheckpointer
-from shardembed.checkpoint.redundancy.intact_pieces import locate_intact_pieces
+from shardembed.checkpoint.intact_pieces import locate_intact_pieces
 from shardembed.checkpoint.redundancy.retention import get_proven_sequence, select_job_files
 from shardembed.checkpoint.redundancy.tolerance import is_readable
 from shardembed.cluster.agent.heartbeat_client import HeartbeatClient
@@ -45,8 +45,13 @@ class Departure:
     """
 
     def __init__(
-        self, host: Host, heartbeat_client: HeartbeatClient, leave_requested: threading.Event
+        self,
+        host: Host,
+        heartbeat_client: HeartbeatClient,
+        leave_requested: threading.Event,
+        has_peer_copies: Callable[[], bool] = bool,
     ) -> None:
+        self._has_peer_copies = has_peer_copies
         self._host = host
         self._heartbeat_client = heartbeat_client
         self._leave_requested = leave_requested
@@ -103,4 +108,5 @@ class Departure:
             may_exit |= leaving_seconds > timeouts.wait_seconds
         else:  # Without a coordinator for this long, the agents that it can reach have exited too.
             may_exit = min(leaving_seconds, disconnected_seconds) > timeouts.wait_seconds
+            may_exit &= not self._has_peer_copies()
         return (deferred or build_outcome()) if may_exit else None

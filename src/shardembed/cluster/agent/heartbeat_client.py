@@ -174,6 +174,8 @@ class HeartbeatClient:
             known_run=host.get_known_run(),
             disk_blocked_seconds=max(0.0, host.clock.get_time() - host.status_write_time),
             disk_error=host.disk_error,
+            unverified_pieces=host.checkpointer.maintainer.list_unverified_files(),
+            has_listing_error=host.checkpointer.maintainer.has_listing_error,
             can_read_store=self._membership.can_read_store,
             location=self.location_watcher.view,
             fingerprint=prepared.fingerprint if prepared else None,

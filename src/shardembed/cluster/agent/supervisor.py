@@ -109,10 +109,13 @@ class Supervisor:
             self._reporter.describe_blocked_disk,
             self._find_reported_commit,
         )
-        self._departure = Departure(host, self._heartbeat_client, leave_requested)
+        peers = PeerDecommission(host, self._heartbeat_client, self._find_coordinator)
+        self._peer_decommission = peers
+        self._departure = Departure(
+            host, self._heartbeat_client, leave_requested, lambda: peers.phase == "pending"
+        )
         self._membership.leave_requested = leave_requested
         self._membership.is_outcome_refuted = self._departure.is_outcome_refuted
-        self._peer_decommission = PeerDecommission(host, self._heartbeat_client)
         self._refusal = DeferredRefusal(host, metadata)
         self._snapshot_agreement = SnapshotAgreement(host, metadata)
         self._watchdog: Watchdog | None = None
@@ -143,6 +146,9 @@ class Supervisor:
         ).add_done_callback(self._check_task)
         copies = start_thread("decommission", self._peer_decommission.run_attempts, self._ended)
         copies.add_done_callback(self._check_task)
+        start_thread(
+            "peers", self._peer_decommission.maintain_addresses, self._metadata, self._ended
+        ).add_done_callback(self._check_task)
         arguments = (self._ended, self.get_status, self._log_progress)
         reports = start_thread("status", self._reporter.report_until, *arguments)
         reports.add_done_callback(self._check_task)
@@ -199,7 +205,9 @@ class Supervisor:
             waiting_for = f"a coordinator: {refusal.coordinator.name} refuses this host: "
             waiting_for += refusal.reason
         # The old time lets a reader prefer the status of an agent that has a coordinator.
-        return msgspec.structs.replace(status, phase="waiting", waiting_for=waiting_for)
+        return msgspec.structs.replace(
+            status, phase="waiting", waiting_for=waiting_for, loss_tolerance=None
+        )
 
     def is_healthy(self) -> bool:
         heartbeat_age_seconds = self._host.clock.get_time() - self._heartbeat_client.contact_time
@@ -379,9 +387,12 @@ class Supervisor:
     async def _handle_result(self, request: tuple[ResultHeader, bytes]) -> None:
         self._get_coordinator().handle_result(*request)
 
-    def _get_coordinator(self) -> Coordinator:
+    def _find_coordinator(self) -> Coordinator | None:
         coordinator = self._coordinator
-        if coordinator is None or coordinator.is_closed:
+        return None if coordinator is None or coordinator.is_closed else coordinator
+
+    def _get_coordinator(self) -> Coordinator:
+        if (coordinator := self._find_coordinator()) is None:
             raise PeerError(f"{self._host.member.name} is not the coordinator")
         return coordinator
 
@@ -396,7 +407,8 @@ class Supervisor:
             self._end_agent(outcome)
         failure = self._metadata.get_write_failure()
         blocked_seconds = failure.last_time - failure.first_time if failure else 0.0
-        if max(now - self._heartbeat_client.contact_time, blocked_seconds) > timeouts.wait_seconds:
+        waiting_seconds = max(now - self._heartbeat_client.contact_time, blocked_seconds)
+        if waiting_seconds > timeouts.wait_seconds and not self._peer_decommission.is_receiving:
             message = (
                 f"Gave up after {timeouts.wait_seconds:g} s of waiting for {status.waiting_for}."
             )

@@ -70,6 +70,9 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     known_run: KnownRun | None = None  # An emptied one lacks this too.
     disk_blocked_seconds: float = 0.0  # The duration of the running write of the status file.
     disk_error: str = ""  # Of the latest write of the status file. Empty if it succeeded.
+    # Its pieces of the confirmed commit that are missing, corrupt or unreadable.
+    unverified_pieces: frozenset[str] = frozenset()
+    has_listing_error: bool = False  # Then no piece on its disk is verified.
     # Whether a recent read succeeded. An agent reads only if a reply's `has_lease` is false.
     can_read_store: bool = False
     location: LocationView = LocationView()  # Of `commit.url`.

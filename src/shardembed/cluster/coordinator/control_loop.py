@@ -74,6 +74,7 @@ class Coordinator:
         self._host, self._state = host, term.state
         self._on_outcome = on_outcome
         self.has_read_store = False
+        self.peer_copies = term.peer_copies
         self._observer = ClusterObserver(term)
         self._response_publisher = ResponsePublisher(term, stragglers, receivers)
         self._outcome_publisher = OutcomePublisher(term, self._response_publisher)

@@ -11,6 +11,8 @@ from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.messages import Heartbeat
 from shardembed.cluster.coordinator.generation.generation_monitor import GenerationMonitor
 from shardembed.cluster.coordinator.generation.generation_state import GenerationState
+from shardembed.redundancy.policy import LossTolerance
+from shardembed.replication.events import STORAGE_TIMEOUT_COUNT
 from shardembed.telemetry.dynamic_tables import select_fullest_tables
 from shardembed.telemetry.resource_usage import Straggler
 from shardembed.telemetry.status import HostStatus, JobStatus, StepTimes
@@ -26,6 +28,23 @@ def name_blocked_member(waiting_for: str, members: Iterable[Heartbeat]) -> str:
         if beat.fingerprint is None and beat.waiting_for
     )
     return "; ".join(filter(None, [waiting_for, next(reasons, "")]))
+
+
+def measure_connected_tolerance(
+    host: Host, head: CommitHead, connected: Sequence[Heartbeat]
+) -> LossTolerance | None:
+    """Count the pieces of which the latest checks of their hosts have found no defect."""
+    domains = {beat.member.address: beat.member.failure_domain for beat in connected}
+    timeout = STORAGE_TIMEOUT_COUNT * host.timeouts.host_seconds
+    readable = [
+        b for b in connected if not b.has_listing_error and b.disk_blocked_seconds < timeout
+    ]
+    instance_ids = {beat.member.address: beat.member.agent_id for beat in readable}
+    unverified = frozenset(
+        (b.member.address, name) for b in readable for name in b.unverified_pieces
+    )
+    tracker = host.checkpointer.tolerance_tracker
+    return tracker.measure_tolerance(head, domains, instance_ids, unverified)
 
 
 def build_job_status(
@@ -70,9 +89,6 @@ def build_job_status(
     waiting_for = name_blocked_member(waiting_for, members)
     request = monitor.driver.request if monitor else None
     evaluations = [heartbeat.evaluations for heartbeat in connected if heartbeat.evaluations]
-    domains = {status.address: status.failure_domain for status in hosts}
-    instance_ids = {beat.member.address: beat.member.agent_id for beat in connected}
-    tracker = host.checkpointer.tolerance_tracker
     return JobStatus(
         job_id=host.settings.job_id,
         run_id=host.checkpointer.run.run_id if host.checkpointer.run else "",
@@ -93,7 +109,7 @@ def build_job_status(
         committed_step=head.step if head else None,
         commit_time=head.time if head else None,
         model_digest=head.model_digest if head else None,
-        loss_tolerance=tracker.measure_tolerance(head, domains, instance_ids) if head else None,
+        loss_tolerance=measure_connected_tolerance(host, head, connected) if head else None,
         recovery_count=generation.recovery_count if generation else 0,
         recovery_reason=request.pause_reason if request and request.is_recovery else "",
         evaluations=max(evaluations, key=lambda events: events[-1].time, default=()),

@@ -226,6 +226,8 @@ class Observation:
     pending_head_error: str | None = None
     is_repairing: bool = False
     is_restorable: bool = False
+    awaits_peer_copies: bool = False  # See `PeerCopies.delays_exit`.
+    is_head_missing_at_url: bool = False  # Whether `commit.url` is set, but is new or lacks files.
     stop: StopView = StopView()
     # The agents that cannot reach the coordinator, and have found that they could be elected.
     candidate_ids: frozenset[str] = frozenset()
@@ -287,6 +289,10 @@ def build_policy(job: Job, settings: AgentSettings, observation: Observation) ->
         has_shared_storage=bool(job.commit.url),
         timeouts=settings.timeouts.scale_to_cluster(max(len(observation.agents), agent_count)),
     )
+
+
+def is_commit_at_url(observation: Observation, policy: Policy) -> bool:
+    return policy.has_shared_storage and not observation.is_head_missing_at_url
 
 
 def select_connected(observation: Observation, policy: Policy) -> list[AgentView]:

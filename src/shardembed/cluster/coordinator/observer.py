@@ -6,6 +6,7 @@ import time
 from collections.abc import Sequence
 
 from shardembed.checkpoint.format.ancestry import select_latest_head
+from shardembed.checkpoint.format.records import CommitHead
 from shardembed.cluster.common.job_metadata import (
     MemberRecord,
 )
@@ -29,6 +30,7 @@ from shardembed.cluster.coordinator.rules.returning import (
 )
 from shardembed.cluster.coordinator.rules.stragglers import select_spares
 from shardembed.cluster.coordinator.term import STORE_READ_TIMEOUT_COUNT, Term
+from shardembed.config.redaction import redact_text
 from shardembed.replication.runs import KnownRun, merge_known_runs
 from shardembed.telemetry.events import (
     WaitingEvent,
@@ -71,17 +73,21 @@ class ClusterObserver:
             state.registry.record_silence(agent.agent_id, policy.timeouts.probe_seconds)
         has_ready_agent = bool(state.ready_time or state.last_monitor)
         driver_head = state.last_monitor.state.head if state.last_monitor else None
+        head = select_latest_head([self._term.get_head(), driver_head, state.snapshot.state.head])
         observation = dataclasses.replace(
             observation,
-            head=select_latest_head(
-                [self._term.get_head(), driver_head, state.snapshot.state.head]
-            ),
+            head=head,
+            is_head_missing_at_url=head is not None and self._is_missing_at_url(head),
             is_store_unreadable=self._is_store_unreadable(policy, connected),
             stop=self._stop_confirmation.build_view(
                 state.snapshot, observation, policy, has_ready_agent, self._term.tick_time
             ),
         )
-        self._term.advance_replication(build_cluster_event(observation, policy, connected))
+        event = build_cluster_event(observation, policy, connected)
+        event = self._term.peer_copies.annotate_event(event, self._term.replicator.state)
+        self._term.advance_replication(event)
+        if self._term.peer_copies.delays_exit:
+            observation = dataclasses.replace(observation, awaits_peer_copies=True)
         return add_replication_state(observation, self._term.replicator.state), policy, connected
 
     def _join_run(self, connected: Sequence[Heartbeat]) -> None:
@@ -94,6 +100,13 @@ class ClusterObserver:
             self._term.known_run = merge_known_runs(host.get_known_run(), others)
         if self._term.known_run:
             host.checkpointer.join_run(*self._term.known_run)
+
+    def _is_missing_at_url(self, head: CommitHead) -> bool:
+        """A head names the URL at which its files were found before its commit point."""
+        url, known = self._host.job.commit.url, self._state.confirmed_state
+        if url and known and known.confirmed_head == head:
+            return not known.is_redundant
+        return bool(url and head.commit_url != redact_text(url))
 
     def _is_store_unreadable(self, policy: Policy, connected: Sequence[Heartbeat]) -> bool:
         """Return whether only this host's reads fail, as on a link that drops large packets.

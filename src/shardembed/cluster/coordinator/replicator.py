@@ -7,6 +7,8 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from typing import Any
 
+from msgspec.structs import replace
+
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, CommitHead, Inventory, StoredFile
 from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.checkpoint.optional_store import OptionalStore
@@ -85,6 +87,12 @@ class Replicator:
         self._repairs[request.generation_key] = result
         self._start_call(lambda: request)
         return result
+
+    def stop_copies(self) -> None:
+        """Cancel the running requests. Another caller can resume their unfinished pieces."""
+        for address, record in self.state.records.items():
+            if record.running:
+                self._execute_command(commands.StopCopies(address))
 
     def cancel_fence(self) -> None:
         """Call it before a generation starts, which a delayed fence would end."""
@@ -178,5 +186,6 @@ class Replicator:
         return events.ManifestRead(head, (head.manifest, *manifest.list_files()))
 
     def _send_request(self, address: str, request: CopyRequest) -> Future[CopyResult]:
+        request = replace(request, is_from_peer=not self.state.cluster.is_coordinator)
         calls = [Call(address, request, COPY_TIMEOUT_SECONDS)]
         return self._checkpointer.call_tree.start_calls(COPY_METHOD, calls, CopyResult)[address]

@@ -32,6 +32,7 @@ from shardembed.errors import RecoverableError
 from shardembed.faults import reach_fault_point
 from shardembed.replication.commands import LogDecommission, PublishHead, RefuseDisk
 from shardembed.replication.events import Event
+from shardembed.replication.peer_copies import PeerCopies
 from shardembed.replication.runs import KnownRun
 from shardembed.telemetry.events import (
     FilesHandedOverEvent,
@@ -78,6 +79,7 @@ class Term:
             self.state.predecessor = (seconds, PortProbes(address, host.timeouts.probe_seconds))
         self.stragglers = self.state.registry.stragglers = StragglerTracker(stragglers)
         self.silent_agents = SilentAgentTracker(self.state.registry, receivers, now)
+        self.peer_copies = PeerCopies()
         self.replicator = Replicator(
             host.checkpointer,
             self.request_pass,

@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from shardembed.checkpoint.redundancy.locations import REDUNDANT_HOST_COUNT
 from shardembed.cluster.common.messages import Heartbeat
-from shardembed.cluster.coordinator.observation import Observation, Policy
+from shardembed.cluster.coordinator.observation import Observation, Policy, is_commit_at_url
 from shardembed.cluster.coordinator.rules.returning import is_spare_ready, select_silent_members
 from shardembed.cluster.coordinator.rules.stopping import select_expected_agents
 from shardembed.replication.decommission import is_host_removable
@@ -40,7 +40,8 @@ def select_repairing_addresses(
     else:  # A new coordinator may be waiting for its predecessor.
         is_unreachable = bool(observation.predecessor and observation.predecessor[1] is None)
         is_unreachable &= observation.term_seconds > policy.timeouts.host_seconds / 4
-    if not is_unreachable or policy.has_shared_storage or any(b.is_leaving for b in connected):
+    is_unreachable &= not is_commit_at_url(observation, policy)
+    if not is_unreachable or any(beat.is_leaving for beat in connected):
         return ()
     addresses = [beat.member.address for beat in connected if beat.training_index is not None]
     return tuple(addresses) if len(addresses) >= REDUNDANT_HOST_COUNT else ()
@@ -50,7 +51,7 @@ def select_final_addresses(
     observation: Observation, policy: Policy, connected: Sequence[Heartbeat]
 ) -> tuple[str, ...]:
     """Return the members of the last generation if all agents are leaving: their disks are kept."""
-    if policy.has_shared_storage or policy.fixed_agent_count or observation.generation:
+    if is_commit_at_url(observation, policy) or policy.fixed_agent_count or observation.generation:
         return ()
     may_receiver_connect = observation.unconnected_agent_count and not observation.has_outcome
     if may_receiver_connect or not all(beat.is_leaving for beat in connected):
@@ -80,6 +81,8 @@ def build_cluster_event(
         if agent.heartbeat_age_seconds < max_age_seconds
         if agent.needs_release or not agent.is_leaving
     )
+    generation_numbers = [beat.generation.number for beat in connected if beat.generation]
+    generation_numbers += [observation.head.generation] if observation.head else []
     return ClusterObserved(
         hosts=hosts,
         head=observation.head,
@@ -92,6 +95,7 @@ def build_cluster_event(
         )
         if generation
         else None,
+        generation_number=max(generation_numbers, default=-1),
         repair_addresses=select_repairing_addresses(observation, policy, connected)
         or select_final_addresses(observation, policy, connected),
         checks_restorability=bool(select_expected_agents(observation, policy)),

@@ -149,6 +149,8 @@ def find_exit_delay(observation: Observation, policy: Policy) -> Decommission | 
         return None
     if receiver := describe_expected_receiver(observation, policy):
         return Wait(f"{receiver}, which could take the files of the leaving hosts")
+    if observation.awaits_peer_copies:
+        return Wait("the hand-over to any host that does not reach this coordinator")
     return None
 
 

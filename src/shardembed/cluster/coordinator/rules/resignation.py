@@ -8,6 +8,7 @@ from shardembed.cluster.coordinator.observation import (
     AgentView,
     Observation,
     Policy,
+    is_commit_at_url,
     select_ready,
 )
 from shardembed.redundancy.groups import MIN_LOSS_COUNT, get_cluster_loss_count
@@ -25,7 +26,7 @@ def can_continue_in_minority(
     # Restarted agents have no host index until a generation has read the manifest.
     member_count = sum(a.is_commit_member for a in connected) or sum(a.has_head for a in connected)
     has_commit = 2 * member_count > host_count > 0
-    if not policy.has_shared_storage:
+    if not is_commit_at_url(observation, policy):
         # Fewer members suffice for a restore, and the other side may have none.
         ready_count = len(select_ready(connected))
         has_commit |= member_count > 0 and host_count > 0 and ready_count >= REDUNDANT_HOST_COUNT
@@ -35,7 +36,7 @@ def can_continue_in_minority(
     has_hosts |= observation.idle_seconds < policy.timeouts.restart_seconds
     # The partition may also separate them from a storage that the other hosts reach. That helps
     # only if those can restore the commit. A minority elects only after they have had their turn.
-    is_restorable_elsewhere = policy.has_shared_storage or (
+    is_restorable_elsewhere = is_commit_at_url(observation, policy) or (
         member_count < REDUNDANT_HOST_COUNT and not observation.is_elected_by_minority
     )
     is_blocked = observation.is_failing_repeatedly and is_restorable_elsewhere

@@ -49,7 +49,8 @@ def can_recover_without_stalled_disks(
     usable_ids = {a.agent_id for a in select_ready(connected) if not a.is_backing_off} - stalled_ids
     stalled_member_count = len(stalled_ids.intersection(generation.agent_ids))
     loss_count = max(MIN_LOSS_COUNT, get_cluster_loss_count(len(generation.agent_ids)))
-    is_restorable = policy.has_shared_storage or stalled_member_count <= loss_count
+    is_at_url = policy.has_shared_storage and generation.is_redundant
+    is_restorable = is_at_url or stalled_member_count <= loss_count
     # A stall of most disks has a common cause, which may end before the progress timeout.
     is_minority = 2 * stalled_member_count > len(connected)
     return len(usable_ids) >= policy.required_host_count and is_restorable and not is_minority

@@ -1,0 +1,101 @@
+"""Leaving hosts hand over their files to an agent that their coordinator, if any, does not hear."""
+
+import socketserver
+import threading
+from types import SimpleNamespace
+from urllib.parse import urlsplit
+
+import pytest
+
+from tests.cluster.test_hand_over_without_coordinator import wait_for_copies
+from tests.cluster.test_preemption import OPTIONS, destroy_host, finish_job, send_notice
+from tests.support.clusters import wait_until
+from tests.support.s3_outage import ProxyHandler
+
+AGENT_OPTIONS = (*OPTIONS, "--max-hosts", 3)
+
+
+@pytest.fixture
+def proxy(etcd):
+    """A second route to `etcd`, on which all requests fail while `outage` is set."""
+    endpoint = urlsplit(etcd.urls[0])
+    with socketserver.ThreadingTCPServer((endpoint.hostname, 0), ProxyHandler) as server:
+        server.daemon_threads, server.outage = True, threading.Event()
+        server.upstream_address = (endpoint.hostname, endpoint.port)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        url = f"http://{endpoint.hostname}:{server.server_address[1]}"
+        yield SimpleNamespace(urls=[url], outage=server.outage)
+        server.shutdown()
+
+
+def start_members(harness, route):
+    harness.write_job(40, commit={"interval_steps": 4, "local_snapshot_seconds": 0})
+    harness.add_step_barrier(6)
+    members = {name: harness.start_agent(name, route, 3, *AGENT_OPTIONS) for name in "abc"}
+    harness.wait_for_fault("barrier")
+    harness.wait_for_event("step_committed", step=4)
+    return members
+
+
+def start_spare(harness, route):
+    spare = harness.start_agent("spare", route, 3, *AGENT_OPTIONS)
+    for name in "abc":
+        path = harness.state_directory / name / "status.json"
+        wait_until(lambda path=path: '"spare"' in path.read_text(), "the spare in the status")
+    return spare
+
+
+def end_notice_after_copies(harness, members):
+    leaving = send_notice(members, list(members))
+    wait_for_copies(harness, leaving, ["spare"])
+    for name in list(leaving):
+        destroy_host(harness, leaving, name)
+    harness.faults.release("barrier")
+
+
+@pytest.mark.parametrize("is_spare_known", [True, False])
+def test_members_without_etcd_hand_over_to_a_second_coordinator(
+    harness, etcd, proxy, is_spare_known
+):
+    members = start_members(harness, proxy)
+    spare = start_spare(harness, etcd) if is_spare_known else None
+    proxy.outage.set()
+    spare = spare or harness.start_agent("spare", etcd, 3, *AGENT_OPTIONS)
+    harness.wait_for_event("coordinator_elected", host="spare")
+    path = harness.state_directory / "a" / "status.json"
+    wait_until(lambda: '"spare"' not in path.read_text(), "the first coordinator's host timeout")
+    end_notice_after_copies(harness, members)
+    finish_job(harness, etcd, {"spare": spare}, "de")
+
+
+def test_new_coordinator_hands_over_to_a_spare_without_etcd(harness, etcd, proxy):
+    members = start_members(harness, etcd)
+    spare = start_spare(harness, proxy)
+    proxy.outage.set()
+    name = harness.get_coordinator_name()
+    destroy_host(harness, members, name)
+    harness.wait_for_event("coordinator_elected", lambda event: event["host"] != name)
+    end_notice_after_copies(harness, members)
+    proxy.outage.clear()
+    finish_job(harness, etcd, {"spare": spare}, "de")
+
+
+def test_members_that_restart_without_etcd_at_new_addresses_hand_over(harness, etcd):
+    """Their wait timeout ends before an election could have."""
+    members = start_members(harness, etcd)
+    spare = start_spare(harness, etcd)
+    etcd.kill_member(0)
+    for agent in members.values():
+        agent.kill()
+    options = (*AGENT_OPTIONS, "--wait-timeout", 6)
+    members = {name: harness.start_agent(name, etcd, 3, *options) for name in "abc"}
+    wait_until(lambda: len(harness.read_events("agent_started")) == 7, "the restarts")
+    leaving = send_notice(members, "abc")
+    for agent in leaving.values():
+        agent.wait_for_exit(75)
+    assert wait_for_copies(harness, leaving, ["spare"]) == 4
+    for name in list(leaving):
+        destroy_host(harness, leaving, name)
+    harness.faults.release("barrier")
+    etcd.start_member(0)
+    finish_job(harness, etcd, {"spare": spare}, "de")
