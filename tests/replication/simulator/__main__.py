@@ -12,6 +12,7 @@ from collections import Counter
 from tests.replication.simulator.schedules import (
     Fault,
     Schedule,
+    generate_extended_schedule,
     generate_schedule,
     generate_slow_notice,
 )
@@ -67,8 +68,10 @@ def main():
     parser.add_argument("--timeout", type=float, default=float("inf"), help="in seconds")
     parser.add_argument("--replay", help="a seed, or a printed Schedule(...)")
     parser.add_argument("--slow-notices", action="store_true", help="revoke hosts with slow links")
+    parser.add_argument("--extended", action="store_true", help="add URLs, snapshots, partitions")
     options = parser.parse_args()
     generate = generate_slow_notice if options.slow_notices else generate_schedule
+    generate = generate_extended_schedule if options.extended else generate
     if options.replay:
         return bool(print_trace(generate, options.replay))
     seeds = range(options.first_seed, options.first_seed + options.count)

@@ -1,8 +1,11 @@
 """Disks and agents. Mirrors `HostCheckpointer`, `PieceCopier` and `FileMaintainer`."""
 
+import errno
 import functools
 import math
+from types import SimpleNamespace
 
+from shardembed.checkpoint.directory import DurableFile
 from shardembed.checkpoint.format import ancestry, names
 from shardembed.checkpoint.format.records import Inventory, get_next_sequence
 from shardembed.checkpoint.redundancy import piece_copier
@@ -31,6 +34,23 @@ class Disk:
         self.logged_step = -1
         self.loss_time = math.inf  # A lost disk keeps its `files`, for the oracle.
         self.is_released = False
+        self.store_route_time = 0.0  # Until then, the host cannot reach etcd.
+        self.has_snapshots = False  # Whether local snapshots have all the remaining space.
+
+    def delete_snapshots(self):
+        had_snapshots, self.has_snapshots = self.has_snapshots, False
+        return had_snapshots
+
+    def check_space(self):
+        """What a write does about local snapshots is the product's decision."""
+
+        def write_block():
+            if self.has_snapshots:
+                raise OSError(errno.ENOSPC, "local snapshots have the remaining space")
+
+        DurableFile._retry_if_full(
+            SimpleNamespace(_release_space=self.delete_snapshots), write_block
+        )
 
     def get_head(self):
         return ancestry.select_latest_head(self.heads.values())
@@ -52,7 +72,8 @@ class Agent:
         self._cluster, self._loop = cluster, cluster.loop
         self.agent_id, self.disk, self.address = agent_id, disk, disk.address
         self.is_running = self.needs_release = True
-        self.signal_time, self.keeps_disk = None, True
+        self.signal_time, self.keeps_disk, self.is_disk_expendable = None, True, False
+        self.last_coordinator = None  # When it lost its route to etcd.
         self.silence_time = self.block_time = 0.0
         self.fault_end_times = {}
         self.send_count, self.sources = 0, []  # Of its running transfers.
@@ -60,7 +81,7 @@ class Agent:
         self._reported_step = -1  # Of `run`, from the coordinator.
         self.corrupt_names, self._referenced_names, self._deletions = set(), set(), []
         self._generation = self._view_sequence = self._retained_sequence = -1
-        self.deletion_end_time, self._request_count = 0.0, 0
+        self.deletion_end_time, self._request_counts = 0.0, [0, 0]  # By `is_from_peer`.
         self._partial_pieces = {}  # By copy: the received bytes, and when they are discarded.
 
     @property
@@ -124,6 +145,12 @@ class Agent:
         deleted_names = set().union(*self._deletions)
         return {name: size for name, size in self.disk.files.items() if name not in deleted_names}
 
+    def has_commit(self, head):
+        """Mirrors `is_head_at_url`, if this is the URL and `head` that of a leaving host."""
+        own_head = self.disk.get_head()
+        is_current = own_head and (head is None or ancestry.is_ancestor(head, own_head))
+        return is_current and self._cluster.oracle.is_readable(own_head, [self.disk])
+
     def collect_corruption(self):
         self.corrupt_names |= self._referenced_names - self.disk.files.keys()
         return self.corrupt_names
@@ -157,30 +184,36 @@ class Agent:
         self.confirmed_head = head
         self.disk.logged_step = max(self.disk.logged_step, head.step)
         self.corrupt_names.intersection_update(referenced_names)
+        is_restricted = not allows_deletion or head.sequence <= self._retained_sequence
+        self.delete_unreferenced_files(
+            head, referenced_names, obsolete_names if is_restricted else None
+        )
+        return True
+
+    def delete_unreferenced_files(self, head, referenced_names, candidates=None):
         unused = self.disk.files.keys() - referenced_names - {get_head_name(head)}
-        if not allows_deletion or head.sequence <= self._retained_sequence:
-            unused &= obsolete_names
+        unused &= unused if candidates is None else candidates
         if unused := [name for name in unused if parse_file_name(name).sequence <= head.sequence]:
             self._loop.start_task(self._delete_obsolete_files(unused))
-        return True
 
     def handle_copy(self, request):
         if head := request.head:
             run, own = self.run or ancestry.build_run_record(head), self.get_inventory()
             if not ancestry.is_location_usable(own.head, own.max_reported_step, run, head):
                 return CopyResult(error_message=f"{self.address} has the commits of another run")
-        self._request_count += 1
+        counts, kind = self._request_counts, request.is_from_peer
+        counts[kind] += 1
         if self.is_leaving and not request.includes_leaving:
             return CopyResult(error_message=f"{self.address} is leaving", is_leaving=True)
-        request_count, was_leaving = self._request_count, self.is_leaving
+        request_count, was_leaving = counts[kind], self.is_leaving
 
         def is_canceled():
-            return (request_count, was_leaving) != (self._request_count, self.is_leaving)
+            return (request_count, was_leaving) != (counts[kind], self.is_leaving)
 
         try:
             return (yield from self._copy_pieces(request, is_canceled))
         except OSError as error:
-            if request_count != self._request_count:
+            if request_count != counts[kind]:
                 return CopyResult(is_canceled=True)
             return CopyResult(error_message=f"{self.address}: {error}", is_leaving=self.is_leaving)
 
@@ -189,6 +222,8 @@ class Agent:
         is_writable = yield from self.wait_for_recovery("blocked_disk", timeout)
         if not (is_writable and self.is_running) or self.has_fault("full_disk") or is_canceled():
             raise OSError("the write has failed, or was canceled")
+        if self.disk.has_snapshots:
+            self.disk.check_space()
 
     def _copy_pieces(self, request, is_canceled):
         cluster, disk, result = self._cluster, self.disk, CopyResult()
@@ -229,7 +264,7 @@ class Agent:
             return outcome.is_done or is_canceled()
 
         def download_piece(copy):
-            source = self._cluster.agents.get(copy.source_address)
+            source = self._cluster.find_location(copy.source_address)
             earlier_bytes, expiry_time = self._partial_pieces.pop(copy, (0, 0))
             running[copy] = earlier_bytes if loop.now < expiry_time else 0
 
@@ -295,7 +330,7 @@ class Agent:
     def read_file(self, file):
         """Return whether the addresses in `file` give its contents."""
         addresses = {address for piece in file.pieces for address in piece.addresses}
-        agents = filter(None, map(self._cluster.agents.get, addresses))
+        agents = filter(None, map(self._cluster.find_location, addresses))
         disks = [agent.disk for agent in agents if agent.is_reachable]
         if any(file.name in disk.corruption_times for disk in disks):
             self.corrupt_names.add(file.name)

@@ -2,12 +2,14 @@
 
 import random
 
+from shardembed.checkpoint.redundancy.locations import Locations
 from shardembed.config.run_record import RunRecord
 from tests.replication.simulator.agents import Agent, Disk
-from tests.replication.simulator.coordinator import HOST_SECONDS, Coordinator, PeerDecommission
+from tests.replication.simulator.coordinator import HOST_SECONDS, Coordinator
 from tests.replication.simulator.event_loop import EventLoop
 from tests.replication.simulator.network import LATENCY_SECONDS, POLL_SECONDS, Network
 from tests.replication.simulator.oracle import Commit, Oracle, PromiseExceeded
+from tests.replication.simulator.peers import PeerDecommission
 from tests.replication.simulator.store import Store
 
 RESTART_SECONDS = 5
@@ -25,8 +27,11 @@ class Cluster:
         self.leaving_agents, self.peer_addresses = set(), set()
         self.oracle = Oracle(self.loop)
         self.store = Store(self.loop, self.oracle)
-        self.network = Network(self.loop, self.generator, self.agents)
+        self.network = Network(self.loop, self.generator, self.find_location)
         self.coordinator, self.receiver_address = None, get_address(0)
+        self.replaced_coordinator = None  # It has no route to etcd, and so no lease.
+        self.peers = PeerDecommission(self)
+        self.url, self.locations = None, Locations("", None, None, None)  # `url` is an `Agent`.
         self.awaited_points = {}  # A `Future` by fault point.
         self.url_head, self.url_end_time = None, 0.0
         self.is_stop_requested = self.is_commit_due = False
@@ -46,7 +51,46 @@ class Cluster:
             self.loop.call_later(0, future.set_result)
 
     def get_url_head(self):
+        if self.url:
+            return self.url.disk.get_head()
         return self.url_head if self.loop.now < self.url_end_time else None
+
+    def find_location(self, address):
+        return self.url if self.url and address == self.url.address else self.agents.get(address)
+
+    def has_store_route(self, agent):
+        return self.loop.now >= agent.disk.store_route_time
+
+    def list_coordinators(self):
+        return [each for each in (self.coordinator, self.replaced_coordinator) if each]
+
+    def find_coordinator(self, agent):
+        """An agent learns of a new coordinator only from etcd."""
+        if self.has_store_route(agent):
+            return self.coordinator
+        return (
+            agent.last_coordinator if agent.last_coordinator in self.list_coordinators() else None
+        )
+
+    def list_other_agents(self, coordinator):
+        return [a for a in self.list_peers() if self.find_coordinator(a) is not coordinator]
+
+    def run_partition(self):
+        """Runs until all agents reach etcd again."""
+        lease_time = self.loop.now + HOST_SECONDS
+        while any(self.loop.now < disk.store_route_time for disk in self.oracle.disks):
+            yield POLL_SECONDS
+            coordinator, replaced = self.coordinator, self.replaced_coordinator
+            if replaced and self.has_store_route(replaced.agent):
+                self.end_own_term(replaced)
+            if coordinator is None or self.has_store_route(coordinator.agent):
+                lease_time = self.loop.now + HOST_SECONDS
+            elif self.loop.now > lease_time:
+                self.end_own_term(self.replaced_coordinator)
+                self.coordinator, self.replaced_coordinator = None, coordinator
+                self.loop.start_task(self._elect_coordinator(0))
+            self.peers.poll_agents()
+            self.request_pass()
 
     def list_peers(self):
         """Without etcd, agents know only the addresses that a coordinator has named."""
@@ -59,8 +103,8 @@ class Cluster:
         self.oracle.commits[head] = Commit(parent, files, [agent.disk for agent in members])
 
     def request_pass(self, _=None):
-        if self.coordinator:
-            self.coordinator.request_pass()
+        for coordinator in self.list_coordinators():
+            coordinator.request_pass()
 
     def add_host(self):
         index, rack_count = self.host_count, self.schedule.rack_count
@@ -90,6 +134,8 @@ class Cluster:
             agent.disk.loss_time, self.oracle.has_loss = self.loop.now, True
         if self.coordinator and self.coordinator.agent is agent:
             self.end_term(HOST_SECONDS)
+        elif self.replaced_coordinator and self.replaced_coordinator.agent is agent:
+            self.end_own_term(self.replaced_coordinator)
         self.request_pass()
 
     def restart_agent(self, agent, seconds=RESTART_SECONDS):
@@ -113,15 +159,23 @@ class Cluster:
             agent.disk.is_released = not agent.keeps_disk
             self.end_agent(agent)
 
-    def end_job(self, agents):
+    def end_job(self, coordinator, agents):
         """The job is then started again. If all hosts are leaving, their disks must be kept."""
-        self.end_term()
-        self.is_stop_requested = False
-        if not all(agent.is_leaving for agent in agents):
+        others = self.list_other_agents(coordinator)
+        self.end_own_term(coordinator)
+        self.is_stop_requested &= not self.has_store_route(coordinator.agent)
+        if not all(agent.is_leaving for agent in [*agents, *others]):
             self.release_agents([agent for agent in agents if agent.is_leaving])
         for agent in agents:
             if agent.is_reachable:
                 self.restart_agent(agent)
+
+    def end_own_term(self, coordinator):
+        if coordinator is self.coordinator:
+            self.end_term()
+        elif coordinator:
+            coordinator.end_generation("the term has ended")
+            self.replaced_coordinator, self.peer_time = None, self.loop.now + 2 * HOST_SECONDS
 
     def end_term(self, lease_seconds=LATENCY_SECONDS):
         """The requests and the writes that the coordinator has sent are still delivered."""
@@ -131,16 +185,18 @@ class Cluster:
             self.loop.start_task(self._elect_coordinator(lease_seconds))
 
     def _elect_coordinator(self, lease_seconds):
-        self.peer_time, peers = self.loop.now + 2 * HOST_SECONDS, PeerDecommission(self)
+        def list_candidates():
+            return [a for a in self.agents.values() if a.is_reachable and self.has_store_route(a)]
+
+        self.peer_time = self.loop.now + 2 * HOST_SECONDS
         yield lease_seconds
-        while self.store.is_stalled or not any(a.is_reachable for a in self.agents.values()):
-            if self.loop.now > self.peer_time:
-                peers.poll_agents()
+        while self.store.is_stalled or not (candidates := list_candidates()):
+            self.peers.poll_agents()
             yield POLL_SECONDS
-        candidates = [agent for agent in self.agents.values() if agent.is_reachable]
         agent = self.generator.choice([a for a in candidates if not a.is_leaving] or candidates)
         self.log(f"{agent.agent_id} is elected")
-        has_other_run = self.oracle.other_run_files or self.get_url_head()
+        has_other_run = self.oracle.other_run_files or (self.get_url_head() and not self.url)
         if has_other_run and not (self.store.state.run or any(each.run for each in candidates)):
             raise PromiseExceeded("only disks know either of two runs")
         self.coordinator, self.change_time = Coordinator(self, agent), self.loop.now
+        self.peers.poll_agents()

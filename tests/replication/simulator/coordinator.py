@@ -1,4 +1,4 @@
-"""One term of a coordinator, and the copies without one. The decisions are the product's rules."""
+"""One term of a coordinator. The decisions are the product's rules."""
 
 import dataclasses
 import math
@@ -19,15 +19,11 @@ from shardembed.cluster.coordinator.observation import (
 )
 from shardembed.cluster.coordinator.rules import action, copies, leaving
 from shardembed.replication.commands import LogDecommission, PublishHead, RefuseDisk
-from shardembed.replication.events import (
-    STORAGE_TIMEOUT_COUNT,
-    ClusterObserved,
-    DecommissionRequested,
-    HostStatus,
-)
+from shardembed.replication.events import DecommissionRequested
+from shardembed.replication.peer_copies import PeerCopies
 from shardembed.replication.runs import KnownRun, merge_known_runs
 from tests.replication.simulator.executor import Executor
-from tests.replication.simulator.generation import LOCATIONS, Generation
+from tests.replication.simulator.generation import Generation
 from tests.replication.simulator.network import LATENCY_SECONDS, POLL_SECONDS
 
 HOST_SECONDS = Policy().timeouts.host_seconds
@@ -43,11 +39,21 @@ class Coordinator:
         self._cluster, self._loop, self.agent = cluster, cluster.loop, agent
         self.executor = Executor(cluster, agent, self.request_pass)
         self.checkpointer = SimpleNamespace(
-            locations=LOCATIONS, files=SimpleNamespace(is_striped=True), unrepairable_head=None
+            locations=cluster.locations,
+            files=SimpleNamespace(is_striped=True),
+            unrepairable_head=None,
         )
         self.generation = self.proposed_head = self._last_generation = None
-        self._policy = Policy(3, cluster.schedule.member_count, required_host_count=3)
+        self.peer_copies, has_url = PeerCopies(), cluster.url is not None
+        self._policy = Policy(
+            3,
+            cluster.schedule.member_count,
+            required_host_count=1 if has_url else 3,
+            has_shared_storage=has_url,
+        )
+        self._stored, self._is_stop_requested = cluster.store.state, False  # As last read.
         self._agents, self._views = {}, {}  # By agent ID, of all that have been connected.
+        self._departure_times = {}  # By agent ID, since when it follows another coordinator.
         self._election_time, self._pass_time = cluster.loop.now, math.inf
         self._failure, self._has_outcome = None, False
         self.request_pass()
@@ -65,7 +71,7 @@ class Coordinator:
             self.request_pass()
 
     def _run_pass(self, time):
-        if self._cluster.coordinator is not self or time != self._pass_time:
+        if self not in self._cluster.list_coordinators() or time != self._pass_time:
             return
         self._pass_time = math.inf
         if not self.agent.is_reachable:
@@ -76,8 +82,11 @@ class Coordinator:
         observation, policy = self._observe_cluster(), self._policy
         connected = select_connected(observation, policy)
         heartbeats = [self._build_heartbeat(view) for view in connected]
-        self._advance_replication(copies.build_cluster_event(observation, policy, heartbeats))
+        self._advance_replication(self._build_event(observation, heartbeats))
         observation = copies.add_replication_state(observation, self.executor.state)
+        observation = dataclasses.replace(
+            observation, awaits_peer_copies=self.peer_copies.delays_exit
+        )
         if self.generation:
             decision = self._decide_during_generation(observation, connected)
         else:
@@ -86,6 +95,15 @@ class Coordinator:
         if released_ids := leaving.select_released_ids(observation, policy, decision):
             self._cluster.release_agents([self._agents[each] for each in sorted(released_ids)])
         self.request_pass(self._get_poll_seconds(observation, connected))
+
+    def _build_event(self, observation, heartbeats):
+        event = copies.build_cluster_event(observation, self._policy, heartbeats)
+        if self.peer_copies.annotate_event(event, self.executor.state).awaits_peer_copies:
+            self._cluster.peers.poll_agents()
+        return self.peer_copies.annotate_event(event, self.executor.state)
+
+    def is_heard(self, agent):
+        return agent.is_reachable and self._cluster.find_coordinator(agent) is self
 
     def _get_poll_seconds(self, observation, connected):
         """Most passes of the real loop change nothing. They are rarer here, or omitted."""
@@ -104,8 +122,8 @@ class Coordinator:
         return math.inf if is_stable else IDLE_POLL_SECONDS
 
     def _distribute_run(self):
-        agents = [agent for agent in self._cluster.agents.values() if agent.is_reachable]
-        if run := self._cluster.store.state.run:
+        agents = [agent for agent in self._cluster.agents.values() if self.is_heard(agent)]
+        if run := self._stored.run:
             known_run = KnownRun(run, -1)
         else:
             others = (agent.get_known_run() for agent in agents)
@@ -118,7 +136,7 @@ class Coordinator:
         self._distribute_run()
         for agent in self._cluster.agents.values():
             is_changed = agent.agent_id not in self._views or agent.is_leaving
-            if (is_changed or agent.fault_end_times) and agent.is_reachable:
+            if (is_changed or agent.fault_end_times) and self.is_heard(agent):
                 blocked_seconds = agent.get_blocked_seconds()
                 self._agents[agent.agent_id] = agent
                 self._cluster.peer_addresses.add(agent.address)
@@ -129,6 +147,7 @@ class Coordinator:
                     is_leaving=agent.is_leaving,
                     leaving_seconds=now - agent.signal_time if agent.is_leaving else 0.0,
                     needs_release=agent.needs_release,
+                    is_disk_expendable=agent.is_disk_expendable,
                     has_trained=True,
                     is_backing_off=agent.has_fault("full_disk") or blocked_seconds > HOST_SECONDS,
                     has_recent_disk_stall=blocked_seconds > HOST_SECONDS,
@@ -136,15 +155,24 @@ class Coordinator:
                     disk_blocked_seconds=blocked_seconds,
                 )
         for agent_id, view in self._views.items():
-            if (agent := self._agents[agent_id]).is_reachable:
+            if self.is_heard(agent := self._agents[agent_id]):
                 views.append(view)
-            elif (age := now - agent.silence_time) < 2 * HOST_SECONDS:
+                self._departure_times.pop(agent_id, None)
+                continue
+            silence_time = agent.silence_time
+            if agent.is_reachable or agent_id in self._departure_times:
+                silence_time = self._departure_times.setdefault(agent_id, now)
+            if (age := now - silence_time) < 2 * HOST_SECONDS:
                 views.append(dataclasses.replace(view, heartbeat_age_seconds=age))
         return tuple(views)
 
     def _observe_cluster(self):
-        now, stored, last = self._loop.now, self._cluster.store.state, self._last_generation
+        cluster = self._cluster
+        if cluster.has_store_route(self.agent):
+            self._stored, self._is_stop_requested = cluster.store.state, cluster.is_stop_requested
+        now, stored, last = self._loop.now, self._stored, self._last_generation
         views, retry_state = self._observe_agents(), None
+        head = select_latest_head([self.agent.confirmed_head, last and last.head, stored.head])
         if self._failure:
             message, retry_time = self._failure
             retry_state = RetryState(message, None, self._available_ids, 1, now >= retry_time)
@@ -154,11 +182,12 @@ class Coordinator:
             generation=self.generation and self._observe_generation(self.generation),
             has_head=True,
             probe=ProbeResult(frozenset(self._views)),
-            head=select_latest_head([self.agent.confirmed_head, last and last.head, stored.head]),
+            head=head,
+            is_head_missing_at_url=bool(cluster.url and head and not head.commit_url),
             proposed_head=self.proposed_head,
             has_outcome=self._has_outcome,
             retry_state=retry_state,
-            is_stop_requested=self._cluster.is_stop_requested,
+            is_stop_requested=self._is_stop_requested,
             term_seconds=now - self._election_time,
             transfer_seconds=TRANSFER_SECONDS,
         )
@@ -185,7 +214,7 @@ class Coordinator:
             member=view,
             worker_count=1,
             is_leaving=view.is_leaving,
-            generation=SimpleNamespace(number=last.key) if is_member else None,
+            generation=SimpleNamespace(number=last.number) if is_member else None,
             training_index=0 if is_member and self.generation else None,
         )
 
@@ -194,9 +223,10 @@ class Coordinator:
             match command:
                 case PublishHead(head) if self.generation and head == self.generation.pending_head:
                     disks = {a.disk: self._views[i].is_leaving for i, a in self._agents.items()}
+                    disks |= {a.disk: a.is_leaving for a in self._cluster.list_other_agents(self)}
                     self._cluster.oracle.check_publication(
                         head,
-                        [agent.disk for agent in self._agents.values() if agent.is_reachable],
+                        [agent.disk for agent in self._cluster.list_peers()],
                         [disk for disk, is_leaving in disks.items() if is_leaving],
                     )
                     self._loop.call_later(0, self.generation.publication.set_result)
@@ -215,7 +245,7 @@ class Coordinator:
             return decision
         ready_count = sum(not view.is_backing_off for view in select_ready(connected))
         can_grow = len(generation.agent_ids) < min(ready_count, self._policy.max_host_count)
-        if can_grow or self._cluster.is_stop_requested:
+        if can_grow or self._is_stop_requested:
             return decisions.Stop("a host has joined, or a stop was requested")
         return decisions.Continue()
 
@@ -232,12 +262,12 @@ class Coordinator:
             case decisions.Start(agent_ids):
                 self._start_generation(agent_ids, connected)
             case decisions.Resign():
-                self._cluster.end_term()
+                self._cluster.end_own_term(self)
             case decisions.End():
                 self._has_outcome = True
                 self.request_pass()
             case decisions.PublishOutcome():
-                self._cluster.end_job([self._agents[view.agent_id] for view in connected])
+                self._cluster.end_job(self, [self._agents[view.agent_id] for view in connected])
             case _:
                 raise NotImplementedError(decision)
         self._cluster.log(decision)
@@ -255,37 +285,3 @@ class Coordinator:
             attempt and attempt.error_message and any(view.is_leaving for view in connected),
         )
         self.request_pass()
-
-
-class PeerDecommission:
-    """Mirrors the class of that name, with one driver: the leaving agent with the highest ID."""
-
-    def __init__(self, cluster):
-        self._cluster, self._driver, self._executor = cluster, None, None
-
-    def poll_agents(self):
-        agents = self._cluster.list_peers()
-        holders = [agent for agent in agents if agent.is_leaving and agent.needs_release]
-        if not holders or all(agent.is_leaving for agent in agents):
-            self._driver = self._executor = None
-            return
-        if self._driver not in holders:
-            self._driver = max(holders, key=lambda agent: agent.agent_id)
-            self._executor = Executor(self._cluster, self._driver, self._apply_replies)
-        timeout = STORAGE_TIMEOUT_COUNT * HOST_SECONDS
-        hosts = (
-            HostStatus(
-                a.agent_id, a.address, a.is_leaving, False, a.get_blocked_seconds() > timeout
-            )
-            for a in agents
-        )
-        event = ClusterObserved(tuple(hosts), is_coordinator=False)
-        self._executor.apply_event(event)
-        attempt = self._executor.state.decommission
-        is_current = attempt and attempt.is_current(event.leaving_ids, event.remaining_ids)
-        if not is_current or attempt.error_message:
-            self._executor.apply_event(DecommissionRequested())
-
-    def _apply_replies(self):
-        if self._executor and self._driver.is_reachable and not self._cluster.coordinator:
-            self._executor.apply_event(self._executor.state.cluster)

@@ -2,6 +2,8 @@
 
 import dataclasses
 
+from msgspec.structs import replace
+
 from shardembed.checkpoint.redundancy.piece_copier import CopyRequest, CopyResult
 from shardembed.cluster.coordinator.replicator import COPY_TIMEOUT_SECONDS
 from shardembed.errors import PeerError
@@ -34,6 +36,11 @@ class Executor:
         self._queue_reply(request)
         return result
 
+    def stop_copies(self):
+        for address, record in self.state.records.items():
+            if record.running:
+                self._execute_command(commands.StopCopies(address))
+
     def cancel_fence(self):
         self._fence.set_result()
 
@@ -64,9 +71,10 @@ class Executor:
 
     def _fence_generation(self, request_id):
         store = self._cluster.store
-        yield STORE_TIMEOUT_SECONDS if store.is_stalled else 2 * LATENCY_SECONDS
+        has_route = self._cluster.has_store_route(self._agent)
+        yield 2 * LATENCY_SECONDS if has_route and not store.is_stalled else STORE_TIMEOUT_SECONDS
         coordinator = self._cluster.coordinator
-        if store.is_stalled or not (coordinator and coordinator.executor is self):
+        if store.is_stalled or not (has_route and coordinator and coordinator.executor is self):
             self._queue_reply(events.GenerationFenced(request_id, None, "etcd is unavailable"))
         else:
             store.raise_generation(increment=0)
@@ -95,6 +103,7 @@ class Executor:
         self._queue_reply(events.CopyFinished(command.request_id, command.address, result))
 
     def _send_request(self, address, request):
+        request = replace(request, is_from_peer=not self.state.cluster.is_coordinator)
         return self._cluster.network.start_call(
             address, lambda agent: agent.handle_copy(request), COPY_TIMEOUT_SECONDS
         )

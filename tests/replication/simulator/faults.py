@@ -2,9 +2,11 @@
 
 import math
 
+from shardembed.checkpoint.format.records import SHARED_ADDRESS
+from shardembed.checkpoint.redundancy.locations import Locations
 from shardembed.redundancy.groups import RedundancyGroup
 from shardembed.replication.runs import find_disk_refusal
-from tests.replication.simulator.agents import Disk
+from tests.replication.simulator.agents import Agent, Disk
 from tests.replication.simulator.cluster import get_address
 from tests.replication.simulator.coordinator import HOST_SECONDS
 from tests.replication.simulator.event_loop import Future
@@ -14,6 +16,7 @@ from tests.replication.simulator.oracle import REACTION_SECONDS, PromiseExceeded
 from tests.replication.simulator.schedules import COORDINATOR, NEWEST_HOST, RECEIVER
 
 POINT_TIMEOUT_SECONDS = 10
+URL_CHECK_SECONDS = 0.5
 UNLIMITED_NOTICE_SECONDS = 120  # Such a notice never ends, so only a release is progress.
 COMMIT_POINTS = ("commit", "publication", "report")
 # These leave a notice usable, if one receiver has a working disk.
@@ -79,12 +82,10 @@ class FaultInjector:
             agent.fault_end_times[name] = self._extend_faults(seconds)
 
     def revoke_hosts(self, agents, seconds, keeps_disk=False):
-        cluster, coordinator = self._cluster, self._cluster.coordinator
-        generation = coordinator and coordinator.generation
-        busy = [
-            coordinator and coordinator.agent,
-            *(generation.members.values() if generation else ()),
-        ]
+        cluster, busy = self._cluster, []
+        for coordinator in cluster.list_coordinators():
+            generation = coordinator.generation
+            busy += [coordinator.agent, *(generation.members.values() if generation else ())]
         cluster.oracle.first_signal_time = min(cluster.oracle.first_signal_time, self._loop.now)
         agents = [agent for agent in agents if not agent.is_leaving]
         cluster.leaving_agents.update(agents)
@@ -94,8 +95,19 @@ class FaultInjector:
             agent.needs_release = agent in busy or len(agent.disk.files) > len(agent.disk.heads)
             if not agent.needs_release:
                 self._loop.call_later(POLL_SECONDS, self._end_notice, [agent])
+            else:
+                self._loop.start_task(self._check_url(agent, agent in busy))
         if seconds < UNLIMITED_NOTICE_SECONDS:
             self._loop.call_later(seconds, self._end_notice, agents)
+
+    def _check_url(self, agent, is_busy):
+        """Mirrors `Departure`."""
+        while (url := self._cluster.url) and agent.is_running:
+            yield URL_CHECK_SECONDS
+            if url.has_commit(agent.disk.get_head()):
+                agent.is_disk_expendable, agent.needs_release = True, is_busy
+                self._cluster.request_pass()
+                return None if is_busy else self._end_notice([agent])
 
     def restart_hosts(self, agents, seconds):
         self.revoke_hosts(agents, seconds, keeps_disk=True)
@@ -119,7 +131,8 @@ class FaultInjector:
         cluster, oracle, now = self._cluster, self._cluster.oracle, self._loop.now
         agents = [a for a in cluster.list_peers() if a.disk not in oracle.other_run_files]
         start_time = max(self._fault_time, cluster.change_time)
-        if not cluster.coordinator:
+        is_split = not cluster.coordinator or cluster.list_other_agents(cluster.coordinator)
+        if is_split:
             start_time = max(start_time, cluster.peer_time)
         for agent in cluster.agents.values():
             start_time = max(start_time, agent.deletion_end_time)
@@ -133,7 +146,7 @@ class FaultInjector:
             return 0, math.inf
         # Slow sources are needed only if the others lack a file, or all pieces must be copied.
         fast = [a for a in agents if not (a.is_leaving and a.fault_end_times.keys() & RATE_FAULTS)]
-        is_avoidable = cluster.coordinator and all(
+        is_avoidable = not is_split and all(
             oracle.is_readable(head, [agent.disk for agent in fast]) for head in heads
         )
         # While a receiver is slow itself, its attempts show nothing about the sources.
@@ -236,6 +249,40 @@ class FaultInjector:
         self._cluster.url_head = self._build_head_of_other_run("commit.url")
         self._cluster.url_end_time = self._extend_faults(seconds)
         self._cluster.end_term()
+
+    def set_url(self, agents, seconds):
+        """The job restarts with a new `commit.url`, which is slow for `seconds`."""
+        cluster = self._cluster
+        if cluster.url is None:
+            cluster.url = Agent(cluster, SHARED_ADDRESS, disk := Disk(SHARED_ADDRESS, None))
+            cluster.locations = Locations("", None, disk, None)
+            cluster.oracle.disks.append(disk)
+            cluster.oracle.url_disks.append(disk)
+            for coordinator in cluster.list_coordinators():
+                cluster.end_own_term(coordinator)
+        self._set_fault("slow_link", [cluster.url], seconds)
+
+    def fill_disks_with_snapshots(self, agents, seconds):
+        """They are obsolete after `seconds`."""
+        for agent in agents:
+            agent.disk.has_snapshots = True
+            self._loop.call_later(seconds, Disk.delete_snapshots, agent.disk)
+        self._extend_faults(seconds)
+
+    def cut_store_routes(self, agents, seconds):
+        """`agents` still reach all others. If one is the coordinator, the others elect a second."""
+        cluster = self._cluster
+        is_running = any(self._loop.now < disk.store_route_time for disk in cluster.oracle.disks)
+        for agent in agents:
+            agent.last_coordinator = cluster.find_coordinator(agent)
+            end_time = self._extend_faults(seconds)
+            agent.disk.store_route_time = max(agent.disk.store_route_time, end_time)
+            self._loop.call_later(seconds, self._record_change)
+        if not is_running:
+            self._loop.start_task(cluster.run_partition())
+
+    def _record_change(self, _):
+        self._cluster.change_time = self._loop.now
 
     def stall_store(self, agents, seconds):
         store = self._cluster.store

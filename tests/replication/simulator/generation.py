@@ -31,7 +31,7 @@ from shardembed.redundancy.regrouping import update_groups
 from shardembed.replication.events import RepairRequested
 from tests.replication.simulator.agents import parse_file_name
 from tests.replication.simulator.event_loop import Future
-from tests.replication.simulator.network import BYTES_PER_SECOND, LATENCY_SECONDS
+from tests.replication.simulator.network import BYTES_PER_SECOND, LATENCY_SECONDS, POLL_SECONDS
 
 JOB_ID = "job"
 COMMIT_INTERVAL_SECONDS = 30
@@ -65,9 +65,9 @@ def build_head(manifest_file, sequence, generation, step, **fields):
     )
 
 
-def build_file(sequence, generation, label, group, byte_count, is_striped):
+def build_file(sequence, generation, label, group, byte_count, is_striped, locations=LOCATIONS):
     name = str(FileName(get_job_tag(JOB_ID), sequence, generation, label))
-    addresses, stripe_count = LOCATIONS.choose_placement(group, is_striped)
+    addresses, stripe_count = locations.choose_placement(group, is_striped)
     pieces = tuple([Piece(f"{name}.{index}", address) for index, address in enumerate(addresses)])
     return StoredFile(byte_count, 0, stripe_count, pieces, "cauchy")
 
@@ -78,6 +78,7 @@ class Generation:
         self.key, self.members = key, {agent.address: agent for agent in members}
         self.agent_ids = tuple(agent.agent_id for agent in members)
         self.phase, self.is_redundant, self.error = "planning", False, None
+        self.number, self._url = -1, cluster.url
         self.head = self.pending_head = self.confirmed_head = None
         self.stop_time = self.store_call_time = None
         self.publication, self.commit_request = Future(), Future()
@@ -103,6 +104,7 @@ class Generation:
             self._coordinator.request_pass()
             self._cluster.reach_fault_point("generation")
             is_due, is_last = is_repair_urgent or self.head is None, False
+            is_due = is_due or (self._url and not self.is_redundant)
             if not (is_due or self.is_redundant):
                 repair_head = self._degraded_files.repair_kept_segments
                 yield from self._run_repair(repair_head, self._manifest)
@@ -119,6 +121,7 @@ class Generation:
 
     def _select_head(self):
         cluster, store = self._cluster, self._cluster.store
+        yield from self._wait_for_route()
         yield from store.wait_for_reply()
         self._record = store.raise_generation()
         self.head, self._coordinator.proposed_head = store.state.head, None
@@ -129,12 +132,15 @@ class Generation:
         inventories = list(replies.values())
         selection = select_run(store.state, inventories, cluster.get_url_head(), "url", False)
         known_heads = [store.state.head, *(each.head for each in inventories)]
+        known_heads += [cluster.get_url_head()] if self._url else []
         cluster.oracle.check_selection(selection.head, known_heads, len(self.members))
         for address in selection.refusals:
             self._loop.call_later(0, cluster.refuse_agent, replies[address].instance_id)
         if selection.refusals.keys() & self.members:
             raise PeerError("a member has the commits of another run")
-        self._record = store.raise_generation(0, 1 + max(each.generation for each in inventories))
+        locations = [*inventories, *([self._url.get_inventory()] if self._url else [])]
+        self._record = store.raise_generation(0, 1 + max(each.generation for each in locations))
+        self.number = self._record[0]
         self._run, self._inventories = selection.run, {i.address: i for i in selection.inventories}
         yield from self._put_records(run=self._run)
         if selection.head != self.head:
@@ -157,7 +163,9 @@ class Generation:
         if get_proven_sequence(map(parse_file_name, names)) >= get_next_sequence(head):
             raise CommitUnavailableError("the files show a later commit")
         if head:
-            index = build_piece_index(inventories.values(), {})
+            index = build_piece_index(
+                inventories.values(), self._url.disk.files if self._url else {}
+            )
             self._manifest = index.locate_segments(self._cluster.manifests[head])
             self._manifest_file = index.locate_file(head.manifest)
             if not all(map(self._coordinator.agent.read_file, self._list_files())):
@@ -177,12 +185,13 @@ class Generation:
         segments = yield from self._write_segments(sequence)
         address = self._coordinator.agent.address
         group = self._groups.get(address) or self._groups[next(iter(self.members))]
-        file = build_file(sequence, number, f"manifest-{nonce}", group, MANIFEST_BYTES, False)
+        label = f"manifest-{nonce}"
+        file = build_file(sequence, number, label, group, MANIFEST_BYTES, False, cluster.locations)
         yield LATENCY_SECONDS
         for index in range(len(file.pieces)):
             yield from self._write_piece(file, index)
         step = (parent.step if parent else 0) + generator.randint(1, 10)
-        head = build_head(file, sequence, number, step)
+        head = build_head(file, sequence, number, step, commit_url=self._url and "url")
         if parent or not cluster.schedule.has_legacy_heads:
             ancestry = extend_ancestry(parent, f"nonce-{nonce}")
             head = replace(head, run_id=self._run.run_id, ancestry=ancestry)
@@ -207,10 +216,11 @@ class Generation:
             rewritten = self._degraded_files.select_rewritten_segments(self._manifest, self.head)
             kept = [segment for segment in kept if segment.name not in rewritten]
         kept, new = kept[:MAX_KEPT_SEGMENT_COUNT], []
-        for address in generator.sample(list(self.members), generator.randint(1, 2)):
+        writer_count = min(len(self.members), generator.randint(1, 2))
+        for address in generator.sample(list(self.members), writer_count):
             size = int(BYTES_PER_SECOND * generator.uniform(0.1, 2))
             label, group = f"rows-{nonce}-{len(new)}", self._groups[address]
-            file = build_file(sequence, number, label, group, size, True)
+            file = build_file(sequence, number, label, group, size, True, self._cluster.locations)
             new.append(Segment(file, sequence, number, 0, 0, 0, size, generator.randint(1, size)))
         self._writes = [self._loop.start_task(self._write_file(each.file)) for each in new]
         for write in self._writes:
@@ -242,7 +252,7 @@ class Generation:
             for index, piece in enumerate(file.pieces):
                 transfer = self._cluster.network.transfer_bytes(
                     writer,
-                    self.members[piece.address],
+                    self.members.get(piece.address, self._url),
                     get_piece_size(file, index) if index else 0,
                     is_suspended=lambda: executor.state.is_commit_suspended,
                 )
@@ -253,7 +263,7 @@ class Generation:
             return error
 
     def _write_piece(self, file, index):
-        agent = self.members[file.pieces[index].address]
+        agent = self.members.get(file.pieces[index].address, self._url)
         yield from agent.wait_for_disk(WRITE_TIMEOUT_SECONDS)
         agent.disk.write_file(file.pieces[index].name, get_piece_size(file, index))
 
@@ -265,9 +275,14 @@ class Generation:
 
     def _put_records(self, **records):
         self.store_call_time = self._loop.now
+        yield from self._wait_for_route()
         if not (yield self._cluster.store.start_transaction(self._record, **records)):
             raise PeerError("the generation is fenced")
         self.store_call_time = None
+
+    def _wait_for_route(self):
+        while not self._cluster.has_store_route(self._coordinator.agent):
+            yield POLL_SECONDS
 
     def _list_files(self):
         return [self._manifest_file, *(segment.file for segment in self._manifest.segments)]
@@ -275,10 +290,14 @@ class Generation:
     def _confirm_head(self, replies, is_first):
         head, files, inventories = self.head, self._list_files(), dict(self._inventories)
         stored_count = sum(replies[address] for address in self.members)
-        if stored_count <= self._degraded_files.policy.loss_count:
+        if not self._url and stored_count <= self._degraded_files.policy.loss_count:
             raise OSError("cannot write the head")
-        yield from self._put_records(reported_head=head)
-        self._cluster.reach_fault_point("report")
+        is_stored = not (self._url and any(map(self._degraded_files.is_degraded, files)))
+        if is_stored:
+            if self._url:
+                self._url.disk.write_head(head)
+            yield from self._put_records(reported_head=head)
+            self._cluster.reach_fault_point("report")
         referenced = group_pieces(files)
         names = {piece.name for file in files for piece in file.pieces}
         self._corrupt_names &= names
@@ -290,6 +309,8 @@ class Generation:
             own_names = referenced[agent.address].keys()
             return agent.handle_view(self._record[0], head, own_names, allows_deletion, obsolete)
 
+        if self._url and is_stored:
+            self._url.delete_unreferenced_files(head, referenced[self._url.address].keys())
         yield from self._call_agents(send_view)
         self.confirmed_head, self.is_redundant = head, not degraded
         self._coordinator.request_pass()

@@ -6,7 +6,9 @@ import textwrap
 from typing import NamedTuple
 
 from shardembed.checkpoint.degraded_files import DegradedFiles
+from shardembed.checkpoint.directory import DurableFile
 from shardembed.checkpoint.format import ancestry
+from shardembed.cluster.agent import peer_decommission
 from shardembed.cluster.coordinator.rules import leaving
 from shardembed.replication import (
     commit_point,
@@ -114,6 +116,37 @@ BUGS = {
     ),
     "stop-releases-leaving-hosts": Bug(
         "release", 37670, leaving.find_exit_delay, "is_blocked=True", "is_blocked=False"
+    ),
+}
+
+# The losses of release 0.5.0. They need `generate_extended_schedule`.
+EXTENDED_BUGS = {
+    "url-setting-counts-as-protection": Bug(
+        "notice",
+        9,
+        commit_point.needs_protection,
+        "    holder_ids = {",
+        "    if cluster.has_shared_storage:\n        return False\n    holder_ids = {",
+    ),
+    "snapshots-block-copies": Bug(
+        "notice", 45, DurableFile._retry_if_full, "not self._release_space()", "True"
+    ),
+    "coordinator-of-a-peer-prevents-copies": Bug(
+        "notice",
+        53,
+        peer_decommission.select_driver_id,
+        "(len(names) == 1 and None not in names)",
+        "names != {None}",
+    ),
+    "replaced-coordinator-ends-the-job": Bug(
+        "release", 36, leaving.find_exit_delay, "observation.awaits_peer_copies", "False"
+    ),
+    "head-published-before-peer-copies": Bug(
+        "publication",
+        3,
+        commit_point.protect_commits,
+        "elif cluster.awaits_peer_copies",
+        "elif False",
     ),
 }
 

@@ -27,14 +27,14 @@ def compute_rate(source, receiver):
 
 
 class Network:
-    def __init__(self, loop, generator, agents):
-        self._loop, self._generator, self._agents = loop, generator, agents
+    def __init__(self, loop, generator, find_location):
+        self._loop, self._generator, self._find_location = loop, generator, find_location
         self.transfer_time = 0.0  # When any transfer last advanced.
 
     def start_call(self, address, handler, timeout=WRITE_TIMEOUT_SECONDS):
         """The result is `handler(agent)` or a PeerError. A call may still run after its timeout."""
         reply = Future()
-        agent = self._agents.get(address)
+        agent = self._find_location(address)
         self._loop.start_task(self._deliver_call(agent, handler, reply, timeout))
         return reply
 

@@ -62,6 +62,7 @@ class Oracle:
         self._loop = loop
         self.disks, self.commits = [], {}
         self.other_run_files = {}  # By disk.
+        self.url_disks = []  # Also in `disks`, but never lost.
         self.stored_head = self.reported_head = None
         self.unreported_head = None  # The store has lost it. Disks that have it may restore it.
         self.has_deletion = self.has_loss = False
@@ -136,6 +137,8 @@ class Oracle:
             for name in () if disk in self._omitted_disks else disk.files:
                 masks[name] = masks.get(name, 0) | 1 << index
         for file in self.commits[head].files:
+            if is_file_readable(file, self.url_disks):
+                continue
             pieces = tuple([masks.get(piece.name, 0) for piece in file.pieces])
             loss = find_fatal_mask(file.data_stripe_count, pieces, loss_count, rack_masks)
             if loss is not None:
@@ -144,7 +147,7 @@ class Oracle:
 
     def check_publication(self, head, connected_disks, leaving_disks):
         remaining = [disk for disk in self.disks if disk not in leaving_disks]
-        connected = [disk for disk in connected_disks if disk not in leaving_disks]
+        connected = [d for d in [*connected_disks, *self.url_disks] if d not in leaving_disks]
         is_protected = leaving_disks and self.is_restorable(connected)
         if is_protected and not self.is_readable(head, remaining, -math.inf):
             raise Violation("publication", f"step {head.step} needs the leaving hosts")

@@ -33,6 +33,7 @@ SOURCE_FAULTS = (
     *("pause_hosts", "crash_hosts", "break_links", "slow_links", "slow_outbound_links"),
     *("lose_replies", "corrupt_pieces", "add_host"),
 )
+EXTENDED_FAULTS = ("set_url", "fill_disks_with_snapshots", "cut_store_routes")
 # A random time would rarely be within the milliseconds that follow these points.
 FAULT_POINTS = ("commit", "publication", "report", "copy", "copied", "decommissioned", "generation")
 
@@ -124,6 +125,21 @@ def generate_slow_notice(seed):
     for kind in generator.choices(SOURCE_FAULTS, k=generator.choice([0, 1, 1, 2])):
         fault = generate_fault(generator, kind, (generator.choice(hosts),))
         faults.insert(generator.randint(0, len(faults)), fault)
+    return schedule._replace(faults=tuple(faults))
+
+
+def generate_extended_schedule(seed):
+    """Add a new `commit.url`, disks full of snapshots or a partition of etcd, often first."""
+    generator, schedule = random.Random(seed + 2**33), generate_schedule(seed)
+    host_count = schedule.member_count + schedule.spare_count
+    faults = [fault for fault in schedule.faults if fault.kind != "set_url_of_other_run"]
+    leaving = next((fault.hosts for fault in faults if fault.kind == "revoke_hosts"), ())
+    remaining = tuple(index for index in range(host_count) if index not in leaving)
+    for kind in generator.sample(EXTENDED_FAULTS, generator.choice([1, 1, 1, 2, 3])):
+        some_hosts = generate_hosts(generator, "revoke_hosts", host_count, schedule.rack_count)
+        hosts = generator.choice([leaving, remaining, some_hosts])
+        fault = generate_fault(generator, kind, hosts, (3, 12, 60, 120, 120))
+        faults.insert(generator.choice([0, generator.randint(0, len(faults))]), fault)
     return schedule._replace(faults=tuple(faults))
 
 

@@ -82,9 +82,9 @@ def describe_failure(schedule):
     return f"{run_schedule(minimal).error_message}\n  {minimal!r}"
 
 
-def find_bug(bug, seeds):
+def find_bug(bug, seeds, generate=generate_schedule):
     """Return the first schedule that violates `bug.promise` with `bug`, and passes without it."""
-    for schedule in map(generate_schedule, seeds):
+    for schedule in map(generate, seeds):
         with inject_bug(bug):
             outcome = run_schedule(schedule).outcome
         if outcome == bug.promise and run_schedule(schedule).error_message is None:

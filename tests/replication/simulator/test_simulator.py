@@ -2,8 +2,13 @@
 
 import pytest
 
-from tests.replication.simulator.injected_bugs import BUGS, inject_bug
-from tests.replication.simulator.schedules import Fault, Schedule, generate_schedule
+from tests.replication.simulator.injected_bugs import BUGS, EXTENDED_BUGS, inject_bug
+from tests.replication.simulator.schedules import (
+    Fault,
+    Schedule,
+    generate_extended_schedule,
+    generate_schedule,
+)
 from tests.replication.simulator.simulation import (
     describe_failure,
     find_bug,
@@ -24,15 +29,22 @@ def test_schedules_violate_no_promise(first_seed):
     assert recovered_count > 0.9 * BATCH_SIZE
 
 
+def test_schedules_with_urls_snapshots_and_two_coordinators_violate_no_promise():
+    results = [run_schedule(generate_extended_schedule(seed)) for seed in range(2 * BATCH_SIZE)]
+    assert [seed for seed, result in enumerate(results) if result.error_message] == []
+    assert sum(result.outcome == "recovered" for result in results) > 0.9 * len(results)
+
+
 @pytest.mark.parametrize("seed", [550188, 514018, 4159061, 4712926, 7034031])
 def test_schedules_that_once_failed_violate_no_promise(seed):
     assert run_schedule(generate_schedule(seed)).error_message is None
 
 
-@pytest.mark.parametrize("name", BUGS)
+@pytest.mark.parametrize("name", BUGS | EXTENDED_BUGS)
 def test_reintroduced_bug_is_found_and_minimized(name):
-    bug = BUGS[name]
-    schedule = find_bug(bug, range(bug.first_seed, bug.first_seed + BATCH_SIZE))
+    bug = (BUGS | EXTENDED_BUGS)[name]
+    generate = generate_schedule if name in BUGS else generate_extended_schedule
+    schedule = find_bug(bug, range(bug.first_seed, bug.first_seed + BATCH_SIZE), generate)
     assert schedule, f"`find_bug` needs another first_seed for {name}, or a check no longer fails"
     with inject_bug(bug):
         minimal = minimize_failure(schedule)
