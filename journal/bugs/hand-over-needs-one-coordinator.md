@@ -16,7 +16,7 @@ and only at addresses that a coordinator had named to the same process.
 
 **Fix.**
 
-- A coordinator that has no receiver, or whose copies have failed, has its own agent poll all known addresses. So does a leaving host without a coordinator.
+- A coordinator that has no receiver, or whose copies have failed, has its own agent poll all known addresses. So does a leaving host whose coordinator is absent or stuck.
   One of them requests the copies, unless a single coordinator hears all holders and receivers. Agents of another run are ignored.
 - Until those copies have ended, that coordinator suspends the last commit, publishes no head and does not end the job. Each new head repeats the attempt.
   No holder or receiver exits at its wait timeout during a copy.

@@ -12,7 +12,7 @@ The [state machine](replication.md) reads no clock, disk or network, so it can r
 |---|---|
 | The product's code | `replication/`, `redundancy/`, the copy planner, the placement of pieces, `DegradedFiles`, `select_run`, the rules between generations and those for leaving hosts |
 | Modeled | The executor, the steps of a commit, the agents' handlers and deletions, heartbeats, elections, etcd, and links that concurrent transfers share |
-| Absent | Commits at `commit.url`, adoption, local snapshots, the waits for silent agents, two coordinators at once (only the delayed requests of the earlier one), the bytes of files, and more than 9 members, so a second redundancy group |
+| Absent | Adoption, restores from local snapshots, the waits for silent agents, the search for peers' addresses, the bytes of files, and more than 9 members, so a second redundancy group |
 
 A schedule has 3 to 9 members, up to 2 spares and 3 racks, and up to 6 faults of 22 kinds. The oracle imports nothing of
 the product. It sees the true contents of all disks, and tries every set of losses.
@@ -141,6 +141,33 @@ gets the part of its link that slow ones leave idle. With equal shares, seed 838
 An independent review asked whether that favors the product. Real TCP (BBR) agrees with the new model: beside seven sources of 5 Mbit/s, a source
 got 66 of a receiver's 100 Mbit/s in each of three runs of 3 s. The model gives it 65, and equal shares 12.5. Of seeds 8000 to 9499, only 8381 fails with equal
 shares, and none if a transfer gets only 80% of the new model's rate, but at least its equal share. Packet loss is still not modeled.
+
+## `commit.url`, local snapshots and two coordinators
+
+Independent model-run tests of 0.5.0 found three losses in what the simulator omitted. `--extended` adds one to three of these faults to an ordinary
+schedule, whose seeds so keep their meaning.
+
+| Fault | Model |
+|---|---|
+| `set_url` | The job restarts with a new, slow URL, which is one more disk that is never lost. The product places the pieces, finds the degraded files and selects the head |
+| `fill_disks_with_snapshots` | Writes fail until the product's retry deletes the snapshots. Their contents are not modeled |
+| `cut_store_routes` | Hosts lose etcd, and keep their last coordinator. If that is one of them, the others elect a second. The product selects the agent that requests the copies |
+
+Each edit removes one fix. The counts are of the first 500 seeds, of which none fails without an edit.
+
+| Edit | Failing schedules |
+|---|---|
+| [The setting of the URL counts as protection](../bugs/unverified-protection.md) | 9 `notice` |
+| [Snapshots keep their space](../bugs/snapshots-block-copies.md) | 8 `notice` |
+| [Any agent's coordinator prevents the copies of peers](../bugs/hand-over-needs-one-coordinator.md) | 5 `notice`, 8 `release` |
+| A coordinator ends the job during those copies | 2 `release` |
+| It publishes a head during them | 2 `publication` |
+
+Writing the model showed two gaps in the first fix: a coordinator ended the job after copies that had failed, and could then publish a head that the receivers lacked.
+The oracle gained the URL, and counts the receivers of both coordinators for a publication and at the job's end. Seed 3585 failed only because it still took a
+replaced coordinator's outdated view of a host's signal.
+
+Not simulated, and tested only with real files or agents: a truncated object, a lost line of the log, and the addresses of restarted agents.
 
 ## Wrong guesses
 

@@ -80,6 +80,15 @@ def test_new_coordinator_hands_over_to_a_spare_without_etcd(harness, etcd, proxy
     finish_job(harness, etcd, {"spare": spare}, "de")
 
 
+def test_members_hand_over_while_the_control_loop_is_stuck(harness, etcd):
+    harness.faults.add_rule("signal", "cluster.signal_announced", "delay", after_rule="barrier")
+    options = {"is_repeated": "process", "after_rule": "signal"}
+    harness.faults.add_rule("stuck", "cluster.control_loop", "block", **options)
+    members = start_members(harness, etcd)
+    start_spare(harness, etcd)
+    wait_for_copies(harness, send_notice(members, "abc"), ["spare"])
+
+
 def test_members_that_restart_without_etcd_at_new_addresses_hand_over(harness, etcd):
     """Their wait timeout ends before an election could have."""
     members = start_members(harness, etcd)

@@ -42,7 +42,7 @@ def start_decommission(state: ReplicationState, now: float) -> None:
     cluster, request_id = state.cluster, state.create_request_id()
     state.decommission = DecommissionState(cluster.leaving_ids, cluster.remaining_ids, True)
     state.decommission_time, state.fence_request_id, state.fence = now, request_id, None
-    state.fenced_generation_number = cluster.generation_number
+    state.fence_generation_number = cluster.generation_number
     if not cluster.is_coordinator:
         state.fence = GenerationFenced(request_id)
     elif cluster.generation is None:

@@ -130,6 +130,8 @@ def record_event(state: ReplicationState, event: Event, now: float) -> None:
                 state.repair = event
         case GenerationFenced(request_id) if request_id == state.fence_request_id:
             state.fence = state.fence or event
+            if event.stored_head and not event.error_message:
+                state.final_head = event.stored_head, state.fence_generation_number
         case InventoryReceived():
             record_inventory(state, event)
         case ManifestRead(head) if head in state.manifests:

@@ -272,9 +272,8 @@ def list_abandoned_names(
 
     The next generation would delete them too, but none may begin before the notice ends.
     """
-    attempt, fence, head = state.decommission, state.fence, state.head
-    is_fenced = attempt and attempt.is_running and fence and fence.stored_head
-    if not (is_fenced and head and goal.kind == "readable"):
+    head, generation_number = state.final_head or (None, -1)
+    if not (head and head == state.head and goal.kind == "readable"):
         return []
     if not state.records[address].failed_request_count or any(
         each.reported_step > head.step  # The store is from a backup.
@@ -285,7 +284,7 @@ def list_abandoned_names(
     return [
         name
         for name, parsed in select_job_files(locations.listings[address], None).items()
-        if parsed.sequence > head.sequence and parsed.generation <= state.fenced_generation_number
+        if parsed.sequence > head.sequence and parsed.generation <= generation_number
     ]
 
 

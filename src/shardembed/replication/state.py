@@ -129,7 +129,9 @@ class ReplicationState:
     repair: RepairRequested | None = None
     fence_request_id: int | None = None
     fence: GenerationFenced | None = None
-    fenced_generation_number: int = -1  # Known before the request, so no later coordinator's.
+    fence_generation_number: int = -1  # Known before the request, so no later coordinator's.
+    # Of the latest successful fence: the stored head, and the number of the fenced generation.
+    final_head: tuple[CommitHead, int] | None = None
     # The generation whose heads wait for copies, even after its leaving hosts have disappeared.
     protected_generation_key: int | None = None
     has_member_left: bool = False  # Of that generation.

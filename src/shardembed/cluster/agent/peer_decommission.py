@@ -88,6 +88,8 @@ class PeerDecommission:
         self._replicator: Replicator | None = None
         self._request: PeerCopyRequest | None = None  # That of the latest attempt.
         self._ended_phase: PeerCopyPhase = "pending"  # Of the attempt that the latest repeats.
+        # The latest reply with a new status. A coordinator whose control loop is stuck replies too.
+        self._status_time, self._contact_time = 0.0, host.clock.get_time()
         self._has_reply = threading.Event()
         self._logged_message = ""
         host.control_rpc.register_method(REPORT_METHOD, str, self._handle_report)
@@ -115,15 +117,17 @@ class PeerDecommission:
     def maintain_addresses(self, metadata: JobMetadata, ended: threading.Event) -> None:
         """Store the known addresses. While the job cannot train, tell absent agents this one's."""
         host, addresses = self._host, self._addresses
+        if host.settings.local_agent_count:  # Its disk outlives it.
+            return
         timeout = ELECTION_TIMEOUT_COUNT * host.timeouts.host_seconds
         call_time = host.clock.get_time() + timeout
         while not ended.wait(host.timeouts.heartbeat_interval_seconds):
             now, response = host.clock.get_time(), self._get_recent_response()
             if response and response.status.phase == "training":
                 min_time = now - host.timeouts.progress_seconds
-                addresses.retain_addresses(self._client.list_peer_addresses(), min_time)
+                addresses.retain_addresses(self._list_current_addresses(), min_time)
             else:
-                addresses.add_addresses(self._client.list_peer_addresses())
+                addresses.add_addresses(self._list_current_addresses())
             addresses.store_addresses()
             coordinator = self._get_coordinator()
             if response and not (coordinator and response.status.phase == "waiting"):
@@ -146,16 +150,24 @@ class PeerDecommission:
         )
 
     def _get_recent_response(self) -> HeartbeatResponse | None:
-        seconds = self._host.clock.get_time() - self._client.contact_time
+        seconds = self._host.clock.get_time() - self._contact_time
         return (
             self._client.heartbeat_response if seconds < self._host.timeouts.host_seconds else None
         )
+
+    def _list_current_addresses(self) -> list[str]:
+        """The replies of a large cluster name few hosts, and its coordinator is no member."""
+        hosts = coordinator.status.hosts if (coordinator := self._get_coordinator()) else ()
+        return [*self._client.list_peer_addresses(), *(each.address for each in hosts)]
 
     def _get_request(self) -> PeerCopyRequest | None:
         coordinator = self._get_coordinator()
         return coordinator.peer_copies.request if coordinator else None
 
     def _apply_replies(self) -> None:
+        response = self._client.heartbeat_response
+        if response and response.status.time != self._status_time:
+            self._status_time, self._contact_time = response.status.time, self._client.contact_time
         if not self._is_attempt_due():  # A coordinator is about to request copies.
             self._end_attempt()
             self.phase = "pending"
@@ -173,7 +185,7 @@ class PeerDecommission:
 
     def _is_attempt_due(self) -> bool:
         timeouts = self._host.timeouts
-        seconds = self._host.clock.get_time() - self._client.contact_time
+        seconds = self._host.clock.get_time() - self._contact_time
         timeout = min(ELECTION_TIMEOUT_COUNT * timeouts.host_seconds, timeouts.wait_seconds / 2)
         return self._get_request() is not None or (self._has_last_copies() and seconds > timeout)
 
@@ -218,7 +230,7 @@ class PeerDecommission:
         """Return this agent's report, and those of the agents that it or they know."""
         reports: dict[str, PeerReport] = {}
         polled: set[str] = set()
-        self._addresses.add_addresses(self._client.list_peer_addresses())
+        self._addresses.add_addresses(self._list_current_addresses())
         while addresses := set(self._addresses.list_addresses()) - polled:
             polled |= addresses
             for report in filter(self._is_of_run, self._call_peers(addresses)):
