@@ -26,6 +26,7 @@ The setting is not part of a job's identity: it follows from the listing, and wo
 
 Commits and exports without `data.cell_rules` keep the rules of 0.5.0, like [earlier ID rules](id-decoding.md). A warm start
 does not inherit them. Requests never had the byte rule, so a chain that kept it would go on training rows that serving does not read.
+An export with the earlier rules is not deleted as the duplicate of a retry with equal weights.
 A server of 0.5.0 would ignore `list_columns` in an update, so an export that crosses lists has a new serving format.
 
 ## Cost

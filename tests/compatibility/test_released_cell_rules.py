@@ -17,6 +17,7 @@ from shardembed.export.inference.scoring import ScoringRequest, score_files
 from shardembed.export.serving.serving_model import ServingModel
 from shardembed.export.serving.writer import write_serving_export
 from shardembed.export_format.directory import ExportDirectory
+from shardembed.export_format.model_identity import has_other_id_notations
 from shardembed.reference.trainer import run_reference
 from tests.support.clusters import JobHarness
 
@@ -60,3 +61,10 @@ def test_serving_export_has_the_rules_of_its_model(tmp_path):
         # The cross with a null string has one default, or one for each item.
         scores = model.predict({"item": ["1|2|3", ["null"] * default_count], "country": ["", "DE"]})
         assert scores[0].item() == pytest.approx(scores[1].item(), abs=1e-6)
+
+
+def test_export_with_the_earlier_rules_is_no_duplicate_of_a_new_one(tmp_path):
+    directory = extract_job(tmp_path, "lists")
+    job = load_expanded_job(directory / "job.toml")
+    assert has_other_id_notations(job, ExportDirectory(directory / "model").read_index().job)
+    assert not has_other_id_notations(job, job)
