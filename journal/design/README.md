@@ -103,6 +103,7 @@ Each note has the problem, the options with their measurements, and what failed.
 - [commit-restore](commit-restore.md): Reloading only the changed rows in a rollback.
 - [commit-on-failure](commit-on-failure.md): Committing the finished steps after a fault that loses no memory.
 - [killed-workers](killed-workers.md): Finishing the step with a replacement for a killed worker.
+- [restore-at-scale](restore-at-scale.md): Why restoring hosts fell silent, and how an aborted restore continues.
 - [local-rollback](local-rollback.md): Restoring relocated rows from the local disk with a slot map.
 - [relocation-under-faults](relocation-under-faults.md): Disabling relocation during frequent faults, which was later removed.
 - [returning-hosts](returning-hosts.md): When to wait for an absent member instead of moving its shards.
@@ -141,6 +142,7 @@ Each note has the problem, the options with their measurements, and what failed.
 - [baseline](baseline.md): The first commit that ran a whole job, and its measurements.
 - [throughput](throughput.md): Side-by-side training rates of each release.
 - [torchrec-baseline](torchrec-baseline.md): Tuning TorchRec so that the comparison is fair.
+- [full-size-time-table](full-size-time-table.md): Where the time goes with 4 billion rows on 64 hosts.
 - [scaling](scaling.md): What failed on 16 to 1,000 machines, with its [data](scaling.csv) and [plot](scaling.svg).
 - [fault-campaign](fault-campaign.md): Fault injection on real agents, with the findings of each release.
 - [test-changes](test-changes.md): Reviews of changed and deleted tests for lost strictness.

@@ -54,7 +54,7 @@ The decoder's calls have 32 KiB per stripe. Calling the wheel's private ISA-L th
 on a file name inside the wheel, and was not built.
 
 The encoder runs beside training, where a thread that needs the GIL waited for the whole switch interval. It is now a kernel
-without the GIL, which cuts the stripes and applies Horner's rule to 128 bytes at a time. The library still decodes them.
+without the GIL, which cuts the stripes and applies Horner's rule to 128 bytes at a time. The library decoded them until [a kernel replaced it](restore-at-scale.md).
 On a busy machine, three alternating runs of 2 GB that were not in the cache, with the copy into stripes:
 
 | Stripes | Library, CPU s per GB | Kernel | Median delay of another thread's wake-up, ms |

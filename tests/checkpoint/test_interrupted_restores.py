@@ -1,6 +1,5 @@
 """A restore continues from the rows that an interrupted one has loaded."""
 
-import contextlib
 import itertools
 import threading
 from collections import Counter
@@ -26,30 +25,35 @@ def small_tasks(monkeypatch):
     monkeypatch.setattr(chunk_reads, "MAX_COALESCED_CHUNK_COUNT", 2)
 
 
-def abort_hosts(cluster):
-    for host in cluster.members:
-        host.checkpointer.rows.abort()
-
-
 def attempt_restore(cluster, numbers, plan, task_count=None, fault_point=None):
     """Abort all hosts after `task_count` tasks of their restores, or at `fault_point`."""
     counter, count_block = itertools.count(), ActivityCounter.count_block
     thread_names = ("ThreadPoolExecutor", "restore")
+    lock, is_running = threading.Lock(), True
+
+    def abort_hosts():
+        with lock:
+            for host in cluster.members if is_running else ():  # Abandoned threads call it later.
+                host.checkpointer.rows.abort()
 
     def count_task(self, *arguments):
         count_block(self, *arguments)
         if threading.current_thread().name.startswith(thread_names) and next(counter) == task_count:
-            abort_hosts(cluster)
+            abort_hosts()
 
     with (
         pytest.MonkeyPatch.context() as monkeypatch,
-        inject_faults(lambda name, **context: name == fault_point and abort_hosts(cluster)),
-        contextlib.suppress(AbortedError),
+        inject_faults(lambda name, **context: name == fault_point and abort_hosts()),
     ):
         monkeypatch.setattr(ActivityCounter, "count_block", count_task)
-        cluster.begin_generation(numbers, plan)
-        return True
-    return False
+        try:
+            cluster.begin_generation(numbers, plan)
+        except AbortedError:
+            return False
+        finally:
+            with lock:
+                is_running = False
+    return True
 
 
 def draw_relocated_plan(cluster, host_count):
@@ -73,7 +77,7 @@ def change_plan(cluster, plan):
     return replace(other, tables=tuple(tables))
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", range(16))
 def test_rows_are_right_after_any_sequence_of_interruptions(tmp_path, seed):
     """Each finished generation compares the digest and every row with the model."""
     job = build_job(SHAPES, weight_dtype="block16" if seed % 4 == 3 else "float32")
@@ -85,16 +89,20 @@ def test_rows_are_right_after_any_sequence_of_interruptions(tmp_path, seed):
         for _ in range(10):
             cluster.train(rng.integers(1, 3), rng.random() / 2)
             cluster.update_rows(rng.random() / 2)
-            if rng.random() < 0.4:  # The hosts' memory is then older than the head.
+            if rng.random() < 0.3:
                 cluster.take_snapshot()
                 cluster.swap_head()
+            if rng.random() < 0.6:  # The first host then misses commits.
+                other_plan = plan if rng.random() < 0.5 else draw_relocated_plan(cluster, 3)
+                cluster.begin_generation([3, 1, 2], other_plan, spares=[0])
+                cluster.train(rng.integers(1, 3), rng.random() / 4)
             if rng.random() < 0.3:
                 cluster.stop_hosts(int(rng.choice(numbers)))
             plans = [plan, change_plan(cluster, plan)]
             for _ in range(rng.integers(1, 5)):
                 plan = plans[rng.integers(2)]
                 point = rng.choice(["restore.slot_map", "restore.permuted", "", ""])
-                task_count = int(rng.integers(200))
+                task_count = int(400 ** rng.random())
                 interruption_count += not attempt_restore(cluster, numbers, plan, task_count, point)
             plan = plans[rng.integers(2)]
             cluster.begin_generation(numbers, plan)
