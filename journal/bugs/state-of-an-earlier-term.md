@@ -1,6 +1,6 @@
 # A coordinator decided from what only an earlier term knew
 
-**Found by** independent model-run tests of 0.5.0, the last three sections by their reading of the code.
+**Found by** independent model-run tests of 0.5.0. They found the third and fifth by reading the code.
 
 **Rule.** A coordinator decides from stored records and current observations. None of these fixes has a measurable cost without a fault.
 
@@ -39,12 +39,36 @@ since a new one loses nothing.
 
 **Cause.** A failed attempt to commit them was not repeated, so a waiting host changed the members.
 
-**Fix.** After the fault of a worker or a connection, the same members get three generations in all.
+**Fix.** `keep_step_holders` defers a join for as long as the others have steps to commit, unless the job needs more hosts. After the fault of a worker or a
+connection, the same members also get three generations before a stop or a spare changes them.
 
-**Test.** `test_join_waits_for_a_second_attempt_to_commit_the_finished_steps` in `tests/cluster/test_member_choice.py`.
+**Tests.** `test_join_never_discards_the_steps_that_an_outage_keeps_from_a_commit` and `test_join_waits_for_a_second_attempt_to_commit_the_finished_steps` in `tests/cluster/test_member_choice.py`.
 
 ## A past link fault made a killed worker cost steps
 
 **Cause.** Exclusions and worker faults shared one count, so the first worker fault could make its host back off.
 
 **Fix.** `count_worker_fault` has its own count. **Test.** `test_worker_fault_after_a_long_link_fault_leaves_no_host_out`, in the same file.
+
+## A successor gave up a member that was training
+
+**Symptom.** After an outage of etcd, one member regained it 15 s after the others, and the job rolled back all steps of the outage.
+
+**Cause.** The successor waited 1 s for a member without a lease.
+
+**Fix.** Steps need every member, so it waits while the others finish steps, for up to the progress timeout. A member that lacks etcd for longer still costs those steps,
+since it cannot learn of the successor. **Test.** `test_adoption_awaits_a_member_without_which_no_step_could_finish`, in the same file.
+
+## A member that was left out still blocked a commit
+
+**Cause.** A commit on failure waited for the S3 timeout of a member that the checks had already excluded.
+
+**Fix.** Such a member ends a stalled generation, except while it trains. **Test.** `test_member_without_the_storage_does_not_block_a_commit_on_failure`, in the same file.
+
+## Each term restarted the wait timeout
+
+**Symptom.** With a hung mount at `commit.url`, no agent ever exited.
+
+**Cause.** A coordinator resigns if its driver is stuck, and its successor began to count at 0.
+
+**Fix.** Heartbeat replies have the time waited, and a successor continues from it. **Test.** `test_wait_timeout_outlives_coordinators_whose_driver_blocks` in `tests/cluster/test_connection_faults.py`.

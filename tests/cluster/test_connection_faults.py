@@ -1,4 +1,4 @@
-"""Connections that drop their packets, and shortages of descriptors."""
+"""Connections and storage calls that never answer, and shortages of descriptors."""
 
 import contextlib
 import resource
@@ -80,3 +80,16 @@ def test_agent_outlasts_idle_connections_and_a_shortage_of_descriptors(harness, 
     wait_for_commits()
     harness.faults.release("delay")
     harness.check_result(agent)
+
+
+def test_wait_timeout_outlives_coordinators_whose_driver_blocks(harness, etcd):
+    harness.write_job()
+    harness.faults.add_rule("hang", "cluster.phase", "block", phase="restoring", is_repeated=True)
+    options = ("--host-timeout", 2, "--progress-timeout", 4, "--wait-timeout", 10)
+    agent = harness.start_agent("a", etcd, 1, *options)
+    wait_until(
+        lambda: agent.process.poll() or len(harness.read_events("coordinator_elected")) > 20,
+        "the exit",
+    )
+    assert agent.process.poll() == 75
+    assert "Gave up after 10 s" in agent.stderr

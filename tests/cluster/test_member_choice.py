@@ -12,7 +12,7 @@ import pytest
 
 from shardembed.cluster.agent import host_checks
 from shardembed.cluster.agent.heartbeat_client import HeartbeatClient
-from shardembed.cluster.common.job_metadata import JobMetadata, MemberRecord
+from shardembed.cluster.common.job_metadata import GenerationRecord, JobMetadata, MemberRecord
 from shardembed.cluster.common.membership import Membership
 from shardembed.cluster.common.messages import Failure, Heartbeat, StorageCheck
 from shardembed.cluster.coordinator import decisions
@@ -26,6 +26,7 @@ from shardembed.cluster.coordinator.plans.capacity import (
     find_undersized_hosts,
 )
 from shardembed.cluster.coordinator.rules.action import decide_action
+from shardembed.cluster.coordinator.rules.adoption import decide_adoption
 from shardembed.cluster.coordinator.rules.members import find_excluded
 from shardembed.cluster.coordinator.state import CoordinatorState
 from shardembed.cluster.coordinator.stragglers.straggler_detection import SlowdownMeasurement
@@ -380,6 +381,7 @@ def test_worker_fault_after_a_long_link_fault_leaves_no_host_out():
     [
         (Failure(kind="host", message="a worker was killed"), True),
         (Failure(kind="peer", message="reset", peer_address="b"), True),
+        (Failure(kind="peer", message="the call of checkpoint.file on b failed"), True),
         (Failure(kind="peer", message="b received a signal, and the last commit stalled"), False),
         (Failure(kind="corruption", message="a replica differs"), False),
     ],
@@ -387,10 +389,44 @@ def test_worker_fault_after_a_long_link_fault_leaves_no_host_out():
 def test_join_waits_for_a_second_attempt_to_commit_the_finished_steps(failure, is_repeated):
     registry, _ = build_registry("d")
     for name in "abc":
-        registry.record_heartbeat(build_heartbeat(name, has_live_state=True), 0.0)
+        fields = {"has_live_state": True, "is_leaving": "signal" in failure.message}
+        registry.record_heartbeat(build_heartbeat(name, **fields), 0.0)
     state = CoordinatorState(registry, 0.0, 0.0)
     driver = SimpleNamespace(agent_ids=tuple("abc"))
     state.last_monitor = SimpleNamespace(driver=driver, state=GenerationState(phase="restoring"))
     for failure_count in range(1, 5):
         state.history.record_failure(failure, None, frozenset("abcd"), 0.0)
         assert state._list_live_ids() == tuple("abc") * (is_repeated and failure_count < 3)
+
+
+def test_join_never_discards_the_steps_that_an_outage_keeps_from_a_commit():
+    outage = RetryState("503", None, frozenset("abc"), 20, True)
+    fields = {"holder_ids": tuple("cab"), "probe": build_probe("abcd"), "retry_state": outage}
+    observation = observe(**fields)
+    assert decide_action(observation, POLICY).agent_ids == tuple("cab")
+    infeasible = replace(observation, retry_state=UNAVAILABLE)
+    assert decide_action(infeasible, POLICY).agent_ids == tuple("abcd")
+    excluded = observe(changes={"b": {"is_backing_off": True}}, **fields)
+    assert decide_action(excluded, POLICY).agent_ids == tuple("acd")
+
+
+@pytest.mark.parametrize(
+    ("step_age_seconds", "term_seconds", "is_awaited"),
+    [(0.1, 30, True), (5, 30, False), (0.1, 121, False)],
+)
+def test_adoption_awaits_a_member_without_which_no_step_could_finish(
+    step_age_seconds, term_seconds, is_awaited
+):
+    record = GenerationRecord(1, "nonce", 3, 0)
+    fields = {"generation": record, "step_age_seconds": step_age_seconds}
+    beats = [build_heartbeat(name, training_index=i, **fields) for i, name in enumerate("ab")]
+    decision = decide_adoption(observe("ab", term_seconds=term_seconds), POLICY, record, beats)
+    assert (decision is not None) == is_awaited
+
+
+def test_member_without_the_storage_does_not_block_a_commit_on_failure():
+    changes = {"b": {"lacks_storage": True, "is_backing_off": True}}
+    for phase, expected_type in (("restoring", decisions.Pause), ("training", decisions.Continue)):
+        generation = GenerationView(tuple("abcd"), phase, stalled_seconds=9)
+        decision = decide_action(observe(changes=changes, generation=generation), POLICY)
+        assert isinstance(decision, expected_type)

@@ -226,6 +226,7 @@ class HeartbeatClient:
             unconfirmed_bytes=executor.handler.hooks.get_unconfirmed_bytes(),
             waiting_for=trainer.get_activity().waiting_for if trainer else "",
             progress=recorder.progress if executor.handler.has_started_training else None,
+            step_age_seconds=time.monotonic() - recorder.step_time,
             has_unfinished_work=executor.handler.has_unfinished_work,
             has_live_state=executor.has_live_state,
             samples_per_second=recorder.get_samples_per_second(),

@@ -66,6 +66,14 @@ PASS_SECONDS = 0.25
 PROGRESS_EVENT_SECONDS = 2.0
 
 
+def describe_wait(response: HeartbeatResponse | None) -> tuple[float, str]:
+    """Return how long the job has waited under the coordinator of `response`, and for what."""
+    if response is None:
+        return 0.0, ""
+    status = response.status
+    return response.waiting_seconds, status.waiting_for or f"no progress in {status.phase}"
+
+
 class Supervisor:
     def __init__(
         self,
@@ -378,6 +386,7 @@ class Supervisor:
                 self.get_status().stragglers,
                 response.coordinator_cost if response else None,
                 [each.add_age(seconds) for each in receivers],
+                describe_wait(response),
             )
         self._heartbeat_client.follow_coordinator(member)
 

@@ -112,6 +112,7 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     waiting_for: str = ""
     # None until the generation has begun to train.
     progress: TrainingProgress | None = None
+    step_age_seconds: float = math.inf  # Since the latest step finished.
     # Whether a new generation now would be a recovery.
     has_unfinished_work: bool = False
     # Whether the host has finished steps that no commit has, and may still commit them.
@@ -164,6 +165,8 @@ class HeartbeatResponse(Struct, frozen=True, kw_only=True):
     silent_addresses: tuple[str, ...] = ()
     # For a successor, if the coordinator is a member: its address and the cost of replacing it.
     coordinator_cost: tuple[str, float] | None = None
+    # For a successor, since a new term must not restart the wait timeout.
+    waiting_seconds: float = 0.0
     # For a successor too: some of the leaving hosts, and of the agents that can take their files.
     receivers: tuple[AgedMember, ...] = ()
     # Of some spares that are not leaving. In a large cluster, `status.hosts` has only members.

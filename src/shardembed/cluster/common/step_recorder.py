@@ -1,5 +1,6 @@
 """One agent's measurements of its steps, across generations."""
 
+import math
 import time
 from array import array
 from collections import deque
@@ -31,6 +32,7 @@ class StepRecorder:
         self._events = events
         self.totals = HostTotals()
         self.progress = TrainingProgress()
+        self.step_time = -math.inf  # The `time.monotonic()` at which the latest step finished.
         self.commit_history = CommitHistory()
         self._recent_reports: deque[StepReport] = deque(maxlen=RECENT_STEP_COUNT)
         self._start_step = 0  # Of the generation.
@@ -59,7 +61,7 @@ class StepRecorder:
             and report.step_seconds > SLOW_STEP_SECONDS + self.get_recent_times().step_seconds
         ):
             self._events.append(SlowStepFinishedEvent(report.progress.step, report.step_seconds))
-        self.progress = report.progress
+        self.progress, self.step_time = report.progress, time.monotonic()
         if report.progress.step == self._start_step + 2:
             # The first step has waited for the start of the readers and of the engines.
             self._recent_reports.clear()

@@ -60,6 +60,7 @@ class Coordinator:
         stragglers: tuple[Straggler, ...] = (),
         predecessor_cost: tuple[str, float] | None = None,
         receivers: Sequence[AgedMember] = (),
+        inherited_wait: tuple[float, str] = (0.0, ""),
     ) -> None:
         self._term = term = Term(
             host,
@@ -72,6 +73,7 @@ class Coordinator:
             receivers,
         )
         self._host, self._state = host, term.state
+        self._state.inherited_wait = inherited_wait
         self._on_outcome = on_outcome
         self.has_read_store = False
         self.peer_copies = term.peer_copies

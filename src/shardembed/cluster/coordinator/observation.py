@@ -243,6 +243,7 @@ class Observation:
     live_ids: tuple[str, ...] = ()
     # The same after any number of attempts, if it is storage that keeps them from committing.
     uncommitted_ids: tuple[str, ...] = ()
+    holder_ids: tuple[str, ...] = ()  # The same, whatever keeps them from committing.
     retry_state: RetryState | None = None
     input_error: InputErrorView | None = None
     is_stop_requested: bool = False
@@ -254,6 +255,8 @@ class Observation:
     idle_seconds: float = 0.0
     # The part of it in which the longest generation restored, evaluated or exported.
     work_seconds: float = 0.0
+    # How long earlier terms have waited since the last step, and for what.
+    inherited_wait: tuple[float, str] = (0.0, "")
     # Since the election or the last step of a generation with all members of the latest commit.
     absence_seconds: float = 0.0
     # The predicted time for which one host loads or rewrites its committed rows.
@@ -265,6 +268,11 @@ class Observation:
     repeated_fault_count: int = 0
     # Whether several generations have failed since the last commit of a new step.
     is_failing_repeatedly: bool = False
+
+    @property
+    def waiting_seconds(self) -> float:
+        """The time that counts toward the wait timeout."""
+        return self.inherited_wait[0] + self.idle_seconds - self.work_seconds
 
 
 def build_policy(job: Job, settings: AgentSettings, observation: Observation) -> Policy:

@@ -51,7 +51,11 @@ class ResponsePublisher:
         self._term, self._host, self._state = term, term.host, term.state
         self.status = build_job_status(term.host, (), None, None, None, "", stragglers, {})
         self.responses = ResponseTable(
-            HeartbeatResponse(status=self.status, receivers=tuple(receivers))
+            HeartbeatResponse(
+                status=self.status,
+                receivers=tuple(receivers),
+                waiting_seconds=term.state.inherited_wait[0],
+            )
         )
 
     def publish_responses(
@@ -103,6 +107,7 @@ class ResponsePublisher:
             coordinator_cost=(member.address, estimate_replacement_seconds(observation, policy))
             if monitor and member.agent_id in monitor.driver.agent_ids
             else None,
+            waiting_seconds=observation.waiting_seconds,
             receivers=self._term.silent_agents.select_shared_receivers(
                 observation, policy, self._term.tick_time
             ),

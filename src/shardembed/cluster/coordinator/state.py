@@ -79,6 +79,7 @@ class CoordinatorState:
     training_time: float
     ready_time: float | None = None
     work_seconds: float = 0.0
+    inherited_wait: tuple[float, str] = (0.0, "")
     history: FailureHistory = field(default_factory=FailureHistory)
     snapshot: StoreSnapshot | None = None
     # The running generation, and the latest one, running or not.
@@ -212,6 +213,7 @@ class CoordinatorState:
             predecessor=self._observe_predecessor(now),
             live_ids=self._list_live_ids(),
             uncommitted_ids=self._list_uncommitted_ids(),
+            holder_ids=self._list_members_with_steps(),
             probe=self.probe_result,
             proposed_head=self.proposed_head,
             candidate_ids=snapshot.candidate_ids,
@@ -223,6 +225,7 @@ class CoordinatorState:
             ready_seconds=now - (now if self.ready_time is None else self.ready_time),
             idle_seconds=now - self.training_time,
             work_seconds=self.work_seconds,
+            inherited_wait=self.inherited_wait,
             absence_seconds=now - max(self.complete_time, self.election_time),
             transfer_seconds=self.transfer_seconds,
             link_bytes_per_second=self.link_bytes_per_second,
@@ -241,7 +244,7 @@ class CoordinatorState:
         return new_agents
 
     def _restart_wait(self, now: float) -> None:
-        self.training_time, self.work_seconds = now, 0.0
+        self.training_time, self.work_seconds, self.inherited_wait = now, 0.0, (0.0, "")
 
     def _observe_predecessor(self, now: float) -> tuple[float, bool | None] | None:
         if self.predecessor is None or self.last_monitor:
@@ -254,7 +257,10 @@ class CoordinatorState:
         """An attempt to commit those steps is repeated only if a worker or connection failed."""
         failure, last_monitor = self.history.last_failure, self.last_monitor
         if failure and last_monitor and not last_monitor.state.has_unfinished_work:
+            members = self.registry.get_heartbeats(last_monitor.driver.agent_ids)
             is_transient = failure.kind == "host" or failure.peer_address is not None
+            # The coordinator ends an attempt that delays a hand-over with this kind too.
+            is_transient |= failure.kind == "peer" and not any(b.is_leaving for b in members)
             is_transient &= not self.history.is_failing_repeatedly
             return self._list_members_with_steps() if is_transient else ()
         was_training = self.last_monitor is None or self.last_monitor.state.has_unfinished_work
@@ -271,6 +277,8 @@ class CoordinatorState:
         """Return the members of the failed generation, if they may still commit finished steps."""
         last_monitor = self.last_monitor
         if self.monitor or last_monitor is None or self.history.needs_full_restore:
+            return ()
+        if isinstance(self.history.last_failure, HostsReturned):
             return ()
         state = last_monitor.state
         has_steps = state.progress is None and (state.has_live_state or state.phase == "training")

@@ -98,12 +98,15 @@ def decide_while_idle(observation: Observation, policy: Policy) -> Decision:
     decision = decide_between_generations(observation, policy)
     if isinstance(decision, End) and decision.stop_reason:
         decision = retry_last_commit(observation, policy, decision)
-    waiting_seconds = observation.idle_seconds - observation.work_seconds
     reason = decision.reason if isinstance(decision, Wait) else None
     # Attempts that all fail may follow each other without a wait.
     if isinstance(decision, Start) and observation.is_failing_repeatedly:
         reason = observation.retry_state.message if observation.retry_state else None
-    if reason is not None and waiting_seconds > policy.timeouts.wait_seconds:
+    # So may terms, if each coordinator resigns because a storage call of its driver never returns.
+    inherited_seconds, inherited_reason = observation.inherited_wait
+    if isinstance(decision, Start) and inherited_seconds > policy.timeouts.wait_seconds:
+        reason = reason or inherited_reason
+    if reason is not None and observation.waiting_seconds > policy.timeouts.wait_seconds:
         return End(
             RESUMABLE_EXIT_STATUS,
             f"Gave up after {policy.timeouts.wait_seconds:g} s of waiting: {reason}",

@@ -23,6 +23,12 @@ def get_member_timeout(observation: Observation, policy: Policy) -> float:
     return max(timeout, seconds - host_seconds)  # Its lease has run out meanwhile.
 
 
+def are_members_alive(members: Sequence[Heartbeat], policy: Policy) -> bool:
+    """A step needs all members, so an absent one only lacks the store or the new coordinator."""
+    min_seconds = policy.timeouts.host_seconds / 2
+    return any(b.step_age_seconds < max(min_seconds, 2 * b.times.step_seconds) for b in members)
+
+
 def decide_adoption(
     observation: Observation,
     policy: Policy,
@@ -32,16 +38,15 @@ def decide_adoption(
     """`generation` is the stored one. Return None if it cannot continue."""
     if generation is None:
         return None
-    member_ids = {
-        beat.training_index: beat.member.agent_id
-        for beat in connected
-        if beat.generation and beat.generation.nonce == generation.nonce
-    }
+    members = [b for b in connected if b.generation and b.generation.nonce == generation.nonce]
+    member_ids = {beat.training_index: beat.member.agent_id for beat in members}
     fingerprints = {beat.member.agent_id: beat.fingerprint for beat in connected}
     if not member_ids or None in member_ids:
         return None
     if len(member_ids) < generation.host_count or observation.coordinator_id not in fingerprints:
         is_overdue = observation.term_seconds > get_member_timeout(observation, policy)
+        if are_members_alive(members, policy) and not any(b.is_leaving for b in connected):
+            is_overdue &= observation.term_seconds > policy.timeouts.progress_seconds
         return None if is_overdue else Wait("the members of the running generation")
     if fingerprints[observation.coordinator_id] != fingerprints[member_ids[0]]:
         return None  # The coordinator is still starting, or has another job.

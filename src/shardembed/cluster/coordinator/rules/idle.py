@@ -22,7 +22,11 @@ from shardembed.cluster.coordinator.observation import (
     select_starting,
 )
 from shardembed.cluster.coordinator.rules.leaving import decide_before_departure
-from shardembed.cluster.coordinator.rules.live_state import resume_live_members
+from shardembed.cluster.coordinator.rules.live_state import (
+    MAX_REPEATED_FAULT_COUNT,
+    keep_step_holders,
+    resume_live_members,
+)
 from shardembed.cluster.coordinator.rules.members import (
     defines_job,
     find_refusal,
@@ -43,8 +47,6 @@ from shardembed.errors import RESUMABLE_EXIT_STATUS
 
 # On a cluster that no other host can join, an attempt that failed this often cannot succeed.
 MAX_BLOCKED_ATTEMPT_COUNT = 3
-# After this many host faults at one step, the job gives up the steps that it has not committed.
-MAX_REPEATED_FAULT_COUNT = 10
 
 
 def describe_startup(agents: Iterable[AgentView]) -> str:
@@ -176,6 +178,7 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
             return Wait(retry_state.message)
 
     agent_ids = defer_joins(observation, policy, ready, select_members(observation, policy, ready))
+    agent_ids = keep_step_holders(observation, agent_ids)
     if observation.coordinator_id not in agent_ids and any(
         agent.delays_commits for agent in ready if agent.agent_id == observation.coordinator_id
     ):

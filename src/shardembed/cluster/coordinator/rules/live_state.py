@@ -21,6 +21,8 @@ from shardembed.cluster.coordinator.observation import (
 from shardembed.cluster.coordinator.rules.members import verify_connectivity
 
 MAX_WAIT_SECONDS = 1.0
+# After this many host faults at one step, the job gives up the steps that it has not committed.
+MAX_REPEATED_FAULT_COUNT = 10
 
 
 def resume_live_members(observation: Observation, policy: Policy) -> Start | Probe | Exclude | None:
@@ -42,6 +44,15 @@ def resume_live_members(observation: Observation, policy: Policy) -> Start | Pro
     if not agent_ids or not usable_ids.issuperset((*agent_ids, coordinator_id)):
         return None
     return verify_connectivity(observation, agent_ids, [coordinator_id]) or Start(agent_ids, False)
+
+
+def keep_step_holders(observation: Observation, agent_ids: tuple[str, ...]) -> tuple[str, ...]:
+    """Return `agent_ids` without the joining hosts, if the others have finished steps to commit."""
+    holder_ids, retry_state = observation.holder_ids, observation.retry_state
+    lacks_hosts = retry_state is not None and retry_state.exit_status is not None
+    lacks_hosts |= observation.repeated_fault_count >= MAX_REPEATED_FAULT_COUNT
+    is_join = holder_ids and set(agent_ids).issuperset(holder_ids)
+    return holder_ids if is_join and not lacks_hosts else agent_ids
 
 
 def retry_blocked_commit(observation: Observation, policy: Policy) -> Decision | None:

@@ -72,6 +72,10 @@ def handle_blocked_member(
     for agent in select_starting(connected):
         if agent.agent_id in generation.agent_ids and agent.waiting_for:
             return Pause(Failure(kind="peer", message=f"{agent.name}: {agent.waiting_for}"))
+    # While steps run, the stall may have another cause, and a pause would discard them.
+    for agent in connected if generation.phase != "training" else ():
+        if agent.agent_id in generation.agent_ids and agent.lacks_storage and agent.is_backing_off:
+            return Pause(Failure(kind="peer", message=f"{agent.name}: {agent.exclusion_reason}"))
     return None
 
 
