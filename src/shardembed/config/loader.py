@@ -1,6 +1,7 @@
 """Reading a job file: overrides, table defaults, name ranges and paths."""
 
 import datetime
+import math
 import os
 import re
 import tomllib
@@ -60,6 +61,7 @@ def build_job(document: Document, base_directory: str, overrides: Sequence[str] 
     expand_column_names(document)
     expand_input_ranges(document)
     apply_defaults(document)
+    format_nonfinite_defaults(document)
     try:
         job = msgspec.convert(document, Job)
     except msgspec.ValidationError as error:
@@ -201,6 +203,17 @@ def merge_table_defaults(defaults: Document, table: Document) -> Document:
     if isinstance(own, dict) and "name" not in own and isinstance(inherited, dict):
         merged["optimizer"] = inherited | own
     return merged
+
+
+def format_nonfinite_defaults(document: Document) -> None:
+    """JSON has no infinity or NaN. The decoders read their text as they do the numbers."""
+    keys = ("data.column_defaults", "data.transforms.*.default")
+    for section, name in (each for key in keys for each in find_sections(document, key)):
+        is_table = isinstance(section.get(name), dict)
+        values, names = (section[name], section[name]) if is_table else (section, [name])
+        for each in names:
+            if isinstance(value := values.get(each), float) and not math.isfinite(value):
+                values[each] = str(value)
 
 
 def apply_defaults(document: Document) -> None:

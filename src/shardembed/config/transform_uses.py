@@ -65,7 +65,8 @@ def find_use_error(transform: Transform, use: ColumnUse) -> str | None:
             if not table.has_keys and table.num_embeddings < bucket_count:
                 return f"it has {bucket_count} buckets: raise num_embeddings of {table.name!r}"
     if not has_id_input(transform, use):
-        return "default must be a number" if isinstance(transform.default, str) else None
+        is_text = isinstance(transform.default, str) and transform.default not in ("inf", "-inf")
+        return "default must be a number other than NaN" if is_text else None
     if use.number_users:
         return f"its result is an ID, but {use.number_users[0]} reads it as a number"
     if transform.is_normalized:

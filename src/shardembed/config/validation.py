@@ -22,6 +22,7 @@ from shardembed.config.job import (
     TableConfig,
 )
 from shardembed.config.optimizers import validate_optimizers
+from shardembed.config.round_trip import find_round_trip_error
 from shardembed.config.sequence_groups import validate_sequence_groups
 from shardembed.config.suggestions import suggest_name
 from shardembed.config.table_source import TableSource, list_sources, validate_table_source
@@ -154,6 +155,8 @@ def validate_job(job: Job) -> None:
     validate_optimizers(job)
     validate_gate_metrics(job)
     validate_model_sizes(job.model)
+    error = find_round_trip_error(job)
+    require(error is None, f"The job cannot be stored as JSON: {error}.")
 
 
 def validate_data(data: DataConfig) -> None:

@@ -8,9 +8,11 @@ from typing import Annotated, Any
 import msgspec
 import xxhash
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from shardembed.config.job import Job, NonNegativeInt, PositiveInt
 from shardembed.config.progress import TrainingProgress, migrate_progress
+from shardembed.config.round_trip import describe_changed_value
 from shardembed.config.stored_job import migrate_job
 from shardembed.config.tables import KEY_TABLE_NAME, TableLayout
 from shardembed.errors import RESUMABLE_EXIT_STATUS, InvalidInputError, ShardembedError
@@ -237,10 +239,17 @@ def compute_document_checksum(document: dict[str, Any]) -> str:
 
 
 def encode_index(index: ExportIndex) -> bytes:
+    """Raise InvalidExportError unless a reader gets the model of `index` from the result."""
     document = msgspec.json.decode(msgspec.json.encode(index))
     # These sections do not affect the model, and older readers would refuse a new key in them.
     del document["job"]["plan"], document["job"]["commit"]
-    return encode_document(document)
+    decoded = decode_index(content := encode_document(document), "the new index")
+    job = replace(decoded.job, plan=index.job.plan, commit=index.job.commit)
+    # In these statistics, null stands for any number that is not finite.
+    statistics = {name: getattr(index, name) for name in ("summary", "progress", "provenance")}
+    if change := describe_changed_value(index, replace(decoded, job=job, **statistics)):
+        raise InvalidExportError(f"in the new index, {change}")
+    return content
 
 
 def encode_document(document: dict[str, Any]) -> bytes:
