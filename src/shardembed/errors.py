@@ -2,6 +2,8 @@
 
 # EX_TEMPFAIL of sysexits.h: the same command, run again, resumes the job.
 RESUMABLE_EXIT_STATUS = 75
+# PyTorch raises RuntimeError with these texts instead of MemoryError.
+ALLOCATION_ERROR_TEXTS = ("DefaultCPUAllocator:", "std::bad_alloc")
 
 
 class ShardembedError(Exception):

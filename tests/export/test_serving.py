@@ -231,7 +231,7 @@ def test_update_waits_for_a_running_request(tmp_path, monkeypatch):
         if not is_loaded.is_set():
             update.start()
             assert is_loaded.wait(60)
-            entry_lock = served._request_lock._entry_lock
+            entry_lock = served._locks.request_lock._entry_lock
             wait_until(lambda: entry_lock.locked() or not update.is_alive(), "the update's lock")
             update.join(0.5)
         return run_program(*arguments)

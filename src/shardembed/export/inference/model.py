@@ -284,18 +284,20 @@ class ExportedModel:
 
 @contextlib.contextmanager
 def isolate_torch_state(restores_generator: bool = True) -> Iterator[None]:
-    """Use one thread and no autocast as in training, then restore these and the random state.
+    """Use the threads, autocast and defaults of training, then restore these and the random state.
 
     Restoring the generator also undoes the draws of other threads.
     """
     import torch
+
+    from shardembed.export.inference.torch_defaults import use_training_defaults
 
     thread_count, uses_autocast = torch.get_num_threads(), torch.is_autocast_enabled("cpu")
     torch.set_num_threads(1)
     # Inside any `torch.autocast` block, that of a model would keep its casts of earlier weights.
     torch.set_autocast_enabled("cpu", False)
     try:
-        with torch.random.fork_rng(devices=[], enabled=restores_generator):
+        with use_training_defaults(), torch.random.fork_rng(devices=[], enabled=restores_generator):
             yield
     finally:
         torch.set_num_threads(thread_count)

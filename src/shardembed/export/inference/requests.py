@@ -166,7 +166,7 @@ def convert_column(
         if isinstance(values, str | bytes | Mapping):
             raise TypeError(f"expected a sequence of values, found {type(values).__name__}")
         if hasattr(values, "__dlpack__"):  # A tensor or a NumPy array.
-            values = np.asanyarray(values)
+            values = convert_array(values)
             if values.ndim == 2:
                 elements = convert_column(name, values.reshape(-1), None)
                 offsets = np.arange(len(values) + 1) * values.shape[1]
@@ -174,6 +174,11 @@ def convert_column(
         return convert_values(values, split, used_fields)
     except (*CONVERSION_ERRORS, columns.InvalidValueError) as error:
         raise InvalidInputError(f"The input, column {name!r}: {error}.") from None
+
+
+def convert_array(values: Any) -> NDArray:
+    """NumPy refuses a tensor that requires a gradient."""
+    return np.asanyarray(values.detach() if hasattr(values, "detach") else values)
 
 
 def convert_values(
@@ -201,7 +206,9 @@ def convert_values(
     if hasattr(values, "__arrow_c_stream__") and not has_python_objects(values):
         with contextlib.suppress(*CONVERSION_ERRORS):  # Arrow rejects a sparse pandas series.
             return pa.chunked_array(values)  # Polars iterates over lists as series.
-    cells = [np.asarray(cell) if hasattr(cell, "__dlpack__") else cell for cell in values]
+    cells = [
+        np.asarray(convert_array(cell)) if hasattr(cell, "__dlpack__") else cell for cell in values
+    ]
     cells = [cell[()] if isinstance(cell, np.ndarray) else cell for cell in cells]
     if not any(isinstance(cell, LIST_TYPES) for cell in cells):
         strings = list(map(format_scalar, cells))

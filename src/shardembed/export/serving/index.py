@@ -18,7 +18,9 @@ from shardembed.config.job import (
     TableConfig,
     TrainingConfig,
 )
+from shardembed.config.round_trip import find_round_trip_error
 from shardembed.config.transforms import Transform
+from shardembed.errors import ShardembedError
 
 INDEX_FILE_NAME = "serving.json"
 PROGRAM_FILE_NAME = "dense.pt2"
@@ -68,6 +70,9 @@ class ServingTable(Struct, frozen=True):
     base_row_count: int
     files: list[TableFile]
     dynamic: bool = False  # Its files also have the `keys` and `tags` of their rows.
+    # Of all rows, after the update if this is one, and of the base's table. None before 0.5.1.
+    checksum: str | None = None
+    base_checksum: str | None = None
 
 
 class ServingIndex(Struct, frozen=True, dict=True):
@@ -148,6 +153,8 @@ def compute_index_checksum(document: dict[str, Any]) -> int:
 
 
 def encode_index(index: ServingIndex) -> bytes:
+    if error := find_round_trip_error(index):
+        raise ShardembedError(f"cannot write {INDEX_FILE_NAME}: {error}")
     document = msgspec.to_builtins(index)
     return msgspec.json.encode(document | {CHECKSUM_KEY: compute_index_checksum(document)})
 

@@ -88,10 +88,10 @@ def create_tensors(
     if table.base_row_count != table.num_embeddings:
         tensors = {"weights": allocate_weights(shape, np.dtype(index.dtype))}
         if index.dtype == "int8":
-            tensors["scales"] = torch.empty(table.num_embeddings, 1, dtype=torch.float32)
+            tensors["scales"] = allocate_weights((shape[0], 1), np.dtype(np.float32))
         if table.dynamic:
-            tensors["keys"] = torch.empty(table.num_embeddings, 1, dtype=torch.int64)
-            tensors["tags"] = torch.empty(table.num_embeddings, 1, dtype=torch.uint8)
+            tensors["keys"] = allocate_weights((shape[0], 1), np.dtype(np.int64))
+            tensors["tags"] = allocate_weights((shape[0], 1), np.dtype(np.uint8))
         for name, values in previous.items():
             tensors[name][: table.base_row_count] = values
     return tensors

@@ -5,19 +5,28 @@ import io
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
 from torch import Tensor, nn
+from torch.utils._pytree import tree_map
 
 from shardembed.errors import InvalidJobError, ModelAllocationError
-from shardembed.export.serving.program_check import ProgramChecker
-from shardembed.export.serving.program_inputs import count_program_arguments
+from shardembed.export.serving.program_check import VECTOR_SCALE, ProgramChecker
+from shardembed.export.serving.program_graph import (
+    check_operators,
+    clone_written_state,
+    find_integer_arguments,
+)
+from shardembed.export.serving.program_inputs import build_program_arguments
+from shardembed.models.checks.determinism import draw_synthetic_input
 from shardembed.models.execution.attention import disable_attention_fast_path
 from shardembed.models.execution.packed_sequences import PaddedRecurrenceMode
 from shardembed.models.execution.runner import DenseRunner
-from shardembed.models.execution.tensor_embeddings import TensorEmbeddingBatch, create_full_groups
+from shardembed.models.execution.tensor_embeddings import TensorEmbeddingBatch
 from shardembed.models.loss import extract_logits
 from shardembed.models.specification import ModelSpec
 from shardembed.models.user_modules.user_code import report_model_errors
+from shardembed.models.vectors import ReusableBuffer
 
 EXAMPLE_SEQUENCE_LENGTH = 3
 # Each call of the program has a fixed cost. See journal/design/serving-export.md.
@@ -96,6 +105,17 @@ def choose_batch_size(runner: DenseRunner) -> int:
     return max(MIN_BATCH_SIZE, min(MAX_INPUT_VALUE_COUNT // width, MAX_BATCH_SIZE))
 
 
+def create_example_arguments(spec: ModelSpec, sample_count: int) -> tuple[Any, ...]:
+    """Return those of a request with full sequences. The model runs on their values."""
+    lengths = [
+        (feature.max_length or EXAMPLE_SEQUENCE_LENGTH) if feature.pooling == "none" else 1
+        for feature in spec.features
+    ]
+    synthetic = draw_synthetic_input(spec, np.c_[lengths].repeat(sample_count, 1), 0, VECTOR_SCALE)
+    arguments = build_program_arguments(spec, *synthetic, sample_count, ReusableBuffer())
+    return tree_map(lambda each: each.clone(memory_format=torch.contiguous_format), arguments)
+
+
 def export_program(runner: DenseRunner, probe_module: nn.Module) -> DenseProgram:
     """Raise InvalidJobError unless the saved program computes what `runner` does.
 
@@ -104,22 +124,11 @@ def export_program(runner: DenseRunner, probe_module: nn.Module) -> DenseProgram
     """
     spec, size, auto = runner.spec, choose_batch_size(runner), torch.export.Dim.AUTO
     features = [feature for feature in spec.features if feature.pooling == "none"]
-    sequences = tuple(
-        torch.zeros(size, feature.max_length or EXAMPLE_SEQUENCE_LENGTH, feature.embedding_dim)
-        for feature in features
-    )
-    inputs = (
-        torch.zeros(size, spec.dense_feature_count),
-        torch.zeros(size, spec.padded_width),
-        torch.ones(size, len(spec.features), dtype=torch.int64),
-    )
-    masks = tuple(torch.ones(each.shape[:2], dtype=torch.bool) for each in sequences)
-    argument_count = count_program_arguments(spec)
-    arguments = (*inputs, sequences, masks, create_full_groups(spec, size))[:argument_count]
+    arguments = create_example_arguments(spec, size)
     static = torch.export.Dim.STATIC
     sequence_shapes = tuple({0: auto, 1: static if each.max_length else auto} for each in features)
     group_shapes = tuple(({0: auto}, {0: auto}) for _ in spec.sequence_groups)
-    shapes = (*({0: auto} for _ in inputs), sequence_shapes, sequence_shapes, group_shapes)
+    shapes = (*({0: auto} for _ in range(3)), sequence_shapes, sequence_shapes, group_shapes)
     with (
         report_export_errors(),
         torch.no_grad(),
@@ -129,13 +138,15 @@ def export_program(runner: DenseRunner, probe_module: nn.Module) -> DenseProgram
         model.changing_buffer_names = probe.find_changing_buffers(*arguments)
         runner.state.restore_shared_layers()
         program = torch.export.export(
-            model, arguments, dynamic_shapes=shapes[:argument_count], strict=False
+            model, arguments, dynamic_shapes=shapes[: len(arguments)], strict=False
         )
+        check_operators(program)
+        clone_written_state(program, arguments)
     # The example inputs stay in the file: without them, PyTorch does not check the guards.
     torch.export.save(program, buffer := io.BytesIO())
     checker = ProgramChecker(runner, buffer.getvalue(), size, find_guard_constants(program))
     checker.check_full_batch()
-    checker.check_sample_independence()
+    checker.check_sample_independence(find_integer_arguments(program))
     is_batch_size_fixed = not checker.accepts_any_sample_count()
     checker.check_sequence_lengths(is_batch_size_fixed)
     return DenseProgram(buffer.getvalue(), size, is_batch_size_fixed)

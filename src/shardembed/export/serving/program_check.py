@@ -12,7 +12,7 @@ import torch
 
 from shardembed.data.batch import SampleBatch, slice_batch
 from shardembed.errors import InvalidJobError
-from shardembed.export.serving.program_inputs import run_program
+from shardembed.export.serving.program_inputs import PROGRAM_ERRORS, run_program
 from shardembed.models.checks.determinism import draw_synthetic_input, draw_values
 from shardembed.models.execution.runner import DenseRunner
 from shardembed.models.vectors import ReusableBuffer, index_engine_vectors
@@ -23,6 +23,7 @@ SEQUENCE_LENGTHS = (0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 16, 17, 65)
 MAX_SEQUENCE_LENGTH = 2**11 + 1
 DEFAULT_BAG_LENGTH = 3
 LONG_BAG_LENGTH = 9
+LONGER_BAG_LENGTHS = (33, 129, 513)
 # A null is decoded as 0, and -1 is a common marker. A model may impute either from the batch.
 MISSING_DENSE_VALUES = (0.0, -1.0)
 MAX_COMPARED_SAMPLE_COUNT = 8
@@ -55,7 +56,8 @@ class ProgramChecker:
                     f"torch.export does not reproduce the model: its program {problem}."
                 )
 
-    def check_sample_independence(self) -> None:
+    def check_sample_independence(self, integer_arguments: Iterable[int]) -> None:
+        """A dependence may begin only at a length that the program has in `integer_arguments`."""
         self._compare_neighbors(None, has_empty_bags=False)
         self._compare_neighbors(None, has_empty_bags=True)
         # Padding changes a maximum or a minimum only where it exceeds all values of a sequence.
@@ -63,6 +65,15 @@ class ProgramChecker:
             self._compare_neighbors(None, False, short_bag_length=1, vector_sign=vector_sign)
         for value in MISSING_DENSE_VALUES if self._runner.spec.dense_feature_count else ():
             self._compare_neighbors(value, has_empty_bags=False)
+        features = self._runner.spec.features
+        limit = max(feature.max_length or MAX_SEQUENCE_LENGTH for feature in features)
+        thresholds = {*integer_arguments, *self._boundaries} if self._runner.uses_user_code else ()
+        lengths = {each + DEFAULT_BAG_LENGTH for each in thresholds if each < MAX_SEQUENCE_LENGTH}
+        for length in sorted({min(each, limit) for each in (*lengths, *LONGER_BAG_LENGTHS)}):
+            if length > LONG_BAG_LENGTH:
+                self._compare_neighbors(None, False, long_bag_length=length, max_sample_count=2)
+        if self._batch_size > MAX_COMPARED_SAMPLE_COUNT:
+            self._compare_neighbors(None, False, max_sample_count=self._batch_size)
 
     def _compare_neighbors(
         self,
@@ -70,17 +81,19 @@ class ProgramChecker:
         has_empty_bags: bool,
         short_bag_length: int = DEFAULT_BAG_LENGTH,
         vector_sign: int | None = None,
+        long_bag_length: int = LONG_BAG_LENGTH,
+        max_sample_count: int = MAX_COMPARED_SAMPLE_COUNT,
     ) -> None:
         """Score the same samples beside others with short bags, with long bags, and alone.
 
         `dense_value` and `has_empty_bags` apply to the first of these samples.
         """
-        spec, count = self._runner.spec, min(self._batch_size, MAX_COMPARED_SAMPLE_COUNT)
+        spec, count = self._runner.spec, min(self._batch_size, max_sample_count)
         if count == 1:
             return
         start = count // 2
-        lengths = np.append(np.arange(count) % short_bag_length + 1, [LONG_BAG_LENGTH] * start)
-        limits = [feature.max_length or LONG_BAG_LENGTH for feature in spec.features]
+        lengths = np.append(np.arange(count) % short_bag_length + 1, [long_bag_length] * start)
+        limits = [feature.max_length or long_bag_length for feature in spec.features]
         lengths = np.minimum.outer(limits, lengths)
         if has_empty_bags:
             lengths[:, start] = 0
@@ -177,7 +190,7 @@ class ProgramChecker:
             actual = run_program(
                 self._program, spec, batch, vectors, padded_count, ReusableBuffer()
             )
-        except (AssertionError, IndexError, RuntimeError) as error:
+        except PROGRAM_ERRORS as error:
             return f"raises {str(error).splitlines()[:1]}"
         if is_close(actual, expected):
             return None

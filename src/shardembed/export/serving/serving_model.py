@@ -17,8 +17,10 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from shardembed.data.batch import SampleBatch, slice_batch
-from shardembed.errors import InvalidInputError
+from shardembed.errors import ALLOCATION_ERROR_TEXTS, InvalidInputError
 from shardembed.export.inference.requests import RequestDecoder, compute_predictions
+from shardembed.export.inference.torch_defaults import use_training_defaults
+from shardembed.export.serving.forks import ModelLocks
 from shardembed.export.serving.index import (
     INDEX_FILE_NAME,
     PROGRAM_FILE_NAME,
@@ -28,8 +30,7 @@ from shardembed.export.serving.index import (
 )
 from shardembed.export.serving.kernel_loading import load_serving_kernels
 from shardembed.export.serving.loaded_tables import LoadedTables, Tensors
-from shardembed.export.serving.program_inputs import run_program
-from shardembed.export.serving.shared_lock import SharedLock
+from shardembed.export.serving.program_inputs import PROGRAM_ERRORS, run_program
 from shardembed.models.specification import ModelSpec
 from shardembed.models.vectors import ReusableBuffer, index_engine_vectors
 
@@ -51,7 +52,7 @@ class ModelVersion:
     def __init__(self, directory: Path, index: ServingIndex, base: "ModelVersion | None") -> None:
         self.index, self.spec = index, ModelSpec(index.job)
         program = read_verified_file(directory, PROGRAM_FILE_NAME, index)
-        with LOAD_LOCK:
+        with LOAD_LOCK, use_training_defaults():
             self.dense_module = torch.export.load(io.BytesIO(program)).module()
         self.tables: LoadedTables = LoadedTables(directory, index, base.tables if base else None)
         self.thread_state = ThreadState(index)
@@ -66,9 +67,20 @@ class ModelVersion:
             vectors = state.vector_buffer.get_array(value_count)
             self.tables.pool_bags(part, vectors, state.row_buffer)
             padded_count = size if index.is_batch_size_fixed else part.sample_count
-            logits[start : start + size] = run_program(
-                self.dense_module, self.spec, part, vectors, padded_count, state.pooling_buffer
-            )
+            try:
+                with use_training_defaults():
+                    logits[start : start + size] = run_program(
+                        self.dense_module,
+                        self.spec,
+                        part,
+                        vectors,
+                        padded_count,
+                        state.pooling_buffer,
+                    )
+            except PROGRAM_ERRORS as error:
+                if any(text in str(error) for text in ALLOCATION_ERROR_TEXTS):
+                    raise
+                raise ValueError(f"The model rejects the request: {error}") from error
         return logits
 
 
@@ -76,9 +88,11 @@ class ServingModel:
     """Holds the tables in memory. All methods are thread-safe."""
 
     def __init__(self, directory: str | os.PathLike[str]) -> None:
-        self._request_lock, self._update_lock = SharedLock(), threading.Lock()
-        self._version = load_version(Path(directory), None)
-        load_serving_kernels()
+        self._locks = ModelLocks()
+        with self._locks.update_lock:
+            self._version = load_version(Path(directory), None)
+            with use_training_defaults():
+                load_serving_kernels()
 
     @property
     def index(self) -> dict[str, Any]:
@@ -98,15 +112,15 @@ class ServingModel:
 
         Requests wait only while the changed rows are copied. Invalid files change nothing.
         """
-        with self._update_lock:
+        with self._locks.update_lock:
             version = load_version(Path(directory), self._version)
-            with self._request_lock.acquire_exclusive():
+            with self._locks.request_lock.acquire_exclusive():
                 version.tables.write_changed_rows()
                 self._version = version
 
     def read_rows(self, table_name: str, row_ids: Tensor) -> Tensor:
         """Return float32 rows by row index, which for a hashed or dynamic table is not the ID."""
-        with self._request_lock.acquire_shared():
+        with self._locks.request_lock.acquire_shared():
             tensors = self.tables[table_name]
             rows = tensors["weights"].index_select(0, row_ids).float()
             return rows * tensors["scales"][row_ids] if "scales" in tensors else rows
@@ -116,7 +130,7 @@ class ServingModel:
 
         `columns` is an Arrow table, a data frame, or a mapping from names to lists or arrays.
         """
-        with self._request_lock.acquire_shared():
+        with self._locks.request_lock.acquire_shared():
             version = self._version
             try:
                 batches = version.thread_state.decoder.decode_request(columns)
@@ -135,4 +149,12 @@ def load_version(directory: Path, current: ModelVersion | None) -> ModelVersion:
             f"{directory} has only the changes since model {index.base_model_id}, but the "
             f"loaded model is {current_id}"
         )
+    # Rows with their initial values are not part of the digest in `model_id`.
+    checksums = {table.name: table.checksum for table in current.index.tables} if current else {}
+    for table in index.tables:
+        if table.base_checksum and checksums.get(table.name) not in (None, table.base_checksum):
+            raise ValueError(
+                f"{directory} has only the changes since its --base, whose table {table.name!r} "
+                "has other rows than that of the loaded model. Apply a full export instead"
+            )
     return ModelVersion(directory, index, current)

@@ -1,10 +1,13 @@
 """Ranges of rows in the order of their IDs and in the serving type, from either kind of export."""
 
+import contextlib
 import zlib
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
 import safetensors.numpy
+import xxhash
 from numpy.typing import NDArray
 
 from shardembed.errors import InvalidInputError
@@ -67,6 +70,14 @@ class TrainedTables:
         return {"weights": np.rint(rows, out=rows).astype(np.int8), "scales": scales}
 
 
+@contextlib.contextmanager
+def report_base_errors(url: str) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise InvalidInputError(f"cannot read --base {url}: {error}") from error
+
+
 class ServedTables:
     """A full serving export. `read_tensors` accepts only the ranges of its files."""
 
@@ -93,11 +104,19 @@ class ServedTables:
 
     def read_tensors(self, name: str, start: int, stop: int) -> Tensors:
         file_name = self._file_names[name, start, stop]
-        content = self._directory.read_file(file_name)
+        with report_base_errors(self._directory.url):
+            content = self._directory.read_file(file_name)
         if zlib.crc32(content) != self._checksums[file_name]:
             url = self._directory.get_url(file_name)
             raise InvalidExportError(f"{url} is corrupt: its checksum does not match")
         return safetensors.numpy.load(content)
+
+
+def hash_tensors(tensors: Tensors) -> bytes:
+    checksum = xxhash.xxh3_64()
+    for name in sorted(tensors):
+        checksum.update(tensors[name].ravel().view(np.uint8).data)
+    return checksum.digest()
 
 
 def select_changed_rows(tensors: Tensors, base: Tensors, start: int) -> Tensors:

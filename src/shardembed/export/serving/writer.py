@@ -1,10 +1,13 @@
 """Writes a serving export, a few files at a time."""
 
+import itertools
 import os
 import re
 import zlib
 
 import numpy as np
+import xxhash
+from msgspec.structs import replace
 
 from shardembed.config.job import DataConfig, Job, TableConfig
 from shardembed.data.decoding.ids import compute_padding_key, has_current_notations
@@ -32,6 +35,8 @@ from shardembed.export.serving.tables import (
     ServedTables,
     Tensors,
     TrainedTables,
+    hash_tensors,
+    report_base_errors,
     select_changed_rows,
 )
 from shardembed.export_format.directory import ExportDirectory
@@ -114,7 +119,9 @@ def select_format(job: Job) -> str:
         return GROUP_FORMAT
     if job.dynamic_table_indices:
         return DYNAMIC_FORMAT
-    if job.masked_feature_indices or job.data.transforms:
+    # Any field may be in a list of structs, which the loaders of earlier formats cannot read.
+    has_fields = any("." in name for name in job.get_column_names(has_labels=False))
+    if job.masked_feature_indices or job.data.transforms or has_fields:
         return MASKED_FORMAT
     has_new_hashes = has_current_notations(job.data) and any(table.hash for table in job.tables)
     return FORMAT if has_new_hashes or job.data.list_separator else PREVIOUS_FORMAT
@@ -143,8 +150,9 @@ def delete_partial_export(directory: ExportDirectory) -> None:
 
 def open_base(url: str | os.PathLike[str], dtype: TableType) -> Base:
     directory = ExportDirectory(url)
-    if directory.has_file(INDEX_FILE_NAME):
-        return ServedTables(directory, dtype)
+    with report_base_errors(directory.url):
+        if directory.has_file(INDEX_FILE_NAME):
+            return ServedTables(directory, dtype)
     return TrainedTables(load_model(url), dtype)
 
 
@@ -186,17 +194,18 @@ def write_tables(
 ) -> None:
     """Write the files of all tables, and add them to `index`."""
 
-    def write_file(task: tuple[int, int, int]) -> TableFile:
+    def write_file(task: tuple[int, int, int]) -> tuple[TableFile, bytes, bytes]:
         table_index, start, stop = task
         table = index.tables[table_index]
         tensors = source.read_tensors(table.name, start, stop)
+        digest, base_digest = hash_tensors(tensors), b""
         if base and start < table.base_row_count:
             stored = base.read_tensors(table.name, start, min(stop, table.base_row_count))
-            tensors = select_changed_rows(tensors, stored, start)
+            tensors, base_digest = select_changed_rows(tensors, stored, start), hash_tensors(stored)
         name = f"table-{table_index:04d}-{start:013d}.safetensors"
         if row_count := len(tensors["weights"]):
             index.checksums[name] = write_tensors(directory, name, tensors)
-        return TableFile(name, start, stop, row_count)
+        return TableFile(name, start, stop, row_count), digest, base_digest
 
     tasks = [
         (table_index, start, min(start + file_row_count, table.num_embeddings))
@@ -204,6 +213,13 @@ def write_tables(
         for file_row_count in [FILE_VALUE_COUNT // table.embedding_dim]
         for start in range(0, table.num_embeddings, file_row_count)
     ]
-    for (table_index, _, _), file in zip(tasks, map_lazily(write_file, tasks), strict=True):
-        if file.row_count:
-            index.tables[table_index].files.append(file)
+    results = zip(tasks, map_lazily(write_file, tasks), strict=True)
+    for table_index, group in itertools.groupby(results, lambda item: item[0][0]):
+        files, digests, base_digests = zip(*(result for _, result in group), strict=True)
+        table, base_content = index.tables[table_index], b"".join(base_digests)
+        index.tables[table_index] = replace(
+            table,
+            files=[file for file in files if file.row_count],
+            checksum=xxhash.xxh3_64_hexdigest(b"".join(digests)),
+            base_checksum=xxhash.xxh3_64_hexdigest(base_content) if base_content else None,
+        )

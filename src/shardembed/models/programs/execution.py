@@ -13,6 +13,7 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
+from shardembed.errors import ALLOCATION_ERROR_TEXTS
 from shardembed.models.compiled import DenseGradient
 from shardembed.models.layout import DenseLayout
 from shardembed.models.products.gradients import ProductGradient, StackedGradient
@@ -23,7 +24,6 @@ from shardembed.models.programs.inputs import ProgramInputs
 from shardembed.models.programs.kernel_library import check_status, get_addresses, load_kernels
 from shardembed.models.programs.records import NO_GRADIENT_METHODS, Program
 from shardembed.models.programs.subgraphs import SubgraphRun, SubgraphRunner
-from shardembed.models.user_modules.user_code import ALLOCATION_ERROR_TEXTS
 from shardembed.models.vectors import ALIGNMENT_BYTES, PooledVectors
 
 NO_VALUES = np.empty(0, np.float32)

@@ -17,7 +17,12 @@ from typing import Any, ClassVar, TypeVar
 import psutil
 import torch
 
-from shardembed.errors import InvalidJobError, ModelAllocationError, ShardembedError
+from shardembed.errors import (
+    ALLOCATION_ERROR_TEXTS,
+    InvalidJobError,
+    ModelAllocationError,
+    ShardembedError,
+)
 from shardembed.models.user_modules.sources import (
     SourceFile,
     find_sources,
@@ -28,8 +33,6 @@ from shardembed.models.user_modules.thread_limit import limit_thread_count
 from shardembed.system.floating_point import use_default_floating_point_mode
 
 LIBRARY_DIRECTORIES = (f"{Path(torch.__file__).parent}/", f"{Path(__file__).parents[2]}/")
-# PyTorch raises RuntimeError with these texts instead of MemoryError.
-ALLOCATION_ERROR_TEXTS = ("DefaultCPUAllocator:", "std::bad_alloc")
 
 Result = TypeVar("Result")
 

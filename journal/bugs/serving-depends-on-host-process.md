@@ -1,0 +1,32 @@
+# The loaders depended on the state of their process
+
+All were found by an independent model-run test of 0.5.0. The tests are in `tests/export/test_serving_hosts.py`.
+
+## A forked worker hung
+
+**Cause.** A warm-up request started OpenMP's threads, for which the child then waited. A fork during a request or an
+update of another thread also copied its locks.
+
+**Fix.** Before a fork, the loader waits for its locks and ends the threads with `omp_pause_resource_all`. With an OpenMP
+that lacks it, the child gets one thread. Always using one thread would slow down large requests, and
+`torch.set_num_threads` also changes the count of threads that start meanwhile.
+
+**Not fixed.** The first version of the test let a request's thread exit during the fork. One of its first six children
+then spun in MKL's `mm_account_ptr_by_tid`. With the thread kept alive, none of 300 did. That cleanup runs outside any call
+of the loader, and needs no `ServingModel`.
+
+## Another default dtype failed every request
+
+**Cause.** Constructors without a dtype, in the loader and in the model, follow `torch.set_default_dtype`.
+
+**Fix.** Both loaders run with float32 and the CPU as defaults. The dtype is global, so the last running call restores it.
+Explicit dtypes in the graph would cover neither eager models nor promotions such as the division of integers.
+
+**Cost.** In a process with another default dtype, other threads see float32 during a call.
+
+## Invalid requests raised other errors
+
+**Cause.** Only the decoder's errors became `ValueError`, not those of the program's assertions and lookups. NumPy refused
+a tensor that requires a gradient.
+
+**Fix.** The program's errors become `ValueError`, except a failed allocation. Such a tensor is detached.

@@ -1,0 +1,26 @@
+# A server accepted updates that it could not apply
+
+Both were found by an independent model-run test of 0.5.0. The tests are in `tests/export/test_serving_updates.py`.
+
+## Another base with the same digest
+
+**Symptom.** Two warm starts without steps added a table with different `initializer_scale`. A server with the first
+accepted an update against the second, and 603 of 1,000 scores were wrong.
+
+**Cause.** `model_id` is the digest, to which a row with its initial values adds nothing.
+
+**Fix.** Each table records a checksum of all its stored values, and in an update that of the base's table. The loader
+compares them. A new `model_id` would also have protected earlier loaders, but a running server would then refuse every
+update after the upgrade of the trainer. So a base or a loader of 0.5.0 is still compared only by `model_id`.
+
+**Cost.** The writer hashes the rows that it reads anyway. An update reads no more than before.
+
+## Fields in a list of structs
+
+**Symptom.** A server of 0.4.1 accepted an update with the feature `history.item`, and then failed every request.
+
+**Cause.** The format number ignored that its decoder cannot read a field of a list.
+
+**Fix.** An export with a dot in a column's name has at least format 4.
+
+**Cost.** The job does not say which structs are in lists, so 0.4.1 also refuses updates with fields of plain structs.
