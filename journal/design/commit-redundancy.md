@@ -96,6 +96,22 @@ It gains little with three groups, which have almost no slack under both the con
 The first version checked a kept group only for the file of its first host. A random test found groups that were unsafe for
 the other writers.
 
+That table omits the repairs, which put each lost piece on another host and so create far more sets. With the real `plan_repair`
+(`measure_fatal_fraction` in `tests/redundancy/test_loss_policy.py`, 5 seeds of 5,000 trials), 13 losses of 64 are fatal in 2.2% of trials without replacements, and:
+
+| After replacements | 8 | 16 |
+|---|---|---|
+| Whole groups kept, as in 0.5.0 | 20% | 35% |
+| Each host stays in its group, and a new one takes the vacancy | 5.8% | |
+| **The same, and lost pieces go to that new host** | 4.1% | 4.6% |
+
+A group then drifts from the order of the addresses, so it gets up to 3 more parity stripes to survive every contiguous third. Beyond that, or if the number
+of groups changes, hosts are regrouped as before. In a simulation of 3 seeds, stripes sent 1.64 bytes per byte after 8 replacements and 1.70 after 24, instead of 1.49.
+
+The rest comes from files that still satisfy the policy without one piece, and so are not repaired. Repairing all of them gave 2.5% in the prototype. It was not built:
+a file would count as degraded, which blocks deletions, for as long as that one host cannot take its piece. Copies that are made while a silent or leaving host
+is awaited know no groups, so the third row is the best case and the second is closer to those faults.
+
 ## Many small pieces
 
 All hosts in one process on 5 cores of a shared machine and disk, so that a time is nearly the sum over the hosts.

@@ -1,9 +1,11 @@
 """Groups, tolerances and repair plans, compared with an enumeration of the losses."""
 
+import functools
 import itertools
 import math
 import random
 
+import numpy as np
 import pytest
 
 from shardembed.redundancy.groups import assign_groups, build_groups, rank_hosts
@@ -166,6 +168,41 @@ def test_loss_or_join_keeps_most_groups():
     assert update_groups(addresses[::-1], {}, groups) == groups
     for members in (addresses[1:], [*addresses, new_address]):
         assert len(set(update_groups(members, {}, groups)) & set(groups)) > len(groups) / 2
+
+
+@functools.cache
+def measure_fatal_fraction(seed, replacement_count):
+    """Return how often 13 random losses of 64 hosts destroy a file of any generation."""
+    rng = random.Random(seed)
+    pool = rng.sample(list_addresses(5000), 64 + replacement_count)
+    members, groups, files = pool[:64], [], []
+    for address in (None, *pool[64:]):
+        if address:
+            members[rng.randrange(64)] = address
+        groups, policy = update_groups(members, {}, groups), build_loss_policy(members, {})
+        for count, holders in files:
+            holders[:] = [addresses.intersection(members) for addresses in holders]
+            if not policy.is_satisfied(count, holders):
+                for index, receiver in plan_repair(count, holders, members, policy, {}, groups):
+                    holders[index].add(receiver)
+        files += map(build_file, assign_groups(groups).values())
+    is_alive = np.random.default_rng(seed).random((5000, 64)).argsort(axis=1) >= 13
+    is_fatal = np.zeros(len(is_alive), bool)
+    for count, holders in files:
+        is_present = np.array([is_alive[:, [*map(members.index, h)]].any(axis=1) for h in holders])
+        is_fatal |= ~is_present[0] & (is_present.sum(axis=0) < count)
+    return is_fatal.mean()
+
+
+REMAINING_EROSION = pytest.mark.xfail(strict=True, reason="a file with slack is not repaired")
+
+
+@pytest.mark.parametrize("max_factor", [3, pytest.param(1.25, marks=REMAINING_EROSION)])
+def test_replacements_do_not_erode_the_tolerance(max_factor):
+    initial, replaced = (
+        np.mean([measure_fatal_fraction(seed, count) for seed in range(2)]) for count in (0, 8)
+    )
+    assert replaced < max_factor * initial
 
 
 def test_repair_covers_domains_that_are_declared_later():

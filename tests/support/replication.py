@@ -88,7 +88,7 @@ def repair_files(cluster, head, files, corrupt_names):
     run = ReplicationRun(cluster, leaving, remaining, head=head, generation=generation)
     addresses = tuple(run.addresses[number] for number in numbers)
     result = run.replicator.request_repair(
-        RepairRequested(1, head, files, addresses, corrupt_names)
+        RepairRequested(1, head, files, addresses, corrupt_names, cluster.coordinator.groups)
     )
     run.run_until(result.done)
     return result.result()

@@ -245,7 +245,7 @@ class CommitCoordinator:
             segments=tuple(segments),
             cluster_state=cluster_state,
             failure_domains=self._domains,
-            redundancy_groups=self._groups,
+            redundancy_groups=self.groups,
             listing_file=self._store_listing(sequence, listing, shared_sizes) if listing else None,
             listing=listing,
         )
@@ -294,8 +294,8 @@ class CommitCoordinator:
                 f"the plan needs the inventories of {plan.host_count} distinct members"
             )
         previous_groups = self.manifest.redundancy_groups if self.manifest else ()
-        self._groups = tuple(update_groups(self._members, self._domains, previous_groups))
-        self._host_groups = assign_groups(self._groups)
+        self.groups = tuple(update_groups(self._members, self._domains, previous_groups))
+        self._host_groups = assign_groups(self.groups)
         self._repair = DegradedFiles(
             self._checkpointer,
             self._members,

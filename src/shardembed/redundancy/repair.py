@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
+from shardembed.redundancy.groups import RedundancyGroup
 from shardembed.redundancy.policy import LossPolicy
 from shardembed.redundancy.tolerance import Holders, is_readable
 
@@ -20,16 +21,19 @@ def plan_repair(
     receivers: Sequence[str],
     policy: LossPolicy,
     loads: Mapping[str, float] | None = None,
+    groups: Sequence[RedundancyGroup] = (),
 ) -> list[PieceAddition] | None:
     """Return the additions, in order. A piece that has no holder must be rebuilt from the others.
 
     Return None if the file is unreadable or `receivers` are too few. Of equal receivers, that with
-    the least load is chosen.
+    the least load is chosen. Lost pieces first go to the new hosts of the file's group in `groups`.
     """
     if not is_readable(data_stripe_count, holders):
         return None
     planned = [set(addresses) for addresses in holders]
-    additions: list[PieceAddition] = []
+    additions = list_group_additions(data_stripe_count, holders, receivers, groups)
+    for addition in additions:
+        planned[addition.piece_index].add(addition.receiver)
     if loads:
         receivers = sorted(receivers, key=(dict.fromkeys(receivers, 0.0) | dict(loads)).__getitem__)
     while (loss := policy.find_fatal_loss(data_stripe_count, planned)) is not None:
@@ -47,6 +51,24 @@ def plan_repair(
         planned[index].add(receiver)
         additions.append(PieceAddition(index, receiver))
     return additions
+
+
+def list_group_additions(
+    data_stripe_count: int,
+    holders: Holders,
+    receivers: Sequence[str],
+    groups: Sequence[RedundancyGroup],
+) -> list[PieceAddition]:
+    """Each further set of hosts that shares a file is a further way to lose the commit."""
+    if len(groups) <= 1 or data_stripe_count <= 1:
+        return []
+    addresses = set[str]().union(*holders)
+    group = max(groups, key=lambda each: len(addresses.intersection(each.addresses)))
+    if 2 * len(addresses.intersection(group.addresses)) <= len(group.addresses):
+        return []  # The hosts were regrouped.
+    new_addresses = sorted(set(group.addresses).intersection(receivers) - addresses)
+    lost_indices = (index for index, each in enumerate(holders) if not each)
+    return list(map(PieceAddition, lost_indices, new_addresses))
 
 
 def choose_piece(data_stripe_count: int, holders: Holders, loss: frozenset[str]) -> int:

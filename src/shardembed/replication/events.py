@@ -5,6 +5,7 @@ from functools import cached_property
 
 from shardembed.checkpoint.format.records import CommitHead, Inventory, StoredFile
 from shardembed.checkpoint.redundancy.piece_copier import CopyResult
+from shardembed.redundancy.groups import RedundancyGroup
 
 # Of the host timeout. The copies wait this long for `commit.url`, or for a write of a receiver.
 STORAGE_TIMEOUT_COUNT = 2
@@ -81,6 +82,7 @@ class RepairRequested:
     files: tuple[StoredFile, ...]
     member_addresses: tuple[str, ...]
     corrupt_names: frozenset[str] = frozenset()  # Each holder verifies its piece of these names.
+    groups: tuple[RedundancyGroup, ...] = ()  # Those of the members.
 
 
 @dataclass(frozen=True)

@@ -58,6 +58,7 @@ class PieceLocations:
     def __init__(self, state: ReplicationState, goal: Goal) -> None:
         hosts, records = state.cluster.hosts_by_address, state.records
         addresses, avoided = set(goal.addresses), select_avoided_addresses(state, goal)
+        self._groups = goal.repair.groups if goal.repair else ()
         self._slow_sources: set[str] = set()
         self._partial_bytes: defaultdict[str, dict[str, int]] = defaultdict(dict)
         for address, record in records.items() if goal.is_urgent else ():
@@ -95,7 +96,7 @@ class PieceLocations:
         sources = self.listings.keys() - (self.holders if holders is None else holders)
         domains = {address: each.failure_domain for address, each in self.inventories.items()}
         history = self._slow_sources, self._partial_bytes
-        return CopyPlanner(self.listings, sources, receivers, domains, *history)
+        return CopyPlanner(self.listings, sources, receivers, domains, *history, self._groups)
 
     def are_readable(self, files: Sequence[StoredFile], holders: Collection[str]) -> bool:
         return self.create_planner((), holders).protect_files(files, tolerates_loss=False)

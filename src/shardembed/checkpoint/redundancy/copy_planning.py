@@ -12,7 +12,7 @@ from shardembed.checkpoint.format.records import SHARED_ADDRESS, Piece, StoredFi
 from shardembed.checkpoint.redundancy.piece_copier import PieceCopy, StripeRebuild
 from shardembed.checkpoint.redundancy.stripes import get_piece_size, list_piece_sizes
 from shardembed.checkpoint.redundancy.tolerance import count_missing_stripes
-from shardembed.redundancy.groups import Domains
+from shardembed.redundancy.groups import Domains, RedundancyGroup
 from shardembed.redundancy.policy import LossPolicy, build_loss_policy
 from shardembed.redundancy.repair import PieceAddition, plan_repair
 from shardembed.redundancy.tolerance import list_remaining_pieces
@@ -38,7 +38,7 @@ class CopyPlanner:
     `leaving_addresses` remain, and `receivers` are those of them that can store more. The hosts in
     `rebuilds` must first compute lost pieces. `domains` has the hosts' failure domains.
     `slow_sources` are used only if the others lack a file. `partial_bytes` has, by piece name and
-    receiver, the bytes that a suspended copy has received.
+    receiver, the bytes that a suspended copy has received. `groups` are those of the members.
     """
 
     def __init__(
@@ -49,7 +49,9 @@ class CopyPlanner:
         domains: Domains | None = None,
         slow_sources: Collection[str] = (),
         partial_bytes: Mapping[str, Mapping[str, int]] | None = None,
+        groups: Sequence[RedundancyGroup] = (),
     ) -> None:
+        self._groups = groups
         self._slow_sources, self._partial_bytes = frozenset(slow_sources), partial_bytes or {}
         self._remaining_addresses = {*listings, *receivers} - {*leaving_addresses, SHARED_ADDRESS}
         self._domains = domains or {}
@@ -170,7 +172,12 @@ class CopyPlanner:
         """Files with one layout share a plan that only replaces hosts, and so keep one layout."""
         key = (policy is self.policy, file.data_stripe_count, *map(frozenset, holders))
         additions = self._shared_plans.get(key) or plan_repair(
-            file.data_stripe_count, holders, self._receivers, policy, self._received_bytes
+            file.data_stripe_count,
+            holders,
+            self._receivers,
+            policy,
+            self._received_bytes,
+            self._groups,
         )
         if additions and {each.receiver for each in additions}.isdisjoint(chain(*holders)):
             self._shared_plans[key] = additions

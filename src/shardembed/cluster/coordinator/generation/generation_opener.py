@@ -138,7 +138,7 @@ class GenerationOpener:
     ) -> CommitCoordinator:
         """Read the manifest, and take over its ID rules for later manifests and the export."""
         host = self._host
-        commits = CommitCoordinator(
+        commits = self._commits = CommitCoordinator(
             host.checkpointer,
             head,
             inventories,
@@ -157,7 +157,12 @@ class GenerationOpener:
         self, head: CommitHead, files: tuple[StoredFile, ...], corrupt_names: frozenset[str]
     ) -> Sequence[StoredFile]:
         request = RepairRequested(
-            self._context.request.key, head, files, self._context.addresses, corrupt_names
+            self._context.request.key,
+            head,
+            files,
+            self._context.addresses,
+            corrupt_names,
+            self._commits.groups,
         )
         return self._context.cancellation.get_result(self._replicator.request_repair(request))
 
