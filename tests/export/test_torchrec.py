@@ -343,3 +343,46 @@ def test_dynamic_table_is_imported_empty_and_never_from_rows(tmp_path):
     assert summary["dynamic_tables"]["user"]["key_count"] > 0
     with pytest.raises(InvalidJobError, match="'item' has dynamic = true"):
         import_checkpoint(create_job(tmp_path, tables=[table | {"dynamic": True}]), path, url)
+
+
+@pytest.mark.parametrize("execution", ["auto", "eager"])
+def test_import_of_an_exact_buffer_keeps_the_graph_or_the_file_checks(tmp_path, execution):
+    constructor = "self.register_buffer('mean', torch.zeros(1).double())\nself.cap = read_setting()"
+    forward = "extra = (dense[:, 0].double().clamp(max=self.cap) - self.mean + 1234.5).float()"
+    options = {"model": {"execution": execution}, "setting": 1e9}
+    job = create_model_job(tmp_path, constructor, forward, **options)
+    state = {
+        "embedding_bags.user.weight": torch.zeros(50, 8),
+        "mean": torch.tensor([1234.56789], dtype=torch.float64),
+        "head.weight": torch.zeros(1, 34),
+        "head.bias": torch.zeros(1),
+    }
+    import_state(tmp_path, state, job, "")
+    samples = pq.read_table(tmp_path / "eval")
+    (tmp_path / "setting.json").write_text("2e9")
+    if execution == "eager":
+        with pytest.raises(InvalidJobError, match=r"setting\.json"):
+            load_model(tmp_path / "model").predict(samples)
+        return
+    (tmp_path / "stateful_ranking.py").unlink()
+    expected = 1 / (1 + np.exp(0.06789 - samples["dense_0"].to_numpy()))
+    np.testing.assert_allclose(load_model(tmp_path / "model").predict(samples), expected, atol=1e-6)
+
+
+def test_tied_tensors_must_be_equal_in_the_checkpoint(tmp_path):
+    constructor = "self.twin = nn.Linear(34, 1, bias=False)\nself.twin.weight = self.head.weight"
+    job, weight = create_model_job(tmp_path, constructor), torch.ones(1, 34)
+    state = {"embedding_bags.user.weight": torch.zeros(50, 8), "head.bias": torch.zeros(1)}
+    with pytest.raises(InvalidJobError, match=r"ties 'head\.weight' and 'twin\.weight'"):
+        import_state(tmp_path, state | {"head.weight": weight, "twin.weight": -weight}, job, "")
+    for names in (["head.weight", "twin.weight"], ["twin.weight"]):
+        import_state(tmp_path, state | dict.fromkeys(names, weight), job, "")
+        assert load_model(tmp_path / "model").dense_module.state_dict()["head.weight"].equal(weight)
+
+
+@pytest.mark.parametrize("value", [float("nan"), float("inf")])
+def test_accumulator_must_be_finite(tmp_path, value):
+    state = draw_checkpoint()
+    state["optimizer"]["state"][ITEM_KEY]["item.momentum1"][-1] = value
+    with pytest.raises(InvalidInputError, match=r"momentum1.*NaN or infinity"):
+        import_state(tmp_path, state)

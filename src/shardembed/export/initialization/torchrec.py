@@ -37,7 +37,7 @@ from shardembed.export_format.rows import (
     get_table_region,
 )
 from shardembed.models.execution.runner import DenseRunner
-from shardembed.models.layout import DenseLayout
+from shardembed.models.layout import DenseLayout, DenseTensor
 from shardembed.models.preflight.code_description import build_stored_layout
 from shardembed.numerics.rows import initialize_rows
 from shardembed.telemetry.summary import Summary
@@ -186,6 +186,10 @@ def build_table_source(
         weights[:] = stored_weights[start:stop].detach().float().numpy()
         if stored_state is not None:
             state[:] = stored_state[start:stop].detach().float().numpy().reshape(state.shape)
+            if not np.isfinite(state).all():
+                raise InvalidInputError(
+                    f"{keys.state!r} in {checkpoint.path} contains NaN or infinity"
+                )
             # The source's accumulators include their initial value, which each update here adds.
             state -= np.minimum(state, np.float32(layout.optimizer.initial_accumulator_value))
         round_chunk(layout, RowChunk(table_index, 0, row_ids, weights, state), str(checkpoint.path))
@@ -211,24 +215,35 @@ def list_unused_tensors(checkpoint: Checkpoint, layout: DenseLayout, prefix: str
     return [name for name in names if name not in used_names]
 
 
+def read_dense_array(checkpoint: Checkpoint, tensor: DenseTensor, key: str) -> NDArray:
+    if checkpoint.shapes[key] != tensor.shape:
+        raise InvalidJobError(
+            f"{key!r} has the shape {list(checkpoint.shapes[key])} in {checkpoint.path}, but "
+            f"{list(tensor.shape)} in the model"
+        )
+    stored = checkpoint.read_tensor(key).detach().to(getattr(torch, tensor.dtype))
+    if not (tensor.is_stored_as_words or stored.isfinite().all()):
+        raise InvalidInputError(f"{key!r} in {checkpoint.path} contains NaN or infinity")
+    return stored.numpy()
+
+
 def read_dense_arrays(
     checkpoint: Checkpoint, layout: DenseLayout, prefix: str
 ) -> dict[str, NDArray]:
+    """A tied tensor is read from each of its names that the checkpoint has."""
     arrays = {}
     for tensor in layout.tensors:
-        key = get_dense_key(prefix, tensor.name)
-        if key not in checkpoint.shapes:
-            hint = suggest_name(key, checkpoint.shapes)
-            raise InvalidJobError(f"{checkpoint.path} has no dense tensor {key!r}. {hint}")
-        if checkpoint.shapes[key] != tensor.shape:
-            raise InvalidJobError(
-                f"{key!r} has the shape {list(checkpoint.shapes[key])} in {checkpoint.path}, but "
-                f"{list(tensor.shape)} in the model"
-            )
-        stored = checkpoint.read_tensor(key).detach().to(getattr(torch, tensor.dtype))
-        if not (tensor.is_stored_as_words or stored.isfinite().all()):
-            raise InvalidInputError(f"{key!r} in {checkpoint.path} contains NaN or infinity")
-        arrays[tensor.name] = stored.numpy()
+        all_keys = [get_dense_key(prefix, name) for name in (tensor.name, *tensor.aliases)]
+        if not (keys := [key for key in all_keys if key in checkpoint.shapes]):
+            hint = suggest_name(all_keys[0], checkpoint.shapes)
+            raise InvalidJobError(f"{checkpoint.path} has no dense tensor {all_keys[0]!r}. {hint}")
+        arrays[tensor.name] = array = read_dense_array(checkpoint, tensor, keys[0])
+        for key in keys[1:]:
+            if not np.array_equal(read_dense_array(checkpoint, tensor, key), array, equal_nan=True):
+                raise InvalidJobError(
+                    f"the model ties {keys[0]!r} and {key!r}, which have different values in "
+                    f"{checkpoint.path}. Untie them, or remove one from the checkpoint"
+                )
     return arrays
 
 
@@ -241,7 +256,8 @@ def build_dense_table(runner: DenseRunner, arrays: dict[str, NDArray]) -> tuple[
     layout.check_retained_values(values, loaded, "the checkpoint")
     if exact_names := [name for name, array in arrays.items() if not fits_float32(array)]:
         runner = DenseRunner(runner.job, exact_names)
-        layout = replace(runner.layout, code=layout.code, late_ties=layout.late_ties)
+        fields = ("tensors", "row_count", "buffer_row_start", "constant_row_start")
+        layout = replace(layout, **{name: getattr(runner.layout, name) for name in fields})
     values = runner.get_initial_values()
     for tensor in layout.tensors:
         if tensor.name in arrays:
