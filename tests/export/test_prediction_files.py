@@ -281,3 +281,10 @@ def test_large_row_groups_have_the_results_of_arrow(tmp_path):
     indices = np.concatenate([rows.kept_columns["row"] for rows in results])
     np.testing.assert_array_equal(indices, np.arange(18_000))
     assert sum(rows.unseen_id_count for rows in results) == 2000
+
+
+def test_uuids_are_written_to_csv_as_their_text():
+    values = [uuid.UUID(bytes=b"=" * 16), None, uuid.UUID(int=2**128 - 2)]
+    column = pa.array([value and value.bytes for value in values], pa.uuid())
+    table = pa.table({"id": pa.chunked_array([column[:1], column[:0], column[1:]])})
+    assert escape_formulas(table)["id"].to_pylist() == [value and str(value) for value in values]

@@ -37,6 +37,7 @@ from shardembed.data.reading.groups import GroupReader
 from shardembed.data.sources import locate_file
 from shardembed.data.warehouse.tables import pin_source
 from shardembed.errors import InvalidInputError, InvalidJobError, ShardembedError
+from shardembed.export.inference.holdout import select_holdout
 from shardembed.export.inference.kept_columns import (
     build_kept_schema,
     cast_columns,
@@ -280,6 +281,7 @@ def list_input(request: ScoringRequest, index: ExportIndex) -> ScoringInput:
             raise InvalidInputError(
                 "The export's job has no evaluation data: name the input files."
             )
+        listing = select_holdout(job, listing, request.export_url, index)
         return ScoringInput(job, listing, get_patterns(job, listing.source_key))
     patterns = [
         pin_source(source) if isinstance(source, TableSource) else source

@@ -26,11 +26,15 @@ def hash_keys(keys: Iterable[tuple]) -> bytes:
     return b"".join(bytes.fromhex(hash_document(key))[:FILE_HASH_BYTES] for key in keys)
 
 
+def hash_footers(files: Iterable[InputFile]) -> bytes:
+    return hash_keys((file.size, file.checksum) for file in files)
+
+
 def identify_files(job: Job, listing: Listing) -> TrainedFiles:
     files = [file for file in listing.files if file.extent_runs]
     return TrainedFiles(
         column_names=tuple(job.get_column_names()),
-        footer_hashes=hash_keys((file.size, file.checksum) for file in files),
+        footer_hashes=hash_footers(files),
         content_hashes=hash_keys(map(get_content_key, files)),
         run_name=job.training.run_name,
         table_selections=list_selections(job, listing),
