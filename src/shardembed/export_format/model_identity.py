@@ -63,6 +63,7 @@ def describe_layout(dense_layout: DenseLayout) -> dict[str, Any]:
             external_inputs=dense_layout.external_inputs or None,
         )
     )
+    layout.pop("input_details", None)
     if code := dense_layout.code:  # Comments and formatting change no score.
         layout["code"]["sources"] = {name: each.syntax_hash for name, each in code.sources.items()}
         for field_name in ("varying_numbers", "boundary_logits"):

@@ -167,6 +167,13 @@ class TracedGraphs(Struct, frozen=True):
         return self.further_constants is None and bool(current.further_constants)
 
 
+class InputDetails(Struct, frozen=True):
+    """What a comparison of `external_inputs` needs besides them. It identifies no model."""
+
+    indirect_names: tuple[str, ...]  # The inputs that release 0.5.0 did not detect.
+    written_files: dict[str, str]  # With their hashes. A later process may read them as a cache.
+
+
 # Without `omit_defaults`, `code` would change the model fingerprints in existing commits.
 class DenseLayout(Struct, frozen=True, omit_defaults=True):
     """Trained parameters come first, then buffers, then constants such as frozen parameters."""
@@ -187,6 +194,7 @@ class DenseLayout(Struct, frozen=True, omit_defaults=True):
     # By name, the hash of each untrained tensor whose initial values the code keeps in a view or a
     # cache. Empty in `DenseRunner.layout`, and in files of releases before 0.5.1.
     retained_hashes: dict[str, str] = {}
+    input_details: InputDetails | None = None  # Set with `external_inputs`, since release 0.5.1.
 
     def check_retained_values(
         self, values: NDArray[np.float32], loaded: Iterable[DenseTensor], source: str

@@ -24,6 +24,7 @@ from shardembed.models.user_modules.external_inputs import (
     describe_inputs,
     find_changed_inputs,
     format_ignore_remedy,
+    select_comparable_inputs,
 )
 from shardembed.workers.pool import WorkerPool
 
@@ -118,8 +119,10 @@ def check_recorded_constants(manifest: Manifest, job: Job, pool: WorkerPool) -> 
     if stored.code is None:
         return
     if stored.graphs or stored.external_inputs is not None:
-        inputs = (stored.external_inputs or {}, current.external_inputs or {})
-        if names := find_changed_inputs(*inputs, job):
+        inputs = select_comparable_inputs(
+            stored, current.external_inputs or {}, current.input_details
+        )
+        if names := find_changed_inputs(stored.external_inputs or {}, inputs, job):
             raise InvalidJobError(
                 f"The model reads {describe_inputs(names)}, which the last commit does not record "
                 "with this content. Restore that, or use a new state directory. "

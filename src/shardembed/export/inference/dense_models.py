@@ -23,6 +23,7 @@ from shardembed.models.user_modules.external_inputs import (
     describe_inputs,
     find_changed_inputs,
     format_ignore_remedy,
+    select_comparable_inputs,
 )
 from shardembed.models.user_modules.input_recording import get_recorded_inputs
 from shardembed.models.user_modules.user_code import ModelImports
@@ -89,7 +90,7 @@ def build_eager_model(
 def check_external_inputs(job: Job, layout: DenseLayout, reads_stored_inputs: bool = True) -> None:
     if (stored := layout.external_inputs) is None or layout.code is None:
         return
-    observed = get_recorded_inputs(layout.code.sources, job)
+    observed = select_comparable_inputs(layout, *get_recorded_inputs(layout.code.sources, job))
     if names := find_changed_inputs(
         stored, observed if reads_stored_inputs else stored | observed, job
     ):

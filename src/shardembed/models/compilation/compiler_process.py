@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 
 import torch
 
-from shardembed.errors import InvalidJobError, ShardembedError
+from shardembed.errors import ALLOCATION_ERROR_TEXTS, InvalidJobError, ShardembedError
 from shardembed.models.checks.determinism import SyntheticInput
 from shardembed.models.compilation.native_build import check_host
 from shardembed.models.execution.runner import DenseRunner
@@ -25,7 +25,6 @@ from shardembed.models.programs.records import (
     UncompilableModelError,
 )
 from shardembed.models.user_modules.thread_limit import limit_thread_count
-from shardembed.models.user_modules.user_code import ALLOCATION_ERROR_TEXTS
 from shardembed.system.forks import call_in_fork
 
 TESTED_RELEASE = "2.13."

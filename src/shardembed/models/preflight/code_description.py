@@ -12,6 +12,7 @@ from shardembed.models.checks.synthetic_lengths import (
 from shardembed.models.execution.runner import DenseRunner
 from shardembed.models.graphs.model_graphs import trace_model
 from shardembed.models.layout import DenseLayout, ModelCode, TracedGraphs
+from shardembed.models.user_modules.dynamic_imports import find_imported_sources
 from shardembed.models.user_modules.input_recording import get_recorded_inputs, record_inputs
 from shardembed.models.user_modules.sources import find_sources, get_entry_modules, is_local_module
 from shardembed.models.user_modules.user_code import register_sources
@@ -33,7 +34,8 @@ def describe_code(runner: DenseRunner, graphs: TracedGraphs | None) -> DenseLayo
     # No import statement names a module that the factory loads with `importlib`.
     layer_modules = {type(layer).__module__ for layer in runner.module.modules()}
     local_modules = [name for name in layer_modules if is_local_module(name, directory)]
-    sources = find_sources([*entry_modules, *local_modules], directory)
+    find = find_imported_sources if runner.job.model.is_eager else find_sources
+    sources = find([*entry_modules, *local_modules], directory)
     register_sources(sources, directory, are_current=True)
     fingerprints, constants = {name: each.fingerprint for name, each in sources.items()}, None
     if runner.job.model.factory:
@@ -43,8 +45,8 @@ def describe_code(runner: DenseRunner, graphs: TracedGraphs | None) -> DenseLayo
     if graphs:
         graphs = replace(graphs, interleaves_predictions=should_interleave_predictions(runner))
     code = ModelCode(fingerprints, runner.job.model.raw_outputs or (), constants)
-    inputs = get_recorded_inputs(sources, runner.job) if runner.job.model.is_eager else None
-    late_ties = runner.state.late_ties
-    return replace(
-        runner.layout, code=code, late_ties=late_ties, graphs=graphs, external_inputs=inputs
-    )
+    layout = replace(runner.layout, code=code, late_ties=runner.state.late_ties, graphs=graphs)
+    if not runner.job.model.is_eager:
+        return layout
+    inputs, details = get_recorded_inputs(sources, runner.job)
+    return replace(layout, external_inputs=inputs, input_details=details)

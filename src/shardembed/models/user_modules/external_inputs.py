@@ -12,6 +12,7 @@ from pathlib import Path
 import xxhash
 
 from shardembed.config.job import Job
+from shardembed.models.layout import DenseLayout, InputDetails
 
 VARIABLE_PREFIX = "$"
 ABSENT = "absent"
@@ -33,6 +34,20 @@ def hash_input(name: str, base_directory: str = "") -> str:
     except OSError:
         return ABSENT
     return checksum.hexdigest()
+
+
+def list_data_files(directory: str, base_directory: str) -> list[str]:
+    """Return the files below `directory` that are not hidden, unless it contains the job file."""
+    root = Path(directory)
+    if not os.path.isdir(directory) or Path(base_directory).resolve().is_relative_to(
+        root.resolve()
+    ):
+        return []
+    return [
+        str(path)
+        for path in sorted(root.rglob("*"))
+        if not any(part.startswith((".", "__pycache__")) for part in path.relative_to(root).parts)
+    ]
 
 
 def shorten_input_name(name: str, base_directory: str) -> str:
@@ -59,6 +74,20 @@ def find_changed_inputs(
         for name in remove_ignored_names({*stored, *observed}, job)
         if stored.get(name) != (observed.get(name) or hash_input(name, job.base_directory))
     ]
+
+
+def select_comparable_inputs(
+    stored: DenseLayout, observed: Mapping[str, str], details: InputDetails | None
+) -> dict[str, str]:
+    """Omit the unchanged files that the stored run wrote, and those that it could not detect."""
+    if stored.input_details:
+        omitted_names = {
+            name for name, _ in stored.input_details.written_files.items() & observed.items()
+        }
+    else:
+        omitted_names = set(details.indirect_names if details else ())
+    omitted_names.difference_update(stored.external_inputs or ())
+    return {name: value for name, value in observed.items() if name not in omitted_names}
 
 
 def describe_inputs(names: Iterable[str]) -> str:
