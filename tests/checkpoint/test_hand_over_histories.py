@@ -59,6 +59,15 @@ def test_leaving_host_with_a_longer_history_does_not_displace_the_commit(cluster
     check_restore_without(cluster, [0, 9])
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="docs/known-issues.md")
+def test_leaving_host_hands_over_the_commit_of_another_run(cluster):
+    cluster.begin_generation([0], spares=[5])
+    cluster.train(fraction=1.0)
+    other_head = add_other_history(cluster, 10)
+    decommission_hosts(cluster, [9], [0, 5])
+    assert list(cluster.hosts[5].directory.rglob(other_head.manifest.name))
+
+
 def test_incomplete_commit_is_copied_without_the_pieces_of_another_history(cluster):
     cluster.begin_generation(range(5), spares=[5])
     cluster.train(fraction=1.0)

@@ -184,6 +184,13 @@ def test_diverged_head_with_more_steps_is_kept_although_its_log_lacks_the_report
     assert not select(caught_up, [disk]).refusals
 
 
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="docs/known-issues.md")
+def test_backup_is_not_continued_while_only_absent_disks_have_a_later_commit():
+    """The absent disks have LATER. etcd and the only connected disk are from the time of ROOT."""
+    with pytest.raises(CommitUnavailableError):
+        select(ROOT, [build_inventory("a", ROOT), build_inventory("b", None)])
+
+
 def test_no_head_is_selected_below_a_step_that_a_spare_has_seen_in_the_run():
     spare = build_inventory("a", None, reported_step=20, reported_run_id="run")
     with pytest.raises(CommitUnavailableError, match="a has seen step 20 reported"):

@@ -95,6 +95,21 @@ def test_agent_of_another_job_at_a_member_address_does_not_delay_a_stop(metadata
     assert stop_job(metadata.store, JOB_ID, 0, requires_agents=False) is None
 
 
+def test_agent_of_another_job_is_no_member_of_a_crashed_run(metadata):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        raise_generation(metadata, address := f"127.0.0.1:{server.getsockname()[1]}")
+        other, lease = JobMetadata(metadata.store, "other"), metadata.store.grant_lease(600)
+        other.register_member(MemberRecord("b", address, "b", "b"), lease)
+        assert stop_job(metadata.store, JOB_ID, 0, requires_agents=False) is None
+
+
+@pytest.mark.xfail(raises=RecoverableError, strict=True, reason="docs/known-issues.md")
+def test_silent_program_on_the_port_of_a_member_does_not_delay_a_stop(metadata):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        raise_generation(metadata, f"127.0.0.1:{server.getsockname()[1]}")
+        assert stop_job(metadata.store, JOB_ID, 0, requires_agents=False) is None
+
+
 @pytest.mark.parametrize("end", ["stop", "signal"])
 def test_end_before_a_generation_keeps_the_reported_commit(harness, etcd, store, end):
     harness.write_job(16)

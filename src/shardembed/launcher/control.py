@@ -235,7 +235,7 @@ def stop_job(
                 check_stopped(state.outcome, is_new)
             if not are_members_cut_off(metadata, unconfirmed_addresses):
                 return build_stored_status(job_id, state).committed_step
-        is_running = True if members else is_generation_running(state)
+        is_running = True if members else is_generation_running(metadata, state)
         now = time.monotonic()
         contact_time = now if is_running else contact_time
         is_overdue = now - start_time >= timeout or now - contact_time >= SILENT_AGENT_SECONDS
@@ -274,12 +274,21 @@ def stop_local_job(state_directory: Path, timeout: float) -> int | None:
     return status.committed_step if status else None
 
 
-def is_generation_running(state: JobState) -> bool | None:
+def list_other_job_addresses(metadata: JobMetadata) -> set[str]:
+    """No agent of this job listens there. In this order, one that registers is not among them."""
+    with contextlib.suppress(ShardembedError):  # The etcd user may read only this job's keys.
+        addresses = metadata.list_registered_addresses()
+        return addresses - {member.address for member in metadata.list_members()}
+    return set()
+
+
+def is_generation_running(metadata: JobMetadata, state: JobState) -> bool | None:
     """Agents train without etcd, so expired leases prove nothing. Return None if it is unknown."""
     if state.generation is None:
         return False
-    results = probe_ports(state.generation.member_addresses, PORT_TIMEOUT_SECONDS)
-    return combine_member_ports(list(results))
+    addresses = state.generation.member_addresses
+    is_running = combine_member_ports(list(probe_ports(addresses, PORT_TIMEOUT_SECONDS)))
+    return is_running and list_other_job_addresses(metadata).isdisjoint(addresses)
 
 
 def are_members_cut_off(metadata: JobMetadata, addresses: tuple[str, ...]) -> bool:
@@ -293,8 +302,9 @@ def are_members_cut_off(metadata: JobMetadata, addresses: tuple[str, ...]) -> bo
 
 def is_agent_listening(metadata: JobMetadata) -> bool:
     """An agent without a lease may be paused, and have yet to hand over its files."""
-    addresses = [agent.address for agent in metadata.list_recorded_agents()]
-    return any(probe_ports(addresses, PORT_TIMEOUT_SECONDS))
+    addresses = {agent.address for agent in metadata.list_recorded_agents()}
+    addresses -= list_other_job_addresses(metadata) if addresses else set()
+    return any(probe_ports(sorted(addresses), PORT_TIMEOUT_SECONDS))
 
 
 def check_stopped(outcome: Outcome, is_new: bool) -> None:

@@ -1,0 +1,14 @@
+# `stop` took the agents of another job for paused members
+
+**Found by** reading the limits in the manual of 0.5.0.
+
+**Symptom.** A job's agents were killed, and those of the next job listened on the same ports. `stop` of the first job exited with 75 at its timeout.
+
+**Cause.** An open port counted as a member that may still train. Only after a stored outcome did `stop` ask whether a registered agent had that address.
+
+**Fix.** It always does, at the cost of one more listing of etcd per poll while no agent of the job is registered.
+
+**Test.** `test_agent_of_another_job_is_no_member_of_a_crashed_run` in `tests/cluster/test_stop_with_stale_records.py`.
+
+**Still open.** A program that accepts a connection and sends nothing looks exactly like a paused agent, which may resume and train. One that answers
+in another protocol could be recognized, but only by sending bytes to an unknown service. That was not built.
