@@ -11,3 +11,6 @@
 **Cost.** With storage that takes over 10 s per deletion, obsolete files of the last commit remain.
 
 **Tests.** `test_blocked_deletion_does_not_prevent_the_close` and `test_close_waits_for_deletions_that_advance` in `tests/checkpoint/test_verified_pieces.py`.
+
+The original reproduction holds the `unlink` with strace, which then keeps any process from being reaped, even a three-line program that calls `os._exit`. With strace
+killed after the agent's main thread had exited, the status was 75 and the file was still there.

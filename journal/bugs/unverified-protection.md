@@ -44,10 +44,11 @@ It costs nothing while the listing is right.
 
 **Cause.** The coordinator learned of defects only with a commit or an inventory.
 
-**Fix.** Each heartbeat has the pieces that have failed the host's last check, and whether its listing has. Those do not count, nor does a disk that blocks
+**Fix.** Each heartbeat has the pieces that have failed the host's last check, and whether its whole disk has. The first fix checked only the listing, which ext4 still answers from its cache
+after a shutdown, so each check now also reads one block of one file directly. Those pieces do not count, nor does a disk that blocks
 for two host timeouts. An agent without a coordinator states no tolerance. Polling the inventories was rejected: it sends every file name of every host.
 
-**Cost.** A few bytes per heartbeat while the disk is intact. The coordinator keeps the file lists of two commits.
+**Cost.** One read of 4 KiB per second, and a few bytes per heartbeat while the disk is intact. The coordinator keeps the file lists of two commits.
 
 **Test.** `test_tolerance_omits_the_pieces_that_a_waiting_host_has_lost` in `tests/cluster/test_status_of_disks.py`.
 
@@ -59,6 +60,15 @@ for two host timeouts. An agent without a coordinator states no tolerance. Polli
 a truncated piece, whose first part may be needed.
 
 **Test.** `test_inspect_counts_no_truncated_piece`.
+
+## `inspect` and `verify` ignored missing heads
+
+**Symptom.** Two of three state directories lacked the head. `verify` exited with 0, and `inspect` stated a tolerance of 2 instead of 0.
+
+**Cause and fix.** Both looked only at the files that the head names. Without `commit.url`, the intact copies of the head now count as one more file, and
+`verify` reports a directory that has pieces but no head. That costs one small read and one listing per directory. `status` is unchanged, since a running job has its head in etcd too.
+
+**Test.** `test_head_counts_as_a_file_of_the_commit`.
 
 ## `inspect` overstated `domain_count` after a hand-over
 

@@ -9,7 +9,7 @@ import pytest
 
 from shardembed.checkpoint import host as checkpoint_host
 from shardembed.checkpoint.errors import CommitWriteError
-from shardembed.checkpoint.inspection import describe_commit
+from shardembed.checkpoint.inspection import describe_commit, verify_commit
 from shardembed.checkpoint.object_store import open_store
 from shardembed.checkpoint.reader import open_commit
 from shardembed.checkpoint.redundancy import maintenance
@@ -19,6 +19,7 @@ from tests.checkpoint.test_correlated_losses import inspect_tolerance
 from tests.checkpoint.test_decommission_storage import block_operations, is_commit_readable
 from tests.checkpoint.test_shared_storage import bucket_url, url  # noqa: F401
 from tests.support.checkpoints import CheckpointCluster, build_job, check_commit, inject_faults
+from tests.support.clusters import wait_until
 from tests.support.replication import ReplicationRun, build_generation, decommission_hosts
 
 
@@ -201,3 +202,34 @@ def test_close_waits_for_deletions_that_advance(tmp_path, monkeypatch):
             cluster.train(fraction=1.0)
             cluster.stop_hosts(*range(4))
     assert not list(tmp_path.glob("url/*-c000000-*"))
+
+
+@pytest.mark.parametrize("defect", ["missing", "truncated"])
+def test_head_counts_as_a_file_of_the_commit(cluster, defect):
+    cluster.begin_generation(range(3))
+    cluster.train(2)
+    for host in (1, 2):
+        (path,) = cluster.list_files("*-head", host)
+        path.unlink() if defect == "missing" else os.truncate(path, 30)
+        with open_commit([str(cluster.directory)]) as commit:
+            assert describe_commit(commit)["loss_tolerance"] == LossTolerance(2 - host)
+            assert len(verify_commit(commit)["problems"]) == host
+
+
+def test_disk_whose_listing_is_cached_does_not_count_while_its_reads_fail(cluster, monkeypatch):
+    """That is the behavior of ext4 after a shutdown."""
+
+    def fail_read(*arguments):
+        raise OSError(errno.EIO, "Input/output error")
+
+    cluster.begin_generation(range(3))
+    cluster.train()
+    maintainer = cluster.members[1].checkpointer.maintainer
+    maintainer.verify_files()
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "preadv", fail_read)
+        maintainer.verify_files(max_age_seconds=600)
+        assert maintainer.list_unverified_files()
+        assert maintainer.is_disk_unreadable
+    wait_until(lambda: not maintainer.list_unverified_files(), "the next check")
+    assert not maintainer.is_disk_unreadable

@@ -164,6 +164,16 @@ class CommitDirectory:
                 stop += byte_count
         return buffer[start:stop]
 
+    def probe_file(self, name: str) -> bool:
+        """Return False if the disk fails to read the file's first block, and not if it is gone."""
+        try:
+            with open(self.path / name, "rb", buffering=0) as file:
+                set_direct_io(file.fileno(), True)
+                os.preadv(file.fileno(), [acquire_buffer(ALIGNMENT_BYTES).data], 0)
+        except OSError as error:
+            return isinstance(error, FileNotFoundError)
+        return True
+
     def list_files(self) -> dict[str, int]:
         sizes = {}
         with contextlib.suppress(FileNotFoundError), os.scandir(self.path) as entries:

@@ -33,9 +33,10 @@ from shardembed.checkpoint.reader import (
     StoredCommit,
     check_readable,
     is_in_state_directory,
+    list_store,
     open_commit,
 )
-from shardembed.checkpoint.redundancy.retention import get_head_name, select_job_files
+from shardembed.checkpoint.redundancy.retention import get_head_name, read_heads, select_job_files
 from shardembed.checkpoint.redundancy.stripes import get_piece_size
 from shardembed.checkpoint.redundancy.tolerance import (
     count_tolerated_losses,
@@ -43,6 +44,7 @@ from shardembed.checkpoint.redundancy.tolerance import (
     is_readable,
 )
 from shardembed.checkpoint.restore import RowLoader, read_index
+from shardembed.checkpoint.shared_location import has_head
 from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.errors import RecoverableError, ShardembedError
 from shardembed.export.publishing.trained_files import load_inherited_files
@@ -125,6 +127,29 @@ def list_required_heads(commit: StoredCommit) -> list[tuple[Piece, int]]:
     return heads
 
 
+def locate_head(commit: StoredCommit) -> StoredFile:
+    """Return the head as a file with a copy in each location at which it is intact."""
+    name, addresses = get_head_name(commit.head), []
+    for address, sizes in commit.listings.items():
+        with contextlib.suppress(OSError):
+            if name in sizes and read_heads(commit.stores[address], {name: sizes[name]}, None):
+                addresses.append(address)
+    return StoredFile(0, 0, 0, (Piece(name, "").move_to(addresses),))
+
+
+def list_missing_heads(commit: StoredCommit) -> list[str]:
+    """Describe the disks that have pieces but no head, not even that of an earlier commit."""
+    if commit.manifest.job.commit.url:
+        return []
+    addresses = {address for file in commit.files for address in chain(*file.piece_addresses)}
+    return [
+        f"{address}: {get_head_name(commit.head)} is missing"
+        for address in sorted(addresses)
+        # Listed again, since a running job may have been storing its first head.
+        if not has_head(list_store(commit.stores[address]), get_job_tag(commit.head.job_id))
+    ]
+
+
 def measure_file_tolerance(
     manifest: Manifest, files: Iterable[StoredFile], domains: Domains, url_addresses: Set[str]
 ) -> LossTolerance | None:
@@ -152,6 +177,9 @@ def measure_actual_tolerance(
         for location in file.pieces[-1].addresses
         if not is_in_state_directory(commit.stores[location])
     }
+    if not url_locations:  # Without a head, no piece can be found.
+        files = [*files, head_file := locate_head(commit)]
+        locations.update(head_file.pieces[0].addresses)
     records = {each: read_domain_record(Path(each).parent) for each in locations - url_locations}
     domains = {location: each.failure_domain for location, each in records.items() if each}
     known_domains = domains if len(domains) == len(records) else {}
@@ -296,6 +324,7 @@ def verify_commit(commit: StoredCommit) -> dict[str, Any]:
     problems = [problem for problem in results if problem]
     for _ in iterate_restored_shards(commit):
         pass
+    problems += list_missing_heads(commit)
     return {
         "kind": "commit",
         "step": commit.head.step,

@@ -2,16 +2,22 @@
 
 import contextlib
 import logging
+import random
 import threading
 import time
 from collections.abc import Collection
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
+from shardembed.checkpoint.directory import CommitDirectory
 from shardembed.checkpoint.errors import CorruptFileError
 from shardembed.checkpoint.files import ManagedFileStore, verify_file
 from shardembed.checkpoint.format.records import CommitHead
-from shardembed.checkpoint.redundancy.retention import delete_obsolete_files, select_obsolete_files
+from shardembed.checkpoint.redundancy.retention import (
+    delete_obsolete_files,
+    select_job_files,
+    select_obsolete_files,
+)
 from shardembed.errors import AbortedError
 
 VERIFICATION_INTERVAL_SECONDS = 600
@@ -26,8 +32,8 @@ logger = logging.getLogger(__name__)
 class FileMaintainer:
     """Finds the referenced files that are missing or corrupt, and deletes obsolete ones."""
 
-    def __init__(self, directory: ManagedFileStore) -> None:
-        self.has_listing_error = False
+    def __init__(self, directory: CommitDirectory) -> None:
+        self.is_disk_unreadable = False
         self.deletion_count = 0
         self._directory = directory
         self._lock = threading.Lock()
@@ -93,30 +99,29 @@ class FileMaintainer:
             self._error_times = {n: t for n, t in self._error_times.items() if n in sizes}
             self._corrupt_files -= self._reported_files - sizes.keys()
 
-    def check_sizes(self) -> None:
-        """Find deleted and truncated files."""
+    def check_sizes(self, reads_disk: bool = False) -> None:
+        """Find deleted and truncated files. A failed disk may still list them from a cache."""
         expected_sizes, self._size_check_time = self._referenced_sizes, time.monotonic()
         try:
             sizes = self._directory.list_files()
+            is_readable = not (reads_disk or self.is_disk_unreadable) or self._probe_disk(sizes)
         except OSError:
-            self.has_listing_error = True
-            for name in expected_sizes:
-                self._record_read_error(name)
-            return
-        self.has_listing_error = False
+            sizes, is_readable = {}, False
+        self.is_disk_unreadable = not is_readable
         for name, size in expected_sizes.items():
-            if sizes.get(name) != size:
+            if not is_readable:
+                self._record_read_error(name)
+            elif sizes.get(name) != size:
                 self._report_own_corruption(name)
 
     def verify_files(self, max_age_seconds: float = 0) -> None:
         """Read each referenced file that has had an I/O error, or is `max_age_seconds` old."""
-        self.check_sizes()
+        self.check_sizes(reads_disk=True)
         for name, size in self._referenced_sizes.items():
             now, has_error = time.monotonic(), name in self._error_times
             is_due = now - self._verification_times.get(name, now) >= max_age_seconds
-            if (has_error or (is_due and name not in self._corrupt_files)) and (
-                not self.has_listing_error
-            ):
+            is_due = has_error or (is_due and name not in self._corrupt_files)
+            if is_due and not self.is_disk_unreadable:
                 self._verify_file(name, size)
 
     def schedule_deletion(
@@ -186,6 +191,12 @@ class FileMaintainer:
     def _count_deletion(self) -> None:
         self.deletion_count += 1
 
+    def _probe_disk(self, names: Collection[str]) -> bool:
+        """One unreadable file is no failed disk."""
+        pieces = list(select_job_files(names, None))
+        sample = random.sample(pieces, min(len(pieces), 2))
+        return not sample or any(map(self._directory.probe_file, sample))
+
     def _verify_file(self, name: str, size: int) -> None:
         try:
             verify_file(self._directory, name, size, self._limit_rate)
@@ -218,7 +229,7 @@ class FileMaintainer:
         if self._is_closed.wait(len(block) / VERIFICATION_BYTES_PER_SECOND):
             raise AbortedError("the checkpointer was closed")
         if time.monotonic() - self._size_check_time >= POLL_SECONDS:
-            self.check_sizes()
+            self.check_sizes(reads_disk=True)
 
     def _run_verification(self) -> None:
         with contextlib.suppress(AbortedError):

@@ -175,7 +175,7 @@ class HeartbeatClient:
             disk_blocked_seconds=max(0.0, host.clock.get_time() - host.status_write_time),
             disk_error=host.disk_error,
             unverified_pieces=host.checkpointer.maintainer.list_unverified_files(),
-            has_listing_error=host.checkpointer.maintainer.has_listing_error,
+            is_disk_unreadable=host.checkpointer.maintainer.is_disk_unreadable,
             can_read_store=self._membership.can_read_store,
             location=self.location_watcher.view,
             fingerprint=prepared.fingerprint if prepared else None,

@@ -72,7 +72,7 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     disk_error: str = ""  # Of the latest write of the status file. Empty if it succeeded.
     # Its pieces of the confirmed commit that are missing, corrupt or unreadable.
     unverified_pieces: frozenset[str] = frozenset()
-    has_listing_error: bool = False  # Then no piece on its disk is verified.
+    is_disk_unreadable: bool = False  # Then no piece on its disk is verified.
     # Whether a recent read succeeded. An agent reads only if a reply's `has_lease` is false.
     can_read_store: bool = False
     location: LocationView = LocationView()  # Of `commit.url`.

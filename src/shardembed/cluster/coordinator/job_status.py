@@ -37,7 +37,7 @@ def measure_connected_tolerance(
     domains = {beat.member.address: beat.member.failure_domain for beat in connected}
     timeout = STORAGE_TIMEOUT_COUNT * host.timeouts.host_seconds
     readable = [
-        b for b in connected if not b.has_listing_error and b.disk_blocked_seconds < timeout
+        b for b in connected if not b.is_disk_unreadable and b.disk_blocked_seconds < timeout
     ]
     instance_ids = {beat.member.address: beat.member.agent_id for beat in readable}
     unverified = frozenset(
