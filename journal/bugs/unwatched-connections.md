@@ -40,3 +40,8 @@ Known since 0.4.1. A ping now has the largest MTU of the host's interfaces, up t
 Events are still not logged while no descriptor is free.
 
 **Test.** `test_agent_outlasts_idle_connections_and_a_shortage_of_descriptors` in `tests/cluster/test_connection_faults.py`.
+
+## A storage that hung on one host was not among the 8 checked patterns
+
+Known since 0.4.1. Successive checks now take turns through all patterns, 8 at a time, and stay with those that fail.
+**Test.** `test_repeated_storage_checks_cover_every_input_pattern` in `tests/cluster/test_degraded_members.py`.

@@ -2,6 +2,7 @@
 
 import errno
 import math
+import shutil
 from concurrent.futures import Future
 from dataclasses import replace
 from types import SimpleNamespace
@@ -213,6 +214,20 @@ def test_storage_check_fails_if_any_input_storage_is_lost(tmp_path, bucket_serve
     checks = build_storage_checks(create_job(tmp_path / "job", data={"train": patterns}))
     fail_replies(bucket_server, min_body_bytes=0)
     assert count_failed_checks(checks) > 0
+
+
+@pytest.mark.parametrize("lost_index", [1, 10, 19])
+def test_repeated_storage_checks_cover_every_input_pattern(tmp_path, lost_index):
+    patterns = [f"train/part-{index}.parquet" for index in range(20)]
+    create_job(tmp_path / "source", sample_counts=(10,))
+    (source,) = (tmp_path / "source").glob(LOCAL_PATTERN)
+    (tmp_path / "job" / "train").mkdir(parents=True)
+    paths = [shutil.copy(source, tmp_path / "job" / pattern) for pattern in patterns]
+    checks = build_storage_checks(
+        create_job(tmp_path / "job", sample_counts=(), data={"train": patterns})
+    )
+    paths[lost_index].unlink()
+    assert [count_failed_checks(checks) for _ in range(6)][2:] == [1] * 4
 
 
 @pytest.mark.parametrize("min_body_bytes", [0, MAX_PACKET_BYTES])

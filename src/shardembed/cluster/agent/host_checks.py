@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import functools
+import math
 import time
 from collections.abc import Callable
 from concurrent.futures import Future
@@ -89,15 +90,18 @@ def read_index_prefix(export_url: str) -> None:
     read_file_prefixes(ExportDirectory(export_url).get_url(INDEX_FILE_NAME))
 
 
-def select_pattern_urls(job: Job, listing: Listing) -> list[str]:
-    """Return the largest file of each pattern, or of evenly spaced patterns if there are many."""
+def create_pattern_check(job: Job, listing: Listing) -> Callable[[], None]:
+    """Each call reads a file of some patterns. After a success, the next call takes others."""
     largest = {f.pattern_index: f for f in sorted(listing.files, key=lambda f: (f.size, f.name))}
-    indices = sorted(largest)
-    interval_count = MAX_CHECKED_PATTERN_COUNT - 1
-    selected = {
-        indices[(len(indices) - 1) * step // interval_count] for step in range(interval_count + 1)
-    }
-    return [locate_listed_file(job, listing, largest[index]).url for index in sorted(selected)]
+    urls = [locate_listed_file(job, listing, largest[index]).url for index in sorted(largest)]
+    stride, offset = math.ceil(len(urls) / MAX_CHECKED_PATTERN_COUNT), 0
+
+    def check_patterns() -> None:
+        nonlocal offset
+        read_file_prefixes(*urls[offset::stride])
+        offset = (offset + 1) % stride
+
+    return check_patterns
 
 
 def check_listed_file(job: Job, prepared: PreparedJob, file_key: FileKey) -> None:
@@ -158,8 +162,7 @@ def list_storage_reads(host: Host, prepared: PreparedJob) -> dict[str, Callable[
     job, reads = host.job, dict[str, Callable[[], object]]()
     for listing in (prepared.listing, prepared.eval_listing):
         if listing.files:
-            urls = select_pattern_urls(job, listing)
-            reads[f"data.{listing.source_key}"] = functools.partial(read_file_prefixes, *urls)
+            reads[f"data.{listing.source_key}"] = create_pattern_check(job, listing)
     if store := host.checkpointer.locations.shared_store:
         reads["commit.url"] = functools.partial(probe_store, store, f"probe-{host.member.disk_id}")
     return reads
