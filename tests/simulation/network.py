@@ -41,7 +41,7 @@ class Network:
 
     def attach_process(self, agent_index):
         """Make the calls of this process obey `is_broken`. They use real sockets."""
-        resolve_address, take_idle_channel = rpc.resolve_address, rpc.RpcClient._take_idle_channel
+        resolve_address, run_call = rpc.resolve_address, rpc.RpcClient._run_call
 
         def is_broken(address):
             return self.is_broken[agent_index, self.get_agent_index(address)]
@@ -66,6 +66,11 @@ class Network:
             if is_broken(address)
             else resolve_address(address, flags)
         )
-        rpc.RpcClient._take_idle_channel = lambda client, address: (
-            None if is_broken(address) else take_idle_channel(client, address)
-        )
+
+        def run_call_on_link(client, address, *arguments, **options):
+            """No idle connection crosses a broken link."""
+            for pool in list(client._pools.get(address, {}).values()) if is_broken(address) else ():
+                pool.close_idle_channels()
+            return run_call(client, address, *arguments, **options)
+
+        rpc.RpcClient._run_call = run_call_on_link
