@@ -22,6 +22,7 @@ from shardembed.errors import InvalidJobError
 from shardembed.launcher.job_ids import select_same_model_code, start_worker_template
 from shardembed.reference.trainer import run_reference
 from tests.support.clusters import JobHarness
+from tests.support.cpus import list_resume_options
 
 REQUEST, RELEASED_SCORES = {"item": [1], "price": [2e12]}, [0.69000405]
 
@@ -75,7 +76,7 @@ def harness(tmp_path):
 
 def resume_after_change(harness, *names):
     (harness.directory / "settings.json").write_text(json.dumps(dict.fromkeys(names, 1e11)))
-    return harness.start_train(1, "--set", "training.epochs=2")
+    return harness.start_train(1, "--set", "training.epochs=2", *list_resume_options("0.4.1"))
 
 
 @pytest.mark.parametrize(
@@ -90,6 +91,7 @@ def test_resume_refuses_a_changed_constant(harness, name, path):
 
 def test_commit_without_a_recorded_execution_resumes_compiled(harness):
     options = ("--set=training.epochs=2", "--set=model.execution=compiled")
+    options += list_resume_options("0.4.1")
     assert harness.start_train(1, *options).get_summary()["stop_reason"] == "completed"
     assert harness.read_events("training_started")[-1]["step"] > 0
 

@@ -17,7 +17,6 @@ Never regenerate an archive.
 """
 
 import contextlib
-import re
 import shutil
 import tarfile
 from pathlib import Path
@@ -32,6 +31,7 @@ from shardembed.export.serving.serving_model import ServingModel
 from shardembed.reference.trainer import run_reference
 from tests.cluster.test_runs_without_id import delete_run_ids
 from tests.support.clusters import JobHarness
+from tests.support.cpus import list_resume_options
 from tests.support.jobs import allow_repeats
 
 COMMITTED_DIGESTS = {
@@ -59,12 +59,6 @@ WARM_START_DIGESTS = {
 # Of the first four samples, at steps 3 and 6.
 COMMITTED_SCORES = [0.39128593, 0.38693476, 0.39128593, 0.39100283]
 FINAL_SCORES = [0.39321500, 0.38727236, 0.39284623, 0.39307648]
-# The CPUs that are known to compute the bits of each fixture's PyTorch model.
-WRITER_CPUS = {
-    "0.4.0": "AuthenticAMD",
-    "0.4.1": "AuthenticAMD",
-    "0.5.0": r"GenuineIntel\n.*\nmodel\s+: 207",
-}
 CUSTOM_SCORES = [0.47972259, 0.45716134, 0.46660870, 0.50536495]
 NIGHT_STATES = {
     "0.4.0": {
@@ -213,13 +207,7 @@ def test_model_with_buffers_and_constants_scores_and_resumes(release, version):
     model = shardembed.load_model(release.output_directory, code_directory=release.directory)
     scores = model.predict(samples)
     assert scores[:4] == pytest.approx(CUSTOM_SCORES)
-    command = release.start_train(2)
-    if (
-        not re.search(WRITER_CPUS[version], Path("/proc/cpuinfo").read_text())
-        and command.process.wait()
-    ):
-        assert "the CPU type differs" in command.wait_for_exit(2).stderr
-        command = release.start_train(2, "--set", "training.portable_arithmetic=true")
+    command = release.start_train(2, *list_resume_options(version))
     assert command.get_summary()["committed_step"] == 6
     assert release.read_events("training_started")[-1]["step"] == 3
 
