@@ -16,6 +16,7 @@ from tests.support.stateful_models import create_model_job
 CONSTANTS = [
     "torch.FloatTensor([1, CAP]).clamp_(min=0.05)",
     "torch.from_numpy(np.float32([1, CAP])).div_(2)",
+    "torch.FloatTensor([1, CAP]).unsqueeze_(0)[0]",
     "torch.tensor(collections.UserList([1.0, CAP]))",
     "nn.functional.triplet_margin_with_distance_loss(*torch.eye(2).expand(3, 2, 2), swap=True, "
     "distance_function=lambda x, y: (x @ torch.tensor([0.0, CAP])).clamp(max=0), reduction='none')",
@@ -25,7 +26,7 @@ DEFINITIONS = "import collections\nCAP = read_setting()\n"
 
 @pytest.mark.parametrize(
     ("constant", "is_loss"),  # A scoring graph cannot have an opaque argument.
-    [*((each, True) for each in CONSTANTS), *((each, False) for each in CONSTANTS[:2])],
+    [*((each, True) for each in CONSTANTS), *((each, False) for each in CONSTANTS[:3])],
 )
 def test_changed_value_is_another_model(tmp_path, constant, is_loss):
     forward, definitions = f"extra = {constant}[(dense[:, 0] > 1).long()]", DEFINITIONS

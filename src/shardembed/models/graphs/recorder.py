@@ -160,7 +160,7 @@ class GraphRecorder(TorchFunctionMode):
         self.call_contents: dict[int, list[Tensor]] = {}
         self.call_log: OperatorLog | None = None
         self._access_log = AccessLog()
-        self._constant_tensors: dict[int, Tensor] = {}  # By node.
+        self._constant_tensors: dict[int, Tensor] = {}  # By node, with their first shapes.
         self.effect_indices: set[int] = set()  # Of guards, writes and random draws.
         self.refusal: str | None = None
         self.is_backward = False
@@ -500,5 +500,5 @@ class GraphRecorder(TorchFunctionMode):
                 self.refuse_graph("it reads a quantized tensor")
             copy = values.clone(memory_format=torch.contiguous_format)
             index = self.add_input(tensor, CONSTANT)
-            self.constants[index], self._constant_tensors[index] = copy, tensor
+            self.constants[index], self._constant_tensors[index] = copy, values
             self._access_log.add_constant(tensor)

@@ -13,7 +13,7 @@ from torch import Tensor
 from shardembed.models.execution.random_draws import bind_arguments
 from shardembed.models.operator_log import get_storage_key, list_tensors
 
-# These replace every element of `self`. Those with a second form read only its shape and type.
+# These replace every element of `self` without reading it.
 OVERWRITING_NAMES = frozenset(
     "copy_ fill_ zero_ bernoulli_ cauchy_ exponential_ geometric_ log_normal_ normal_ random_ "  # noqa: SIM905
     "uniform_".split()
@@ -68,6 +68,6 @@ class AccessLog:
         for view, reads in self._accesses[get_storage_key(constant)]:
             own, other = (is_read, is_replaced) if reads else (is_replaced, is_read)
             select_elements(own, view).masked_fill_(~select_elements(other, view), True)
-        if constant.shape != initial_values.shape or not select_elements(is_read, constant).any():
+        if not select_elements(is_read, constant).any():
             return []
         return [initial_values.masked_fill(select_elements(is_replaced, constant), 0)]
