@@ -37,6 +37,19 @@ def test_other_hosts_reach_a_name_that_is_loopback_on_its_own_machine(host_addre
         assert start_coroutine(call).result()[0] == b"2"
 
 
+@pytest.mark.skipif(not socket.has_dualstack_ipv6(), reason="IPv6 is disabled")
+@pytest.mark.parametrize(("own", "other"), [("127.0.1.1", "::1"), ("::1", "127.0.2.2")])
+def test_other_hosts_may_resolve_the_name_in_another_address_family(host_addresses, own, other):
+    try:
+        socket.create_server(("::1", 0), family=socket.AF_INET6).close()
+    except OSError:
+        pytest.skip("the loopback interface has no IPv6 address")
+    host_addresses["node"] = own
+    with contextlib.closing(Server("node:0", "job", "token")) as server:
+        host_addresses["node"] = other
+        assert start_coroutine(is_port_open(server.address, 60)).result()
+
+
 @pytest.mark.parametrize(
     ("name", "token"), [("node", None), ("localhost", "a"), ("127.0.1.1", "a")]
 )

@@ -71,12 +71,17 @@ def create_listener(address: str, token: str | None) -> tuple[socket.socket, str
                 "use the host name or IP address of this machine"
             )
         host, port = parse_address(address)
+        is_dual_stack = False
         if token and ip_address.is_loopback and is_machine_name(host):
-            # Debian maps a machine's name to 127.0.1.1. Only the other hosts know its interface.
-            socket_address = ("", port)
+            # Debian maps a machine's name to 127.0.1.1. Only the other hosts know its interface,
+            # and whether they reach it by IPv4 or IPv6.
+            socket_address, is_dual_stack = ("", port), socket.has_dualstack_ipv6()
+            family = socket.AF_INET6 if is_dual_stack else family
         else:
             host = socket_address[0]
-        listener = socket.create_server(socket_address, family=family, backlog=LISTEN_BACKLOG)
+        listener = socket.create_server(
+            socket_address, family=family, backlog=LISTEN_BACKLOG, dualstack_ipv6=is_dual_stack
+        )
         return listener, format_address(host, listener.getsockname()[1])
     except (OSError, UnicodeError) as error:
         raise InvalidJobError(f"cannot listen on the address {address}: {error}") from error
