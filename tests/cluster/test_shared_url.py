@@ -1,11 +1,14 @@
 """Several `train` jobs with one `commit.url`."""
 
 import contextlib
+import os
 import shutil
 
 import psutil
 import pytest
 
+from shardembed.checkpoint.directory import CommitDirectory
+from shardembed.checkpoint.shared_location import create_store_id
 from shardembed.cluster.agent.state_directory import IDENTITY_FILE_NAME
 from shardembed.launcher.local_cluster import read_job_id
 from tests.support.checkpoints import read_latest_head
@@ -38,6 +41,23 @@ def test_jobs_with_other_settings_or_input_keep_their_own_commits(
         job_id = read_job_id(job.state_directory)
         job.start_command("verify", url, "--job-id", job_id).wait_for_exit()
         assert read_latest_head(url, job_id).model_digest == summary["model_digest"]
+
+
+@pytest.mark.skipif(os.geteuid() or not shutil.which("setpriv"), reason="needs root and setpriv")
+def test_private_job_of_another_user_blocks_no_job_in_a_sticky_directory(harness, other, tmp_path):
+    url, prefix = tmp_path / "shared", ("setpriv", "--bounding-set=-all", "--inh-caps=-all")
+    write_job(harness, url, 4)
+    write_job(other, url, 4, seed=5)
+    other.start_train(1).wait_for_exit()
+    for path in url.iterdir():
+        os.chown(path, 61001, 61001)
+    # Elsewhere, the files may be those of this job, which has changed its user.
+    refused = harness.start_train(1, command_prefix=prefix).wait_for_exit(2)
+    assert "Permission denied" in refused.stderr
+    url.chmod(0o1777)
+    harness.check_result(harness.start_train(1, command_prefix=prefix))
+    create_store_id(CommitDirectory(url))
+    assert (url / "location.json").stat().st_mode & 0o004
 
 
 def test_running_job_is_resumed_elsewhere_only_after_it_has_stopped(harness, other, tmp_path):

@@ -76,11 +76,20 @@ def read_listing(reader: FileReader, head: CommitHead, located: Manifest) -> Man
 def find_stores(location: str | os.PathLike[str]) -> list[ManagedFileStore]:
     """Open `commit.url`, an agent's state directory, or a directory of state directories."""
     store = open_store(os.fspath(location))
-    if isinstance(store, CommitDirectory):
-        for pattern in (COMMIT_DIRECTORY_NAME, f"*/{COMMIT_DIRECTORY_NAME}"):
-            if paths := [path for path in sorted(Path(store.path).glob(pattern)) if path.is_dir()]:
-                return [CommitDirectory(path) for path in paths]
-    return [store]
+    if not isinstance(store, CommitDirectory):
+        return [store]
+    with contextlib.suppress(OSError):
+        if select_job_files(store.list_files(), None):  # Its subdirectories are of other jobs.
+            return [store]
+    # A `commits` directory beside the hosts of `train` must not hide their later commit.
+    has_own = (store.path / COMMIT_DIRECTORY_NAME).is_dir()
+    patterns = (".", "host-[0-9]*") if has_own else ("*",)
+    paths = [
+        path
+        for each in patterns
+        for path in sorted(store.path.glob(f"{each}/{COMMIT_DIRECTORY_NAME}"))
+    ]
+    return [CommitDirectory(path) for path in paths if path.is_dir()] or [store]
 
 
 def is_in_state_directory(store: ManagedFileStore) -> bool:
@@ -96,9 +105,12 @@ def list_store(store: ManagedFileStore) -> dict[str, int]:
         raise InvalidInputError(f"cannot list {store.location}: {error}") from error
 
 
-def list_heads(store: ManagedFileStore, job_tag: str | None) -> list[CommitHead]:
+def list_heads(
+    store: ManagedFileStore, job_tag: str | None, sizes: dict[str, int] | None = None
+) -> list[CommitHead]:
+    """`sizes` restricts the heads to some files of `store`."""
     try:
-        return read_heads(store, list_store(store), job_tag)
+        return read_heads(store, list_store(store) if sizes is None else sizes, job_tag)
     except OSError as error:
         raise InvalidInputError(f"cannot read a head in {store.location}: {error}") from error
 

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import stat
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 
@@ -41,10 +42,20 @@ def read_store_id(store: ManagedFileStore) -> str | None:
     return decode_location_id(bytes(content))
 
 
+def is_multi_user_directory(store: CommitDirectory) -> bool:
+    """Like `/tmp`, it has the sticky bit."""
+    try:
+        return bool(store.path.stat().st_mode & stat.S_ISVTX)
+    except FileNotFoundError:
+        return False
+
+
 def create_store_id(store: ManagedFileStore) -> str | None:
     if location_id := read_store_id(store):
         return location_id
     store.publish_file(LOCATION_FILE_NAME, encode_location_id())
+    if isinstance(store, CommitDirectory) and is_multi_user_directory(store):
+        (store.path / LOCATION_FILE_NAME).chmod(0o644)  # The jobs of all users read this random ID.
     return read_store_id(store)
 
 

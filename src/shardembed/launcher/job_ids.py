@@ -10,6 +10,7 @@ from collections.abc import Collection, Iterable, Iterator, Sequence
 from pathlib import Path
 
 from shardembed.checkpoint.branching import copy_commit
+from shardembed.checkpoint.directory import CommitDirectory
 from shardembed.checkpoint.errors import CommitUnavailableError
 from shardembed.checkpoint.fencing import RunToken, acquire_run_token
 from shardembed.checkpoint.files import ManagedFileStore
@@ -26,6 +27,7 @@ from shardembed.checkpoint.reader import (
     list_store,
 )
 from shardembed.checkpoint.redundancy.retention import list_committed_job_tags, select_job_files
+from shardembed.checkpoint.shared_location import is_multi_user_directory
 from shardembed.cluster.agent.state_directory import create_local_job_id
 from shardembed.cluster.common.cluster_state import decode_cluster_state
 from shardembed.cluster.common.identity import hash_value
@@ -68,9 +70,31 @@ LEASE_SECONDS = 12
 LEASE_POLL_SECONDS = 0.5
 
 
+def list_accessible_files(store: ManagedFileStore) -> dict[str, int]:
+    """Omit the private jobs of other users, in a directory that is meant for several users."""
+    sizes = list_store(store)
+    if not (isinstance(store, CommitDirectory) and is_multi_user_directory(store)):
+        return sizes
+    names, private_tags = select_job_files(sizes, None), set()
+    for name, parsed in names.items():
+        path = store.path / name
+        with contextlib.suppress(FileNotFoundError):
+            if not os.access(path, os.R_OK) and path.stat().st_uid != os.geteuid():
+                private_tags.add(parsed.job_tag)
+    return {
+        name: sizes[name]
+        for name in sizes
+        if name not in names or names[name].job_tag not in private_tags
+    }
+
+
+def list_accessible_heads(store: ManagedFileStore) -> list[CommitHead]:
+    return list_heads(store, None, list_accessible_files(store))
+
+
 def list_latest_heads(stores: list[ManagedFileStore]) -> dict[str, CommitHead]:
     """Return the latest head of each `train` job, by job ID."""
-    heads = [head for store in stores for head in list_heads(store, None)]
+    heads = [head for store in stores for head in list_accessible_heads(store)]
     job_ids = {head.job_id for head in heads if re.fullmatch(r"local(-[0-9a-f]{12})?", head.job_id)}
     return {
         job_id: latest
@@ -264,7 +288,7 @@ def build_incomplete_job_error(store: ManagedFileStore, job_tag: str, defect: st
 
 def check_heads_exist(store: ManagedFileStore, names: Collection[str]) -> None:
     """A job that has commits in `names` but no intact head may be the one to resume."""
-    job_tags = {get_job_tag(head.job_id) for head in list_heads(store, None)}
+    job_tags = {get_job_tag(head.job_id) for head in list_accessible_heads(store)}
     if missing_tags := list_committed_job_tags(names) - job_tags:
         defect = "head file is missing or corrupt"
         raise build_incomplete_job_error(store, min(missing_tags), defect)
@@ -296,7 +320,7 @@ def choose_job_id(job: Job, url: str, cores: Sequence[int] = (), output: str | N
     """
     store = open_store(url)
     with contextlib.closing(CommitPin([store], ALL_SEQUENCES)):  # Other jobs may be running.
-        names = list_store(store)  # Before the heads, which another job may be writing.
+        names = list_accessible_files(store)  # Before the heads, which another job may be writing.
         heads = list_shared_heads(store)
         commits = read_intact_commits([store], heads.values())
         commit = find_resumable_commit(job, commits.values(), cores, output)
