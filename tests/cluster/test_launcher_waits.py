@@ -70,10 +70,24 @@ def test_stop_ends_the_wait_for_storage_at_the_launch(harness, tmp_path):
         wait_until(lambda: read_latest_status([harness.state_directory]), "a status")
         stop = harness.start_command("stop", "--state-dir", harness.state_directory)
         assert "No step is committed" in stop.wait_for_exit().stderr
+        assert "has not read any commit.url" in " ".join(stop.stderr.split())
         command.wait_for_exit(75)
         assert read_directory_status(harness.state_directory).phase == "stopped"
         outage.clear()
         harness.check_result(harness.start_train(1))
+
+
+def test_stop_before_the_first_generation_reports_the_commit_at_the_url(harness, tmp_path):
+    harness.write_job(8, commit={"url": str(tmp_path / "shared")})
+    harness.faults.add_rule("start", "agent.model_described", "block", after_rule="finished")
+    harness.start_train(1).wait_for_exit()
+    harness.faults.mark_fired("finished")
+    shutil.rmtree(harness.state_directory)
+    command = harness.start_train(1)
+    harness.wait_for_fault("start")
+    stop = harness.start_command("stop", "--state-dir", harness.state_directory)
+    assert "Step 8 is committed" in stop.wait_for_exit().stderr
+    command.wait_for_exit(75)
 
 
 def test_read_only_state_directory_is_named(tmp_path, monkeypatch):

@@ -39,6 +39,7 @@ def run_stop(
     Example: shardembed stop --state-dir state
     """
     from shardembed.launcher import control
+    from shardembed.launcher.local_cluster import read_job_id
 
     check_job_location(state_directory, etcd, job_id)
     is_confirmed = True
@@ -50,6 +51,10 @@ def run_stop(
         step = control.stop_job(store, job_id, timeout, requires_agents=False)
         is_confirmed = control.is_stop_confirmed(store, job_id)
     position = "No step is committed" if step is None else f"Step {step} is committed"
+    if state_directory and step is None and not read_job_id(state_directory):
+        position += (
+            f" in {state_directory}. The run has not read any commit.url, which may have one"
+        )
     if not is_confirmed:
         position += (
             f" according to etcd (min_committed_step = {step or 0}). No coordinator has confirmed "

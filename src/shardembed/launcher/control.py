@@ -262,9 +262,11 @@ def stop_local_job(state_directory: Path, timeout: float) -> int | None:
         metadata = JobMetadata(store, job_id)
         previous_outcome = metadata.read_state().outcome
         step = stop_job(store, job_id, timeout, requires_agents=True)
-        if metadata.read_state().outcome == previous_outcome:  # The agents have failed instead.
+        has_failed = metadata.read_state().outcome == previous_outcome
+        if has_failed or step is None:
             stop_launcher(state_directory, timeout)
-        return step
+        if step is not None:  # Otherwise the launcher may know a commit at `commit.url`.
+            return step
     status = read_latest_status([state_directory, *list_host_directories(state_directory)])
     if status and status.phase in ("finished", "failed"):
         message = f"The job {status.phase} before the stop took effect. {status.waiting_for}"

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from msgspec import Struct, structs
 
+from shardembed.checkpoint.format.records import CommitHead
 from shardembed.cluster.agent.signals import catch_stop_signals
 from shardembed.cluster.agent.startup_status import report_startup_waits, serve_startup_metrics
 from shardembed.cluster.agent.state_directory import (
@@ -136,6 +137,16 @@ def acquire_job_id(
     return job_id, run_token
 
 
+def read_resumed_head(job: Job, job_id: str, state_directory: Path) -> CommitHead | None:
+    """Return the head at `commit.url`, unless the hosts have files. They learn it only later."""
+    if not job.commit.url or any(state_directory.glob(f"host-*/{COMMIT_DIRECTORY_NAME}/*")):
+        return None
+    from shardembed.checkpoint.object_store import open_store
+    from shardembed.checkpoint.reader import find_head
+
+    return find_head([open_store(job.commit.url)], job_id)
+
+
 def assign_cores(cluster: LocalCluster) -> list[tuple[int, ...]]:
     cores, count = sorted(os.sched_getaffinity(0)), cluster.worker_count
     if not cluster.pins_cores:
@@ -199,7 +210,10 @@ class Launcher:
         hosts: list[LocalHost],
         metadata: JobMetadata,
         on_status: Callable[[JobStatus], None],
+        shared_head: CommitHead | None = None,
     ) -> None:
+        """`shared_head` is that of `commit.url`, if the state directory has no commit."""
+        self._shared_head = shared_head
         self._cluster = cluster
         self._hosts = hosts
         self._metadata = metadata
@@ -222,6 +236,18 @@ class Launcher:
         status = structs.replace(
             self.status, time=time.time(), phase=outcome.phase, waiting_for=outcome.message
         )
+        if (
+            (head := self._shared_head)
+            and status.phase == "stopped"
+            and status.committed_step is None
+        ):
+            status = structs.replace(
+                status,
+                step=head.step,
+                committed_step=head.step,
+                commit_time=head.time,
+                model_digest=head.model_digest,
+            )
         self._write_status(status)
         self._on_status(status)
         return outcome
@@ -384,6 +410,9 @@ def run_local_cluster(
                     ),
                     *retry_arguments,
                 )
+                shared_head = retry_during_outage(
+                    lambda: read_resumed_head(job, job_id, directory), *retry_arguments
+                )
         except RecoverableError as error:
             store_launch_end(directory, str(error))
             raise
@@ -393,7 +422,7 @@ def run_local_cluster(
         for key in store.list_prefix(metadata.prefix + PROPOSAL_PREFIX):
             store.transact({}, {}, [key])  # An agent that was killed has not withdrawn it.
         hosts = create_hosts(job, job_id, run_token, cluster, stack)
-        launcher = Launcher(cluster, hosts, metadata, on_status)
+        launcher = Launcher(cluster, hosts, metadata, on_status, shared_head)
         if cluster.metrics_address:
             from shardembed.telemetry.monitoring import MonitoringServer
 
