@@ -56,8 +56,8 @@ connection, the same members also get three generations before a stop or a spare
 
 **Cause.** The successor waited 1 s for a member without a lease.
 
-**Fix.** Steps need every member, so it waits while the others finish steps, for up to the progress timeout. A member that lacks etcd for longer still costs those steps,
-since it cannot learn of the successor. **Test.** `test_adoption_awaits_a_member_without_which_no_step_could_finish`, in the same file.
+**Fix.** Steps need every member, so it waits while the others finish steps, for up to the progress timeout. The member
+[learns of the successor from its peers](member-without-etcd-misses-successor.md). **Test.** `test_adoption_awaits_a_member_without_which_no_step_could_finish`, in the same file.
 
 ## A member that was left out still blocked a commit
 

@@ -54,6 +54,17 @@ disk, so a `stop` waited forever for a leaving host of another run.
 A hand-over refuses only after its fence, which reads the stored head. If no disk has a head of the run, it copies no
 other run instead, unless the run began with `resume --from-commit`: the leaving disk may then have pieces of that commit.
 
+## Newcomers at an emptied etcd
+
+Agents with empty disks may reach an emptied etcd before the running members, whose requests back off for up to 4 s.
+
+| Option | Result |
+|---|---|
+| Every new job waits for running agents | It delays each first start, and a member can be later than any wait |
+| The run with the higher step always wins | One stale agent would end a healthy job whose commit it cannot restore. That was the mistake of 0.4.1 |
+| Reuse the disks that have step 0 of the abandoned run | Each check of a disk would need an exception, for agents that only need an empty directory |
+| **Wait 20 s only after an outage, and let a run without a trained commit yield** | Chosen. The wait prevents the second run in the common case. Yielding loses nothing, and covers agents that saw no outage |
+
 ## What the record omits
 
 The first design copied the record to each disk and to `commit.url`, and included the warm start's export ID. Heads
@@ -66,7 +77,7 @@ continues, and would silently start again on another CPU type, where the compari
 
 ## Limits
 
-- An emptied etcd with only empty disks is a new job. The earlier disks are then refused, and the user chooses.
+- An emptied etcd with only empty disks is a new job, for good once it has committed a trained step. The earlier disks are then refused, and the user chooses.
 - A backup of etcd [cannot know later commits on absent disks](../bugs/unsynced-report-log.md#later-commits-on-absent-disks).
 - A backup from before `resume --from-commit` has the earlier run, which refuses the disks of the new one. Adopting the run
   of a head that continues the backup's would not help if the chosen commit was older than that, so the command is repeated.

@@ -4,6 +4,7 @@ import signal
 
 import pytest
 
+from shardembed.checkpoint.reader import open_commit
 from shardembed.export.publishing.rollback import describe_history, restore_previous_export
 from shardembed.export_format.directory import ExportDirectory
 from tests.support.nights import LOG_LOSS_GATE, JobSequence
@@ -95,6 +96,26 @@ def test_rerun_with_corrected_raw_outputs_is_published_after_a_rollback(harness,
     harness.start_train(1, "--set=model.raw_outputs=[]").wait_for_exit()
     index = ExportDirectory(harness.output_directory).read_index()
     assert (index.model_digest, index.dense_layout.raw_labels) == (digest, ())
+
+
+def test_export_of_a_finished_job_has_the_settings_of_its_last_run(harness, nights, tmp_path):
+    nights.sections |= {
+        "model": {"loss": "nightly_model:compute_masked_loss", "raw_outputs": []},
+        "data": {"label": ["label", "purchase"]},
+    }
+    harness.job_path = nights.write_job(sample_count=256, warm_start=None)
+    harness.start_train(1).wait_for_exit()
+    options = []
+    for option in ('model.raw_outputs=["purchase"]', "training.max_steps=1000"):
+        options.append(f"--set={option}")
+        harness.start_train(1, *options).wait_for_exit()
+        with open_commit([str(harness.state_directory)]) as commit:
+            max_steps = commit.manifest.job.training.max_steps
+            assert commit.manifest.dense_layout.raw_labels == ("purchase",)
+    assert max_steps == 1000
+    output = tmp_path / "exported"
+    harness.start_command("export", harness.state_directory, "--output", output).wait_for_exit()
+    assert ExportDirectory(output).read_index().dense_layout.raw_labels == ("purchase",)
 
 
 def test_resume_without_declared_output_types_is_refused(harness, nights):

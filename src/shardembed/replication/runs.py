@@ -24,6 +24,21 @@ def find_unique_run(runs: Iterable[RunRecord | None]) -> RunRecord | None:
     return runs_by_id.popitem()[1] if len(runs_by_id) == 1 else None
 
 
+def find_superseding_run(
+    run: RunRecord, step: int, others: Iterable[KnownRun | None]
+) -> KnownRun | None:
+    """Return the trained run among `others` that replaces `run`, which has committed `step`.
+
+    Agents with empty disks cannot tell an emptied store from a new job. The run that they create,
+    the only kind with a `job_fingerprint`, yields until it has committed a trained step.
+    """
+    if step > 0 or not run.job_fingerprint:
+        return None
+    trained = (each for each in others if each and each.reported_step > 0)
+    latest = max(trained, key=lambda each: each.reported_step, default=None)
+    return latest if latest and latest.run.run_id != run.run_id else None
+
+
 def merge_known_runs(own: KnownRun | None, others: Iterable[KnownRun | None]) -> KnownRun | None:
     """Return what a coordinator that knows `own` learns from the heartbeats of `others`."""
     known = [each for each in (own, *others) if each]

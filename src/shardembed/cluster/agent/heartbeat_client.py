@@ -32,6 +32,7 @@ from shardembed.cluster.common.settings import Timeouts
 from shardembed.cluster.common.summary import ReportedCommit
 from shardembed.errors import InvalidJobError, PeerError, RecoverableError
 from shardembed.faults import reach_fault_point
+from shardembed.replication.runs import find_superseding_run
 from shardembed.telemetry.outcome import Outcome, build_error_outcome
 from shardembed.transport.handshake import RefusedError
 
@@ -69,6 +70,7 @@ class HeartbeatClient:
         self.recipient_state: RecipientState | None = None
         self.executor: GenerationExecutor | None = None
         self.heartbeat_response: HeartbeatResponse | None = None
+        self.leased_coordinator: MemberRecord | None = None  # Its sender, if that `has_lease`.
         self.contact_time = host.clock.get_time()
         self.leave_time: float | None = None
         self.needs_release = True
@@ -259,6 +261,7 @@ class HeartbeatClient:
                     interval = min(interval, 2 * timeouts.heartbeat_interval_seconds)
                 interval = min(interval, heartbeat_response.max_interval_seconds)
                 if due is self._heartbeat_due:
+                    self.leased_coordinator = coordinator if heartbeat_response.has_lease else None
                     self._apply_heartbeat_response(heartbeat_response)
             except RecoverableError as error:
                 if due is self._heartbeat_due:
@@ -308,8 +311,10 @@ class HeartbeatClient:
         seconds = heartbeat_response.is_commit_suspended * self._host.timeouts.host_seconds
         self._host.checkpointer.files.suspension.set_duration(seconds)
         checkpointer, step = self._host.checkpointer, heartbeat_response.status.committed_step
-        if heartbeat_response.run:
-            checkpointer.join_run(*heartbeat_response.run)
+        if known := heartbeat_response.run:
+            run_step = max(known.reported_step, step or 0)
+            if not find_superseding_run(known.run, run_step, [self._host.get_known_run()]):
+                checkpointer.join_run(*known)
         checkpointer.reported_step = max(checkpointer.reported_step, -1 if step is None else step)
         self._membership.report_heartbeat(is_answered=True, has_lease=heartbeat_response.has_lease)
         standby_ids, agent_id = heartbeat_response.standby_ids, self._host.member.agent_id

@@ -20,6 +20,7 @@ from shardembed.cluster.agent.peer_decommission import PeerDecommission
 from shardembed.cluster.agent.snapshot_agreement import SnapshotAgreement
 from shardembed.cluster.agent.status_reporter import StatusReporter
 from shardembed.cluster.agent.stopped_job import DeferredRefusal
+from shardembed.cluster.agent.successor_lookup import SuccessorLookup
 from shardembed.cluster.agent.superseded_records import load_nonces, store_nonces
 from shardembed.cluster.agent.watchdog import Watchdog
 from shardembed.cluster.agent.worker_launcher import WorkerLauncher
@@ -64,6 +65,8 @@ from shardembed.telemetry.tracking import MlflowTracker
 
 PASS_SECONDS = 0.25
 PROGRESS_EVENT_SECONDS = 2.0
+# A read that takes longer has waited for the store, since its client repeats failed requests.
+MIN_STORE_OUTAGE_SECONDS = 2.0
 
 
 def describe_wait(response: HeartbeatResponse | None) -> tuple[float, str]:
@@ -124,6 +127,7 @@ class Supervisor:
         )
         self._membership.leave_requested = leave_requested
         self._membership.is_outcome_refuted = self._departure.is_outcome_refuted
+        self._successor_lookup = SuccessorLookup(host, self._heartbeat_client, self._membership)
         self._refusal = DeferredRefusal(host, metadata)
         self._snapshot_agreement = SnapshotAgreement(host, metadata)
         self._watchdog: Watchdog | None = None
@@ -253,10 +257,13 @@ class Supervisor:
             self._set_outcome(build_error_outcome(error, is_job_ended=False))
 
     def _read_initial_state(self) -> JobState:
+        start_time = time.monotonic()
         while True:
             try:
                 state = self._metadata.read_state()
                 self._store_error = ""
+                if (now := time.monotonic()) - start_time > MIN_STORE_OUTAGE_SECONDS:
+                    self._membership.store_return_time = now
                 return state
             except MetadataUnavailableError as error:
                 self._store_error = str(error)
@@ -427,7 +434,12 @@ class Supervisor:
             previous, fingerprints = self._previous_outcome, self._membership.fingerprints
             self._set_outcome(recall_failure(outcome, previous, self._settings_hash, fingerprints))
         # Each has its own thread, since an abort or a resignation may block.
-        for name, check in (("watchdog", self._check_progress), ("term", self._check_term)):
+        checks = {
+            "watchdog": self._check_progress,
+            "term": self._check_term,
+            "successor": self._follow_successor,
+        }
+        for name, check in checks.items():
             if name not in self._checks or self._checks[name].done():
                 self._checks[name] = start_thread(name, check)
                 self._checks[name].add_done_callback(self._check_task)
@@ -446,6 +458,10 @@ class Supervisor:
             executor.abort(message, Failure(kind="peer", message=message))
         elif self._watchdog and executor and not executor.is_aborted:
             self._watchdog.check_executor(executor)
+
+    def _follow_successor(self) -> None:
+        if successor := self._successor_lookup.find_successor():
+            self._set_coordinator(successor)
 
     def _check_term(self) -> None:
         """A stuck coordinator still renews its lease and answers heartbeats, so it must resign."""

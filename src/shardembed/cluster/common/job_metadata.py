@@ -417,6 +417,12 @@ class JobMetadata:
             if self._try_transaction("head", state, ("generation", "head"), {"head": head}):
                 return
 
+    def discard_head(self, generation: GenerationRecord, aborted: threading.Event) -> None:
+        """Delete the head of step 0 of a superseded run, unless `generation` is replaced."""
+        while (state := self.check_generation(generation, aborted)).head:
+            deletes = ("head", "reported_head", "exported_head")
+            self._try_transaction("discard", state, ("generation", "head"), {}, deletes)
+
     def publish_record(
         self,
         generation: GenerationRecord,

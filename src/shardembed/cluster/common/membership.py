@@ -103,13 +103,15 @@ class Membership:
         self.is_outcome_refuted: Callable[[Outcome], bool] = lambda outcome: False
         self.leave_requested = threading.Event()  # Replaced by that of the agent.
         self.refusal: Refusal | None = None
-        # Each new term restarts the wait timeout, so these happen once for each head: a
-        # resignation in favor of a minority, and an election by one.
+        # The coordinators of a partition each have their own wait timeout, so these happen once
+        # for each head: a resignation in favor of a minority, and an election by one.
         self.yielded_head: CommitHead | None = None
         self.has_resigned_after_export = False
         self._minority_head: CommitHead | None = None
         self._is_lease_abandoned = False
         self._read_time = -math.inf
+        # When the store answered after an outage, or had lost the lease. It may have been emptied.
+        self.store_return_time = -math.inf
 
     @property
     def can_read_store(self) -> bool:
@@ -179,6 +181,8 @@ class Membership:
     def _maintain_lease(self) -> None:
         store, request_time = self._metadata.store, time.monotonic()
         if self._lease is None or self._is_lease_abandoned or not store.renew_lease(self._lease):
+            if self._lease is not None and not self._is_lease_abandoned:
+                self.store_return_time = time.monotonic()
             self._lease, self._is_lease_abandoned = None, False
             self._lease = self._register_member(store.grant_lease(self._lease_seconds))
             self._needs_coordinator.set()

@@ -45,6 +45,7 @@ class Failure(Struct, frozen=True, kw_only=True):
     exit_status: int = 1
     is_input_error: bool = False
     is_output_full: bool = False  # It may be full for the reporting host alone, as with a quota.
+    is_url_stall: bool = False  # A stall at `commit.url`, which leaves the members' memory intact.
     peer_address: str | None = None
     # The host on whose disk a commit failed.
     disk_address: str | None = None

@@ -143,4 +143,4 @@ class GenerationSwitcher:
                 registry.count_failure(driver.agent_ids[host_index])
             # A driver that ignores its abort is stuck on this host.
             if wait([monitor.task], self._host.timeouts.probe_seconds).not_done:
-                self._term.resign()
+                state.stuck_task = monitor.task

@@ -92,6 +92,7 @@ class GenerationView:
     failures: tuple[tuple[str | None, Failure], ...] = ()
     is_adopting: bool = False
     stalled_seconds: float = 0.0
+    is_url_stall: bool = False  # Whether `commit.url`, and no worker, causes `stalled_seconds`.
     # The agents for which a background search has found the next plan.
     planned_ids: tuple[str, ...] = ()
     is_stopping: bool = False
@@ -233,6 +234,8 @@ class Observation:
     candidate_ids: frozenset[str] = frozenset()
     # Whether another agent can read the metadata store, and the coordinator cannot.
     is_store_unreadable: bool = False
+    store_return_seconds: float = math.inf  # See `Membership.store_return_time`.
+    is_run_superseded: bool = False  # That of `generation`. See `find_superseding_run`.
     # For this long, heartbeat responses have told the agents to let a minority elect first.
     deferral_seconds: float = math.inf
     # Empty unless a host is leaving. They include agents that only a previous coordinator heard.
@@ -257,6 +260,7 @@ class Observation:
     work_seconds: float = 0.0
     # How long earlier terms have waited since the last step, and for what.
     inherited_wait: tuple[float, str] = (0.0, "")
+    is_driver_stuck: bool = False  # That of a stalled generation, such as in a call of a mount.
     # Since the election or the last step of a generation with all members of the latest commit.
     absence_seconds: float = 0.0
     # The predicted time for which one host loads or rewrites its committed rows.

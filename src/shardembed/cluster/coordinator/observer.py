@@ -31,7 +31,7 @@ from shardembed.cluster.coordinator.rules.returning import (
 from shardembed.cluster.coordinator.rules.stragglers import select_spares
 from shardembed.cluster.coordinator.term import STORE_READ_TIMEOUT_COUNT, Term
 from shardembed.config.redaction import redact_text
-from shardembed.replication.runs import KnownRun, merge_known_runs
+from shardembed.replication.runs import KnownRun, find_superseding_run, merge_known_runs
 from shardembed.telemetry.events import (
     WaitingEvent,
 )
@@ -78,6 +78,8 @@ class ClusterObserver:
             observation,
             head=head,
             is_head_missing_at_url=head is not None and self._is_missing_at_url(head),
+            store_return_seconds=time.monotonic() - self._term.membership.store_return_time,
+            is_run_superseded=self._is_run_superseded(),
             is_store_unreadable=self._is_store_unreadable(policy, connected),
             stop=self._stop_confirmation.build_view(
                 state.snapshot, observation, policy, has_ready_agent, self._term.tick_time
@@ -98,6 +100,13 @@ class ClusterObserver:
         else:
             others = (beat.known_run for beat in connected)
             self._term.known_run = merge_known_runs(host.get_known_run(), others)
+        if known := self._term.known_run:
+            head = snapshot.state.head if snapshot else None
+            step = head.step if head else known.reported_step
+            fingerprint = host.prepared.fingerprint if host.prepared else None
+            runs = [beat.known_run for beat in connected if beat.fingerprint == fingerprint]
+            superseding = find_superseding_run(known.run, step, [host.get_known_run(), *runs])
+            self._term.known_run = superseding or known
         if self._term.known_run:
             host.checkpointer.join_run(*self._term.known_run)
 
@@ -107,6 +116,12 @@ class ClusterObserver:
         if url and known and known.confirmed_head == head:
             return not known.is_redundant
         return bool(url and head.commit_url != redact_text(url))
+
+    def _is_run_superseded(self) -> bool:
+        monitor, known = self._state.monitor, self._term.known_run
+        run = monitor.state.run if monitor else None
+        step = monitor.state.head.step if monitor and monitor.state.head else -1
+        return run is not None and find_superseding_run(run, step, [known]) is not None
 
     def _is_store_unreadable(self, policy: Policy, connected: Sequence[Heartbeat]) -> bool:
         """Return whether only this host's reads fail, as on a link that drops large packets.

@@ -80,6 +80,7 @@ class CoordinatorState:
     ready_time: float | None = None
     work_seconds: float = 0.0
     inherited_wait: tuple[float, str] = (0.0, "")
+    stuck_task: Future[Outcome | None] | None = None  # Of a driver that has ignored its abort.
     history: FailureHistory = field(default_factory=FailureHistory)
     snapshot: StoreSnapshot | None = None
     # The running generation, and the latest one, running or not.
@@ -226,6 +227,7 @@ class CoordinatorState:
             idle_seconds=now - self.training_time,
             work_seconds=self.work_seconds,
             inherited_wait=self.inherited_wait,
+            is_driver_stuck=self.stuck_task is not None and not self.stuck_task.done(),
             absence_seconds=now - max(self.complete_time, self.election_time),
             transfer_seconds=self.transfer_seconds,
             link_bytes_per_second=self.link_bytes_per_second,
@@ -270,7 +272,9 @@ class CoordinatorState:
 
     def _list_uncommitted_ids(self) -> tuple[str, ...]:
         failure = self.history.last_failure
-        is_storage_failure = failure is not None and failure.kind in ("storage", "unavailable")
+        is_storage_failure = failure and (
+            failure.kind in ("storage", "unavailable") or failure.is_url_stall
+        )
         return self._list_members_with_steps() if is_storage_failure else ()
 
     def _list_members_with_steps(self) -> tuple[str, ...]:

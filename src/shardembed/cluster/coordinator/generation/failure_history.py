@@ -62,7 +62,9 @@ class FailureHistory:
         self.stall_count += failure.kind == "stall"
         self._storage_failure_count += failure.kind == "storage"
         # A stall may be a worker that loops in corrupt memory.
-        self.needs_full_restore |= failure.kind in ("corruption", "stall")
+        self.needs_full_restore |= (
+            failure.kind in ("corruption", "stall") and not failure.is_url_stall
+        )
         if failure.kind == "host":
             is_repeated = step == self._fault_step
             self.repeated_fault_count = self.repeated_fault_count + 1 if is_repeated else 1

@@ -114,7 +114,8 @@ class GenerationDriver:
             self._records.publish_head(commits.head)
         if outcome := self._begin_run(previous_state):
             if previous_state and (
-                self._opener.has_new_url(commits) or self._opener.is_missing_at_url(commits)
+                self._opener.has_new_reader_settings(commits)
+                or self._opener.is_missing_at_url(commits)
             ):
                 self._repeat_commit(commits, previous_state)
             return outcome
@@ -160,8 +161,12 @@ class GenerationDriver:
             defers_repair = not commits.is_redundant and has_steps_left
             defers_repair &= not self.request.is_repair_urgent
             is_complete = (
-                is_unchanged and commits.is_redundant and not self._opener.has_new_url(commits)
+                is_unchanged
+                and commits.is_redundant
+                and not self._opener.has_new_reader_settings(commits)
             )
+            if not has_steps_left and self._opener.has_new_export_settings(commits):
+                is_complete = False  # No later commit would record them.
             starts_with_commit = self.request.requires_commit or not (is_complete or defers_repair)
             starts_with_commit |= not runs_steps
         self._context.update_state(requires_commit=starts_with_commit or defers_repair)

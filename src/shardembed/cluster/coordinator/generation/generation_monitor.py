@@ -136,6 +136,7 @@ class GenerationMonitor:
             is_adopting=self.state.is_adopting,
             failures=tuple(failures),
             stalled_seconds=stalled_seconds,
+            is_url_stall=self._is_stalled_at_url(),
             planned_ids=self.planned_ids,
             is_stopping=self.is_stopping,
             has_live_state=self.state.has_live_state,
@@ -180,6 +181,14 @@ class GenerationMonitor:
             return ""
         subject = "a reply from" if call_time else "a commit that does not advance at"
         return f"{subject} commit.url ({redact_text(host.job.commit.url)})"
+
+    def _is_stalled_at_url(self) -> bool:
+        """The driver waits for it, or the workers have outlasted a commit that does not advance."""
+        seconds = self._activity_time - self._commit_activity_time
+        is_commit_stalled = bool(self._host.job.commit.url) and (
+            seconds > self._host.timeouts.host_seconds
+        )
+        return is_commit_stalled or self.state.url_call_time is not None
 
     def _can_interrupt_wait(self, heartbeats: list[Heartbeat], *reasons: str) -> bool:
         """Return whether each member waits for one of `reasons`, and a pause would lose no step."""

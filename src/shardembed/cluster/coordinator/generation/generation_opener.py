@@ -30,7 +30,7 @@ from shardembed.cluster.coordinator.generation.location_survey import LocationSu
 from shardembed.cluster.coordinator.replicator import Replicator
 from shardembed.config.deadline import Deadline
 from shardembed.config.id_rules import adopt_unrecorded_settings, list_unrecorded_settings
-from shardembed.config.redaction import redact_text
+from shardembed.config.redaction import redact_job, redact_text
 from shardembed.config.run_record import RunRecord
 from shardembed.errors import PeerError
 from shardembed.replication.events import RepairRequested
@@ -70,6 +70,8 @@ class GenerationOpener:
             min_number, is_recovery = max(used_numbers) + 1, False
             if generation.number >= min_number:
                 break
+        if stored.head and stored.run and stored.run.run_id != run.run_id:
+            self._records.discard_head()  # First, so that no run is stored with another's head.
         self._records.publish_run(run := run if head else self._prepare_first_commit(run))
         known_heads = [self._context.state.head, *(inventory.head for inventory in inventories)]
         if head and not all(is_ancestor(each, head) for each in set(known_heads) if each):
@@ -114,10 +116,19 @@ class GenerationOpener:
             lambda locations: self._context.update_state(run_locations=locations),
         )
 
-    def has_new_url(self, commits: CommitCoordinator) -> bool:
-        """Readers of the state directories use the `commit.url` that the latest commit names."""
-        url, manifest = self._host.job.commit.url, commits.manifest
-        return bool(url and manifest and manifest.job.commit.url != redact_text(url))
+    def has_new_reader_settings(self, commits: CommitCoordinator) -> bool:
+        """Readers use the `commit.url` and the `model.raw_outputs` that the latest commit names."""
+        job, manifest = self._host.job, commits.manifest
+        if manifest is None:
+            return False
+        has_new_url = job.commit.url and manifest.job.commit.url != redact_text(job.commit.url)
+        return bool(has_new_url) or manifest.job.model.raw_outputs != job.model.raw_outputs
+
+    def has_new_export_settings(self, commits: CommitCoordinator) -> bool:
+        """Return whether an export of the latest commit would describe another job."""
+        jobs = (commits.manifest.job, redact_job(self._host.job)) if commits.manifest else ()
+        sections = [(job.training, job.data.eval, job.evaluation, job.export) for job in jobs]
+        return bool(sections) and sections[0] != sections[1]
 
     def is_missing_at_url(self, commits: CommitCoordinator) -> bool:
         """Return whether `commit.url` is set, and lacks the head or one of its files."""

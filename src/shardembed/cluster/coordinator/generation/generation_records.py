@@ -82,6 +82,14 @@ class GenerationRecords:
             )
         self.run_id = run.run_id
         self._host.checkpointer.join_run(run)
+        self._context.update_state(run=run)
+
+    def discard_head(self) -> None:
+        with self._context.track_call("store_call_time"):
+            self._metadata.discard_head(
+                self._context.get_generation(), self._context.cancellation.canceled
+            )
+        self._context.update_state(head=None)
 
     def publish_head(self, head: CommitHead) -> None:
         self._context.update_state(store_call_time=time.monotonic(), proposed_head=head)

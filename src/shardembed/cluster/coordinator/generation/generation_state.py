@@ -11,6 +11,7 @@ from shardembed.cluster.common.location_checks import RunLocations
 from shardembed.cluster.common.summary import build_summary
 from shardembed.config.deadline import Deadline
 from shardembed.config.progress import TrainingProgress
+from shardembed.config.run_record import RunRecord
 from shardembed.data.reading.invalid_rows import SkippedRows
 from shardembed.export.gate.baseline import Baseline
 from shardembed.models.evaluation.metrics import EvaluationResult
@@ -29,6 +30,7 @@ MAX_TRANSFER_BYTES_PER_SECOND = 300e6
 class GenerationState(Struct, frozen=True, kw_only=True):
     phase: Phase = "planning"
     generation: GenerationRecord | None = None
+    run: RunRecord | None = None  # None until it is stored.
     # True while an adopting driver has not yet determined the fields below.
     is_adopting: bool = False
     # The head in the metadata store, and the latest one that the hosts have fsynced.

@@ -1,5 +1,6 @@
 """Which run a generation belongs to, and from which of its commits it starts."""
 
+import dataclasses
 import secrets
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -18,7 +19,13 @@ from shardembed.cluster.common.job_metadata import JobState
 from shardembed.config.run_record import RunRecord
 from shardembed.errors import InvalidJobError
 from shardembed.replication.heads import select_restored_head
-from shardembed.replication.runs import FROM_COMMIT_COMMAND, find_disk_refusal, find_unique_run
+from shardembed.replication.runs import (
+    FROM_COMMIT_COMMAND,
+    KnownRun,
+    find_disk_refusal,
+    find_superseding_run,
+    find_unique_run,
+)
 
 
 class RunSelection(NamedTuple):
@@ -33,6 +40,15 @@ def has_commit(run: RunRecord, inventories: Sequence[Inventory], shared_head: Co
     return any(is_head_of_run(head, run) for head in heads) or any(
         each.reported_run_id == run.run_id and each.reported_step >= 0 for each in inventories
     )
+
+
+def replace_superseded_run(stored: JobState, inventories: Sequence[Inventory]) -> JobState:
+    """Return `stored` without an untrained run, if a running agent knows a trained one."""
+    runs = (KnownRun(each.run, each.reported_step) for each in inventories if each.run)
+    step = stored.head.step if stored.head else -1
+    if stored.run and (known := find_superseding_run(stored.run, step, runs)):
+        return dataclasses.replace(stored, run=known.run, head=None, reported_head=None)
+    return stored
 
 
 def find_run(
@@ -82,6 +98,7 @@ def select_run(
     has_all_disks: bool,
 ) -> RunSelection:
     """`shared_head` is the latest head at `url`. Only `train` `has_all_disks` of its job."""
+    stored = replace_superseded_run(stored, inventories)
     run = find_run(stored, inventories, shared_head, has_all_disks)
     if has_all_disks:
         run = replace(run, includes_unidentified_heads=True)

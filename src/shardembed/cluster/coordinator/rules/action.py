@@ -98,7 +98,10 @@ def decide_while_idle(observation: Observation, policy: Policy) -> Decision:
     decision = decide_between_generations(observation, policy)
     if isinstance(decision, End) and decision.stop_reason:
         decision = retry_last_commit(observation, policy, decision)
-    reason = decision.reason if isinstance(decision, Wait) else None
+    if observation.is_driver_stuck and not isinstance(decision, End):
+        retry_state = observation.retry_state
+        decision = Resign(retry_state.message if retry_state else "its generation does not end")
+    reason = decision.reason if isinstance(decision, Wait | Resign) else None
     # Attempts that all fail may follow each other without a wait.
     if isinstance(decision, Start) and observation.is_failing_repeatedly:
         reason = observation.retry_state.message if observation.retry_state else None

@@ -48,6 +48,8 @@ def find_fault(
             return End(
                 failure.exit_status, failure.message, None, failure.is_input_error, fingerprints
             )
+    if observation.is_run_superseded:
+        return Pause(Failure(kind="peer", message="a running agent has the job's earlier run"))
     if generation.failures:
         # The other hosts report a lost connection when one host has failed.
         agent_id, failure = min(generation.failures, key=lambda item: item[1].kind == "peer")
@@ -66,5 +68,7 @@ def find_fault(
         message = f"no progress in {generation.phase} for {generation.stalled_seconds:.0f} s"
         if generation.phase == "exporting":  # The timeouts of its requests may not have ended yet.
             message += ", which waits for the storage of the output"
-        return Pause(Failure(kind="stall", message=message))
+        if generation.is_url_stall:
+            message += ", which waits for commit.url"
+        return Pause(Failure(kind="stall", message=message, is_url_stall=generation.is_url_stall))
     return None

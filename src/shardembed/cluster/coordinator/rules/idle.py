@@ -73,6 +73,11 @@ def find_restart_delay(
         return Wait(describe_startup(connected))
     if len(connected) < expected_count and is_time_left:
         return Wait(f"{len(connected)} of {expected_count} expected hosts have joined")
+    # The members of a running job repeat their requests to an emptied store at their own times.
+    may_be_emptied = not (observation.previous_host_count or policy.fixed_agent_count)
+    timeout = min(timeout, policy.timeouts.wait_seconds / 2)
+    if may_be_emptied and observation.store_return_seconds < timeout:
+        return Wait("any running hosts of the job, since etcd is empty after an outage")
     return None
 
 

@@ -1,0 +1,17 @@
+# New agents restarted a running job after etcd was emptied
+
+Found by an independent model-run test of 0.5.0.
+
+**Symptom.** An empty etcd replaced a lost one while the members trained. Agents with empty disks reached it first, and reported
+commits from step 0. The members exited with status 2, as disks of another run.
+
+**Cause.** A coordinator created a run 1 s after its election, while the members' requests were still backing off. Its heartbeat responses
+then replaced the run that the members knew, even if the new run had no commit.
+
+**Fix.** A coordinator that has seen an outage waits the restart timeout before it begins a job in an empty store. And a run that was created
+from nothing yields to the trained run of a running agent, until it has a commit after step 0 (`find_superseding_run`).
+A disk that already has its step 0 is refused. See [the options](../design/commit-histories.md#newcomers-at-an-emptied-etcd).
+
+**Cost.** A new job whose agents started more than 2 s before etcd begins up to 20 s later.
+
+**Test.** `tests/cluster/test_emptied_store.py`.
