@@ -12,7 +12,9 @@ from tests.support.jobs import create_job, draw_samples
 from tests.training.test_exact_sums import LOSS, TABLES
 
 OPTIONS = {"tables": TABLES, "model": LOSS, "training": {"batch_size": 72}, "eval_sample_count": 0}
-MAX_HEAP_BYTES = 24 * 2**20  # For 1.1 million dense sums of one term, and not of three.
+# 1.1 million dense sums take 13 MiB of the heap with one term, and over 30 MiB with three. The
+# activations take 8 MiB, and the pre-images 6 MiB until the first fault.
+MAX_HEAP_BYTES = 35 * 2**20
 
 
 def test_cancelling_gradients_change_no_bit_after_faults(harness, tmp_path):

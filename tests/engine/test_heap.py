@@ -10,13 +10,20 @@ from shardembed.system.locks import initialize_locks
 OPEN_STEP_COUNT = 4
 
 
+def create_engine(scope):
+    arena = scope.arena
+    engine, start = scope.create_zeros(ENGINE, 1), arena.address + GrowingBuffer(scope).offset
+    engine["base"], engine["heap_start"], engine["heap_cursor"] = arena.address, start, start
+    engine["heap_lock"] = initialize_locks(scope.create_zeros(np.uint8, 1, LOCK_BYTES)).ctypes.data
+    engine["free_blocks"] = scope.create_zeros(np.int64, heap.SIZE_CLASS_COUNT).ctypes.data
+    return engine
+
+
 def measure_heap(scales):
     """Run steps whose blocks have `scales` times fixed sizes. Return the heap's largest size."""
     scope = Scope(arena := Arena())
-    engine, start = scope.create_zeros(ENGINE, 1), arena.address + GrowingBuffer(scope).offset
-    engine["heap_cursor"], engine["heap_stop"] = start, start + GrowingBuffer.VIRTUAL_BYTES
-    engine["heap_lock"] = initialize_locks(scope.create_zeros(np.uint8, 1, LOCK_BYTES)).ctypes.data
-    engine["free_blocks"] = scope.create_zeros(np.int64, heap.SIZE_CLASS_COUNT).ctypes.data
+    engine = create_engine(scope)
+    start = engine["heap_start"].item()
     block_lists = scope.create_zeros(np.int64, OPEN_STEP_COUNT)
     blocks, peak_bytes = [[] for _ in range(OPEN_STEP_COUNT)], 0
     rng = np.random.default_rng(0)

@@ -19,7 +19,7 @@ from shardembed.engine.layout import EngineLayout
 from shardembed.engine.monitor import EngineMonitor
 from shardembed.engine.worker import WorkerSetup, run_engine
 from shardembed.errors import AbortedError, WorkerError
-from shardembed.system.arena import GrowingBuffer, Scope
+from shardembed.system.arena import Scope
 from shardembed.system.linux import get_core_count
 from shardembed.system.threads import start_thread
 from shardembed.transport.mesh import Mesh
@@ -51,15 +51,6 @@ class Drain(NamedTuple):
     wait: Callable[[int], None]
 
 
-def build_heap_error(max_heap_bytes: int) -> WorkerError:
-    return WorkerError(
-        f"out of memory: the messages and indices of a step exceed the {max_heap_bytes:,} bytes "
-        "that this host has for them. They grow with the lengths of bags, and with the terms of "
-        "exact sums if gradients differ in magnitude by more than 2^29. Use more hosts or more "
-        "memory, or rescale extreme sample weights, labels and dense features"
-    )
-
-
 class Engine:
     """Runs `graphs` on the idle workers of `pool`. Its methods are thread-safe."""
 
@@ -69,11 +60,10 @@ class Engine:
         pool: WorkerPool,
         mesh: Mesh,
         scope: Scope,
-        max_heap_bytes: int = GrowingBuffer.VIRTUAL_BYTES,
     ) -> None:
         self._pool, self._arena, self._scope = pool, pool.arena, scope
         self._layout = layout = EngineLayout(
-            graphs, mesh, pool.worker_count, pool.arena_address, scope, max_heap_bytes
+            graphs, mesh, pool.worker_count, pool.arena_address, scope
         )
         self.monitor = EngineMonitor(layout, pool.arena)
         has_own_cores = pool.worker_count <= get_core_count()
@@ -138,8 +128,8 @@ class Engine:
 
     def set_failure(self, error: Exception) -> None:
         """Make `take_request` raise `error` from now on, unless the engine has already failed."""
-        if not self._failure and self._layout.engine["is_heap_full"].item():
-            error = build_heap_error(self._layout.max_heap_bytes)
+        if not self._failure and self._arena.budget.is_exceeded:
+            error = WorkerError(self._arena.budget.describe_shortage())
         self._failure = self._failure or error
         for requests in self._queues.values():
             requests.put(None)

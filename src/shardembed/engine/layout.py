@@ -35,10 +35,8 @@ class EngineLayout:
         worker_count: int,
         base: Address,
         scope: Scope,
-        max_heap_bytes: int,
     ) -> None:
         self._base, self._scope = base, scope
-        self.max_heap_bytes = min(max_heap_bytes, GrowingBuffer.VIRTUAL_BYTES)
         self.engine = self.create_zeros(state.ENGINE, 1)
         self.nodes: list[Node] = []
         for graph in graphs:
@@ -95,8 +93,7 @@ class EngineLayout:
         engine["connection_count"] = len(self.connections)
         for name in ("heap_lock", "scheduler_lock", "background_lock"):
             engine[name] = self._create_locks(1)
-        engine["heap_cursor"] = self._base + heap.offset
-        engine["heap_stop"] = self._base + heap.offset + self.max_heap_bytes
+        engine["heap_start"] = engine["heap_cursor"] = self._base + heap.offset
         engine["free_blocks"] = self._allocate_rows(np.int64, 1, SIZE_CLASS_COUNT)
         engine["ready_instances"], engine["held_frames"] = self._allocate_rows(state.QUEUE, 2)
         engine["window_bytes"] = window_bytes = mesh.tuning.background_bytes

@@ -21,6 +21,7 @@ from shardembed.storage.pre_image_kernels import (
 from shardembed.storage.slots import SlotLayout
 from shardembed.system.addresses import ArenaOffset
 from shardembed.system.arena import Scope
+from shardembed.system.buffer_budget import MAX_BUFFER_BYTES, PRE_IMAGE_OFFSET
 
 NO_STEP = -1
 # A step with more update tasks, of over 1,000 gradients each, cannot be undone.
@@ -63,8 +64,11 @@ class PreImageLog:
         self._blocks = scope.create_zeros(BLOCK, block_capacity)
         # The rows are resident only as far as steps have used them.
         byte_count = int(self._row_bytes @ row_counts) + block_capacity * CACHE_LINE_BYTES
-        self._start = arena.reserve(byte_count)
+        self._start, self._reserved_bytes = arena.reserve(byte_count), byte_count
         scope.add_blocks([self._start])
+        arena.budget.clear_size(PRE_IMAGE_OFFSET)  # The previous log's pages have been released.
+        # A step that needs more saves no row. The other is the most that a step has requested.
+        self._max_bytes, self._requested_bytes = MAX_BUFFER_BYTES, 0
         self._is_next_step_enabled = scope.create_zeros(np.int64, 1)
         self._header = header = scope.create_zeros(PRE_IMAGE_LOG, 1)
         header["shards"], header["blocks"] = arena.get_offset(table), arena.get_offset(self._blocks)
@@ -75,14 +79,26 @@ class PreImageLog:
     def prepare_step(
         self, is_enabled: bool, row_counts: NDArray[np.int64], filled_slots: NDArray[np.int32]
     ) -> None:
-        """`row_counts` has the rows that the step updates in each shard. No update is running."""
+        """`row_counts` has the rows that the step updates in each shard. No update is running.
+
+        Raise WorkerError if they exceed the host's budget. The earlier steps can then be committed.
+        """
+        byte_count = self.estimate_bytes(row_counts, filled_slots)
+        is_enabled = is_enabled and byte_count <= self._max_bytes
         self._is_next_step_enabled[0] = is_enabled
         if not is_enabled:
             return
+        self._requested_bytes = max(self._requested_bytes, byte_count)
+        self._arena.budget.increase_size(PRE_IMAGE_OFFSET, byte_count)
+        self._arena.populate_pages(self._start, byte_count)
         self._filled_flags[self._filled_slots] = 0
         self._filled_slots = filled_slots.copy()
         self._filled_flags[filled_slots] = 1
-        self._arena.populate_pages(self._start, self.estimate_bytes(row_counts, filled_slots))
+
+    def reduce_limit(self) -> None:
+        """Leave more of an exceeded budget to the buffers without which no step can run."""
+        if self._requested_bytes:
+            self._max_bytes, self._requested_bytes = self._requested_bytes // 2, 0
 
     def estimate_bytes(self, row_counts: NDArray[np.int64], filled_slots: NDArray[np.int32]) -> int:
         """Return the size of the rows that a step would save."""
@@ -114,3 +130,6 @@ class PreImageLog:
     def clear_steps(self) -> None:
         """Record that no update has begun since the rows were loaded or undone."""
         self._header["step"] = NO_STEP
+        if self._arena.budget.get_size(PRE_IMAGE_OFFSET) > self._max_bytes:
+            self._arena.release_range(self._start, self._reserved_bytes)
+            self._arena.budget.clear_size(PRE_IMAGE_OFFSET)

@@ -16,11 +16,12 @@ from numpy.typing import DTypeLike, NDArray
 
 from shardembed.errors import InvalidJobError
 from shardembed.system.addresses import Address, ArenaOffset
+from shardembed.system.buffer_budget import MAX_BUFFER_BYTES, MAX_BUFFER_COUNT, BufferBudget
 from shardembed.system.buffers import HUGE_PAGE_BYTES
 from shardembed.system.linux import create_memfd, libc
 
 # Virtual size. A page uses memory only after its first access.
-ARENA_BYTES = 2**43
+ARENA_BYTES = MAX_BUFFER_COUNT * MAX_BUFFER_BYTES
 MIN_BLOCK_BYTES = 256
 # Vector kernels may access this many bytes past the end of a block's contents.
 PADDING_BYTES = 64
@@ -80,6 +81,7 @@ class Arena:
         self.descriptor = descriptor
         self.memory = map_aligned(descriptor)
         self.address = Address(np.frombuffer(self.memory, np.uint8, 1).ctypes.data)
+        self.budget = BufferBudget(self.memory)
         self._lock = threading.Lock()
         self._next_offset = HUGE_PAGE_BYTES
         self._block_sizes: dict[ArenaOffset, int] = {}
@@ -123,12 +125,13 @@ class Arena:
         """Return the huge pages that lie inside free blocks to the operating system."""
         with self._lock:
             for block_size, offsets in self._free_blocks.items():
-                if keeps_growing_buffers and block_size == get_block_size(
-                    GrowingBuffer.VIRTUAL_BYTES
-                ):
+                is_growing = block_size == get_block_size(GrowingBuffer.VIRTUAL_BYTES)
+                if keeps_growing_buffers and is_growing:
                     continue
                 for offset in offsets:
                     self._release_pages(offset, block_size)
+                    if is_growing:
+                        self.budget.clear_size(offset)
 
     def release_block(self, offset: ArenaOffset) -> None:
         """Free a block, and return the huge pages inside it to the operating system."""
@@ -138,8 +141,11 @@ class Arena:
 
     def release_zeros(self, array: NDArray[Any]) -> None:
         """Return the huge pages inside a contiguous array of zeros to the operating system."""
+        self.release_range(self.get_offset(array), array.nbytes)
+
+    def release_range(self, offset: ArenaOffset, byte_count: int) -> None:
         with self._lock:
-            self._release_pages(self.get_offset(array), array.nbytes)
+            self._release_pages(offset, byte_count)
 
     def populate_pages(self, offset: ArenaOffset, byte_count: int) -> None:
         """Back a range with huge pages without changing its contents.
@@ -234,9 +240,9 @@ class Scope:
 
 
 class GrowingBuffer:
-    """A block at a fixed offset whose resident part grows on demand."""
+    """A block at a fixed offset whose resident part grows on demand, within `Arena.budget`."""
 
-    VIRTUAL_BYTES = 2**36
+    VIRTUAL_BYTES = MAX_BUFFER_BYTES
 
     def __init__(self, scope: Scope) -> None:
         self._arena = scope.arena
@@ -244,10 +250,5 @@ class GrowingBuffer:
         scope.add_blocks([self.offset])
 
     def ensure_capacity(self, byte_count: int) -> None:
-        if byte_count > self.VIRTUAL_BYTES:
-            raise MemoryError(
-                f"one step needs a buffer of {byte_count} bytes on this host, and the limit is "
-                f"{self.VIRTUAL_BYTES}; add hosts, or lower training.batch_size and use a new "
-                "state directory"
-            )
+        self._arena.budget.increase_size(self.offset, byte_count)
         self._arena.populate_pages(self.offset, byte_count)

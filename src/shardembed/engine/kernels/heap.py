@@ -15,6 +15,7 @@ from shardembed.jit.atomics import acquire_lock, release_lock
 from shardembed.jit.compilation import inline_kernel, short_kernel
 from shardembed.jit.records import Record, define_record, view_record
 from shardembed.jit.system_calls import call_madvise
+from shardembed.system import buffer_budget
 from shardembed.system.addresses import Address
 from shardembed.system.arena import MADV_COLLAPSE, MADV_POPULATE_WRITE, PADDING_BYTES
 from shardembed.system.buffers import HUGE_PAGE_BYTES
@@ -23,7 +24,7 @@ from shardembed.system.buffers import HUGE_PAGE_BYTES
 BLOCK_HEADER = define_record("next", "size_class", "byte_count", "is_span")
 BLOCK_HEADER_BYTES = 64
 # It is at `engine.free_blocks`, followed by the lists of cached blocks and of spans, by size class.
-HEAP_STATE = define_record("start", "block_count", "allocations_until_merge")
+HEAP_STATE = define_record("block_count", "allocations_until_merge")
 CLASS_COUNT = 160
 CACHE_LISTS_OFFSET = 64
 SPAN_LISTS_OFFSET = CACHE_LISTS_OFFSET + 8 * CLASS_COUNT
@@ -94,7 +95,7 @@ def merge_free_blocks(engine: Record, state: Record) -> None:
             address = pop_block(engine.free_blocks + CACHE_LISTS_OFFSET + 8 * index)
             get_block_header(address).is_span = 1
             state.block_count -= 1
-    run_start = start = state.start
+    run_start = start = engine.heap_start
     while start < engine.heap_cursor:
         header = get_block_header(start + BLOCK_HEADER_BYTES)
         if not header.is_span:
@@ -107,6 +108,34 @@ def merge_free_blocks(engine: Record, state: Record) -> None:
     state.allocations_until_merge = state.block_count
 
 
+@inline_kernel
+def locate_budget_word(engine: Record, index: int) -> int:
+    return engine.base + buffer_budget.BUDGET_OFFSET + 8 * index
+
+
+@inline_kernel
+def increase_heap_size(engine: Record, block_bytes: int) -> bool:
+    """Do as `BufferBudget.increase_size` for a block at the cursor."""
+    own_index = (engine.heap_start - engine.base) // buffer_budget.MAX_BUFFER_BYTES
+    own_size = locate_budget_word(engine, buffer_budget.FIRST_SIZE_INDEX + own_index)
+    heap_bytes = engine.heap_cursor + block_bytes - engine.heap_start
+    total_bytes = heap_bytes - load_word(own_size)
+    if total_bytes <= 0:
+        return True
+    for index in range(buffer_budget.FIRST_SIZE_INDEX, buffer_budget.WORD_COUNT):
+        total_bytes += load_word(locate_budget_word(engine, index))
+    max_bytes = load_word(locate_budget_word(engine, buffer_budget.MAX_BYTES_INDEX))
+    is_allowed = not 0 < max_bytes < total_bytes and heap_bytes <= buffer_budget.MAX_BUFFER_BYTES
+    if is_allowed:
+        simd.store(own_size, heap_bytes)
+    return is_allowed
+
+
+@inline_kernel
+def record_shortage(engine: Record) -> None:
+    simd.store(locate_budget_word(engine, buffer_budget.IS_EXCEEDED_INDEX), np.int64(1))
+
+
 @short_kernel
 def allocate_block(engine_address: Address, byte_count: int, block_list: Address) -> int:
     """Return a block's address, or 0 if the heap is full. Add it to `block_list` unless 0."""
@@ -115,19 +144,18 @@ def allocate_block(engine_address: Address, byte_count: int, block_list: Address
     last_byte = max(byte_count + BLOCK_HEADER_BYTES + PADDING_BYTES, MIN_BLOCK_BYTES) - 1
     (size_class, block_bytes), start, stop = get_size_class(last_byte), 0, 0
     if size_class >= CLASS_COUNT:
-        engine.is_heap_full = 1
+        record_shortage(engine)
         return 0
     acquire_lock(engine.heap_lock)
     state.allocations_until_merge -= 1
     address = pop_block(engine.free_blocks + CACHE_LISTS_OFFSET + 8 * size_class)
     if not address:
-        state.start = state.start or engine.heap_cursor
         address = split_span(engine, size_class, block_bytes)
-        is_at_limit = engine.heap_cursor + block_bytes > engine.heap_stop
-        if not address and (state.allocations_until_merge < 0 or is_at_limit):
+        is_merge_due = state.allocations_until_merge < 0
+        if not address and (is_merge_due or not increase_heap_size(engine, block_bytes)):
             merge_free_blocks(engine, state)
             address = split_span(engine, size_class, block_bytes)
-        if not address and engine.heap_cursor + block_bytes <= engine.heap_stop:
+        if not address and increase_heap_size(engine, block_bytes):
             start, stop = engine.heap_cursor, engine.heap_cursor + block_bytes
             address, engine.heap_cursor = start + BLOCK_HEADER_BYTES, stop
         if address:
@@ -135,7 +163,7 @@ def allocate_block(engine_address: Address, byte_count: int, block_list: Address
             header.size_class, header.byte_count, header.is_span = size_class, block_bytes, 0
             state.block_count += 1
         else:
-            engine.is_heap_full = 1
+            record_shortage(engine)
     if address and block_list:
         push_block(block_list, address)
     release_lock(engine.heap_lock)

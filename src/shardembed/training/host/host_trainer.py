@@ -28,7 +28,7 @@ from shardembed.models.evaluation.metrics import EvaluationResult
 from shardembed.models.layout import DenseLayout
 from shardembed.storage.plan import Plan
 from shardembed.storage.shards import ShardStore
-from shardembed.system.arena import GrowingBuffer, Scope
+from shardembed.system.arena import ARENA_BYTES, GrowingBuffer, Scope
 from shardembed.training import evaluation, step_graph
 from shardembed.training.hooks import StepHooks
 from shardembed.training.host.evaluator import Evaluator
@@ -63,9 +63,10 @@ class HostTrainer:
         mesh: Mesh,
         dense_layout: DenseLayout,
         hooks: StepHooks,
-        max_heap_bytes: int = GrowingBuffer.VIRTUAL_BYTES,
+        max_heap_bytes: int = ARENA_BYTES,
     ) -> None:
-        self._max_heap_bytes = max_heap_bytes
+        """`max_heap_bytes` limits the heap and all other growing buffers together."""
+        store.arena.budget.set_limit(max_heap_bytes)
         self._job, self._pool, self._mesh = job, pool, mesh
         self._dense_layout, self._hooks = dense_layout.remove_large_graph(), hooks
         self._scope = Scope(store.arena)
@@ -202,6 +203,7 @@ class HostTrainer:
         skipped_samples: SkippedSampleQueue | None = None,
         row_counts: dict[str, int] | None = None,
         before_step: Callable[[], object] = lambda: None,
+        temporary_directory: str | None = None,
     ) -> EvaluationResult:
         """Score the evaluation data. All hosts return the same result.
 
@@ -226,7 +228,7 @@ class HostTrainer:
             steps = range(loader.schedule.step_count)
             arguments = engine, evaluation.SAMPLE_QUEUE, loader, steps
             self._forwarders.append(SampleForwarder(*arguments, before_step=before_step))
-            return self._evaluator.compute_metrics(loader)
+            return self._evaluator.compute_metrics(loader, temporary_directory)
 
     def report_evaluation(self) -> None:
         """Make `get_activity` report that the host has no other work."""
@@ -278,6 +280,9 @@ class HostTrainer:
         self._pool.end_call()
         self.has_corrupt_replicas = not are_replicas_intact(self._routing)
         self._scope.free()
+        if (store := self._routing.store).arena.budget.is_exceeded:
+            store.pre_images.reduce_limit()
+            store.arena.release_free_memory()
 
     def _create_engine(self, progress: TrainingProgress) -> Engine:
         job, scope, vectors = self._job, self._scope, GrowingBuffer(self._scope)
@@ -292,9 +297,7 @@ class HostTrainer:
         )
         evaluation_graph = evaluation.EvaluationGraph(scoring, job, vectors, locations)
         self._replicas = ReplicaGraph(replicas)
-        engine = Engine(
-            [*graphs, self._gather.graph], self._pool, self._mesh, scope, self._max_heap_bytes
-        )
+        engine = Engine([*graphs, self._gather.graph], self._pool, self._mesh, scope)
         raw_labels = self._dense_layout.raw_labels
         self._evaluator = Evaluator(engine, evaluation_graph, self._gather, raw_labels)
         self._engine = engine

@@ -29,11 +29,10 @@ class StepHistory:
 
     def begin_step(self, row_counts: NDArray[np.int64], changes: SlotChanges | None) -> None:
         """Precede the marking of the next step, which updates `row_counts` rows of each shard."""
-        if changes:
-            changes = copy.deepcopy(changes)
-            self._moves.append((max(self._progress), changes))
         filled_slots = changes.filled_slots if changes else NO_SLOTS
         self._pre_images.prepare_step(self._saves_rows, row_counts, filled_slots)
+        if changes:  # Not if `prepare_step` has raised, since they are then never recorded.
+            self._moves.append((max(self._progress), copy.deepcopy(changes)))
 
     def record_progress(self, progress: TrainingProgress) -> None:
         """All updates of the first `progress.step` steps have been applied on this host."""
