@@ -1,6 +1,7 @@
 """A graph through which the agents of all hosts exchange one value each."""
 
 import numpy as np
+from numpy.typing import NDArray
 
 from shardembed.config.job import Route
 from shardembed.engine.engine import Engine
@@ -8,12 +9,14 @@ from shardembed.engine.graph import URGENT_PRIORITY, Graph, Messages, Node
 from shardembed.engine.task import Task
 
 QUEUE_NAME = "gather"
+# The bytes and each host's range of them. They are in the arena, since workers cache their inputs.
+GatherInput = tuple[NDArray[np.uint8], NDArray[np.int64] | None]
 
 
 class GatherGraph:
     def __init__(self, host_count: int, route: Route) -> None:
         self.graph = graph = Graph(open_iteration_count=1)
-        self._input: Node[bytes | list[bytes]] = graph.add_node("take_value", action=QUEUE_NAME)
+        self._input: Node[GatherInput] = graph.add_node("take_value", action=QUEUE_NAME)
         graph.add_node("send_value", [self._input], self._send_value)
         messages = Messages(host_count, route, URGENT_PRIORITY)
         self._values = graph.add_node("list_values", [], self._list_values, messages=messages)
@@ -24,19 +27,22 @@ class GatherGraph:
 
         A list has a separate value for each receiving host.
         """
-        engine.finish_request(engine.take_request(QUEUE_NAME), value)
+        request, bounds = engine.take_request(QUEUE_NAME), None
+        if not isinstance(value, bytes):
+            bounds = np.cumsum([0, *map(len, value)])
+            value = b"".join(value)
+        engine.finish_request(request, (request.scope.copy_bytes(value), bounds))
         request = engine.take_request(QUEUE_NAME)
         values = engine.get_result(self._values, request.iteration)
         engine.finish_request(request)
         return values
 
     def _send_value(self, task: Task) -> None:
-        value = task.get_result(self._input)
-        if isinstance(value, bytes):
-            task.broadcast_array(self._values, np.frombuffer(value, np.uint8))
+        content, bounds = task.get_result(self._input)
+        if bounds is None:
+            task.broadcast_array(self._values, content)
         else:
-            bounds = np.cumsum([0, *map(len, value)])
-            task.scatter_array(self._values, np.frombuffer(b"".join(value), np.uint8), bounds)
+            task.scatter_array(self._values, content, bounds)
 
     def _list_values(self, task: Task) -> list[bytes]:
         ranges = zip(*task.get_messages(self._values), strict=True)

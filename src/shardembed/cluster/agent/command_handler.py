@@ -526,7 +526,9 @@ class CommandHandler:
     ) -> ScoredSamples:
         assert self.trainer
         skipped, start_time = SkippedSampleQueue(self._host.job), time.monotonic()
-        result = self.trainer.evaluate(self.prepared.eval_listing, skipped, row_counts, before_step)
+        result = self.trainer.evaluate(
+            self.prepared.eval_listing, skipped, row_counts, before_step, str(self._host.directory)
+        )
         return ScoredSamples(result, skipped, time.monotonic() - start_time)
 
     def _evaluate_model(

@@ -38,7 +38,9 @@ class Evaluator:
     def _count_group_read(self) -> None:
         self._group_read_count += 1
 
-    def compute_metrics(self, loader: SampleLoader) -> EvaluationResult:
+    def compute_metrics(
+        self, loader: SampleLoader, temporary_directory: str | None
+    ) -> EvaluationResult:
         """Score the samples of `loader`, which a forwarder passes to the graph."""
         self._loader = loader
         job, schedule, label_names = loader.job, loader.schedule, loader.job.data.label_names
@@ -47,7 +49,14 @@ class Evaluator:
                 GroupReader(job, schedule.listing, on_progress=self._count_group_read),
                 (loader.host_index, loader.host_count),
             )
-            self._groups = GroupedScores(reader, len(label_names), *host, self._gather_values)
+            self._groups = GroupedScores(
+                reader,
+                len(label_names),
+                *host,
+                self._gather_values,
+                temporary_directory,
+                self._count_group_read,
+            )
         own_metrics, metrics = (
             MetricAccumulator(label_names, self._raw_labels, job.export.gate_metrics)
             for _ in range(2)
