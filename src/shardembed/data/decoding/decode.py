@@ -2,7 +2,7 @@
 
 import ctypes
 from collections import Counter
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from functools import partial
 from typing import NamedTuple, TypeVar
 
@@ -38,7 +38,7 @@ from shardembed.data.decoding.sequence_groups import (
     get_common_lengths,
     split_sequence_values,
 )
-from shardembed.data.decoding.transforms import ColumnTransformer, TransformError
+from shardembed.data.decoding.transforms import ColumnTransformer, CrossSizeError, TransformError
 from shardembed.data.kernels import arrow_bags
 from shardembed.data.kernels.bags import Bags
 from shardembed.data.kernels.keys import apply_signed_log1p
@@ -144,6 +144,24 @@ def append_transforms(transformer: ColumnTransformer, rows: RawRows) -> RawRows:
         raise rows.describe_error(error.index, subject, str(error)) from None
 
 
+def decode_in_parts(
+    decode: Callable[[RawRows], SampleBatch], rows: RawRows
+) -> Iterator[SampleBatch]:
+    """Yield `decode(rows)`, or that of smaller parts while it raises CrossSizeError."""
+    start, row_count = 0, rows.batch.num_rows
+    part_size, part = row_count, rows
+    while True:
+        try:
+            batches = [decode(part)]
+        except CrossSizeError:
+            part_size = part.batch.num_rows // 2
+        else:
+            yield batches.pop()  # The suspended generator must not keep the batch alive.
+            if (start := start + part_size) >= row_count:
+                return
+        part = rows.slice_rows(start, start + part_size)
+
+
 def check_schema(job: Job, schema: pa.Schema, source: str, has_labels: bool) -> None:
     """Raise InvalidInputError if a column of `job` is missing or has an unsupported type."""
     nested_names = nested.select_nested_names(job.get_column_names(has_labels))
@@ -231,6 +249,11 @@ class SampleDecoder:
 
     def decode(self, rows: RawRows) -> SampleBatch:
         """Raise InvalidInputError with the file, row, column and value of an invalid entry."""
+        batches = list(decode_in_parts(self.decode_bounded, rows))
+        return batches[0] if len(batches) == 1 else concatenate_batches(batches)
+
+    def decode_bounded(self, rows: RawRows) -> SampleBatch:
+        """Like `decode`, but raise CrossSizeError instead of dividing the rows."""
         if rows.parse_error:
             raise InvalidInputError(rows.parse_error)
         rows = append_nested_columns(self.job, self.nested_names, rows)

@@ -25,6 +25,9 @@ from shardembed.data.kernels.keys import apply_signed_log1p
 from shardembed.data.kernels.transforms import combine_keys, find_buckets
 from shardembed.errors import InvalidJobError
 
+# Of the crosses of lists in one batch. A pair takes about 50 bytes until `max_length` applies.
+MAX_PAIR_COUNT = 2**21
+
 
 class TransformError(Exception):
     def __init__(self, column_name: str, error: InvalidValueError) -> None:
@@ -105,7 +108,11 @@ def read_keys(values: pa.Array, convert: Callable[[pa.Array], pa.Array]) -> Cell
     return Cells(elements.fill_null(0).to_numpy().astype(np.int64), is_null, lengths)
 
 
-def cross_cells(left: Cells, right: Cells) -> Cells:
+class CrossSizeError(Exception):
+    """The crosses of several rows have more than MAX_PAIR_COUNT pairs. Decode fewer at once."""
+
+
+def cross_cells(left: Cells, right: Cells, max_pair_count: int) -> Cells:
     """Pair each element of `left` with each of `right`. A pair with a null is null."""
     if left.lengths is None and right.lengths is None:
         return Cells(combine_keys(left.values, right.values), left.is_null | right.is_null)
@@ -114,6 +121,8 @@ def cross_cells(left: Cells, right: Cells) -> Cells:
     if len(too_long := np.flatnonzero(lengths > MAX_BAG_LENGTH)):
         problem = f"the cross has {lengths[too_long[0]]} IDs, above the limit of {MAX_BAG_LENGTH}"
         raise InvalidValueError(int(too_long[0]), problem)
+    if len(lengths) > 1 and lengths.sum() > max_pair_count:
+        raise CrossSizeError
     rows = np.repeat(np.arange(len(lengths)), lengths)
     pair_indices = np.arange(len(rows)) - (np.cumsum(lengths) - lengths)[rows]
     left_indices, right_indices = np.divmod(pair_indices, right_lengths[rows])
@@ -175,6 +184,7 @@ class ColumnTransformer:
     def transform_batch(self, batch: pa.RecordBatch) -> pa.RecordBatch:
         """Return `batch` with the results, which replace the columns of the same name."""
         results: dict[str, pa.Array] = {}
+        max_count = MAX_PAIR_COUNT
         for transform in self.transforms:
             cells = None
             list_flags = self._list_flags.get(transform.name, {})
@@ -182,10 +192,14 @@ class ColumnTransformer:
                 try:
                     values = results[name] if name in results else batch[name]
                     next_cells = self._read_input(transform, values, list_flags.get(name))
-                    cells = next_cells if cells is None else cross_cells(cells, next_cells)
+                    cells = (
+                        next_cells if cells is None else cross_cells(cells, next_cells, max_count)
+                    )
                 except InvalidValueError as error:
                     raise TransformError(name, error) from None
             assert cells is not None
+            if transform.cross and cells.lengths is not None:
+                max_count -= len(cells.values)
             is_scalar = list_flags and not any(list_flags.values())
             results[transform.name] = (
                 cells.convert_to_scalars() if is_scalar else cells.convert_to_arrow()

@@ -23,6 +23,7 @@ from shardembed.data.decoding.columns import is_list
 from shardembed.data.decoding.decode import RawRows, SampleDecoder, check_schema
 from shardembed.data.decoding.feature_subsets import merge_features, select_features
 from shardembed.data.decoding.nested import select_leaves
+from shardembed.data.decoding.transforms import CrossSizeError
 from shardembed.data.formats.parquet import ParquetLayout, ParquetSource
 from shardembed.data.kernels import parquet_pages
 from shardembed.data.kernels.snappy import SLACK_BYTES
@@ -191,6 +192,8 @@ class PageDecoder:
         chunks, decoder = chunk_table[group, plan.feature_leaves], self._stored_decoder
         if not supports_chunks(chunks, row_count, source.size):
             return None
+        if chunk_table[group, plan.arrow_leaves]["level_count"].sum() > MAX_LEVEL_COUNT:
+            return None
         with source.open_chunks(plan.arrow_leaves, [group]) as file:
             if (
                 content := read_chunks(file, chunks, source.filesystem.type_name != "local")
@@ -224,7 +227,10 @@ class PageDecoder:
             return None
         rows = RawRows(source.rename_columns(table.combine_chunks().to_batches()[0]), source.url)
         self._arrow_decoder.unseen_id_count = 0
-        arrow_batch = self._arrow_decoder.decode(rows)
+        try:
+            arrow_batch = self._arrow_decoder.decode_bounded(rows)
+        except CrossSizeError:
+            return None
         self._decoder.unseen_id_count += unseen_id_count + self._arrow_decoder.unseen_id_count
         batch = arrow_batch._replace(
             offsets=offsets, ids=ids[: offsets[-1]], sequence_masks=trim_masks(masks)

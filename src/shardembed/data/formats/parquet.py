@@ -21,7 +21,11 @@ from shardembed.outages import is_outage
 
 MAGIC = b"PAR1"
 TRAILER_BYTES = 8
+# Of the decoded values. Each takes at least VALUE_BYTES, however it is encoded.
 MAX_BATCH_BYTES = 64 << 20
+VALUE_BYTES = 8
+# The footer does not have the decoded size of strings, so a first batch measures it.
+FIRST_STRING_BATCH_ROW_COUNT = 64
 # Larger reads are streamed through one buffer per column, so that memory does not grow with them.
 MAX_PREBUFFERED_BYTES = 128 << 20
 MIN_STREAM_BUFFER_BYTES = 64 << 10
@@ -132,6 +136,19 @@ class ParquetSource(ColumnarSource):
                     "this column was written: write it again with another encoding or library."
                 ) from None
 
+    def estimate_row_bytes(self, leaves: list[int], groups: Iterable[int]) -> float:
+        """Return the mean size of a decoded row, in the row group in which it is the largest."""
+
+        def estimate_group(group: pq.RowGroupMetaData) -> float:
+            chunks = map(group.column, leaves)
+            sizes = (max(VALUE_BYTES * x.num_values, x.total_uncompressed_size) for x in chunks)
+            return sum(sizes) / max(1, group.num_rows)
+
+        return max(map(estimate_group, map(self.metadata.row_group, groups)))
+
+    def has_strings(self, leaves: list[int]) -> bool:
+        return any("BYTE_ARRAY" in self.parquet_schema.column(x).physical_type for x in leaves)
+
     def iterate_batches(
         self, leaves: list[int], start: int, stop: int, uses_threads: bool
     ) -> Iterator[RawRows]:
@@ -139,13 +156,18 @@ class ParquetSource(ColumnarSource):
         row = self.group_starts[groups.start]
         row_count = self.group_starts[groups.stop] - row
         byte_count = max(1, sum(self.group_byte_counts[groups.start : groups.stop]))
-        batch_size = min(MAX_BATCH_ROW_COUNT, stop - row, MAX_BATCH_BYTES * row_count // byte_count)
+        row_bytes = self.estimate_row_bytes(leaves, groups)
+        max_size = batch_size = min(stop - row, count_batch_rows(row_bytes))
+        if self.has_strings(leaves):
+            batch_size = min(max_size, FIRST_STRING_BATCH_ROW_COUNT)
         is_streamed = byte_count > MAX_PREBUFFERED_BYTES
         buffer_bytes = max(MIN_STREAM_BUFFER_BYTES, MAX_BATCH_BYTES // 2 // max(1, len(leaves)))
         with self.open_chunks(leaves, () if is_streamed else groups) as file:
             reader = self.create_arrow_reader(file, buffer_bytes if is_streamed else 0)
             uses_threads &= row_count >= MIN_THREADED_ROW_COUNT
-            for batch in reader.iter_batches(max(1, batch_size), groups, leaves, uses_threads):
+            for batch in reader.iter_batches(batch_size, groups, leaves, uses_threads):
+                measured_bytes = batch.get_total_buffer_size() / max(1, batch.num_rows)
+                reader.set_batch_size(min(max_size, count_batch_rows(measured_bytes)))
                 self.handle.on_progress()
                 first_row, row = row, row + batch.num_rows
                 if row > start:
@@ -168,6 +190,10 @@ class ParquetSource(ColumnarSource):
             arrow_extensions_enabled=True,  # Distinguishes UUIDs from other 16-byte values.
         )
         return reader
+
+
+def count_batch_rows(row_bytes: float) -> int:
+    return max(1, min(MAX_BATCH_ROW_COUNT, int(MAX_BATCH_BYTES / max(1, row_bytes))))
 
 
 def merge_ranges(ranges: Iterable[ByteRange]) -> list[ByteRange]:

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from shardembed.config.job import Job
 from shardembed.config.table_source import InputSource
 from shardembed.data.batch import SampleBatch
-from shardembed.data.decoding.decode import RawRows, SampleDecoder
+from shardembed.data.decoding.decode import RawRows, SampleDecoder, decode_in_parts
 from shardembed.data.decoding.group_decoder import GroupDecoder
 from shardembed.data.decoding.partitions import append_constant_columns, format_constants
 from shardembed.data.formats.columnar import ColumnarSource, FooterCache, LeafSelector
@@ -86,12 +86,13 @@ class InputReader:
         return reader
 
     def decode_rows(self, rows: RawRows) -> SampleBatch:
+        """It may raise CrossSizeError, like `SampleDecoder.decode_bounded`."""
         if self.group_decoder:
             try:
                 self.group_decoder.decode_keys(rows)
             except InvalidInputError as error:
                 raise InvalidInputError(f"evaluation.group_column: {error}") from error
-        return self.decoder.decode(rows)
+        return self.decoder.decode_bounded(rows)
 
     def read_batches(
         self,
@@ -130,7 +131,8 @@ class InputReader:
         if location.format == "parquet":
             yield from self.read_listed_file(location, file, decode_pages, (start, stop))
         if start < stop:
-            yield from map(decode or self.decode_rows, self.read_raw_rows(file, start, stop))
+            for rows in self.read_raw_rows(file, start, stop):
+                yield from decode_in_parts(decode or self.decode_rows, rows)
 
     def read_listed_file(
         self,

@@ -11,7 +11,7 @@ from msgspec import Struct
 
 from shardembed.config.job import Job
 from shardembed.data.batch import SampleBatch, concatenate_batches, create_empty_batch
-from shardembed.data.decoding.decode import RawRows
+from shardembed.data.decoding.decode import RawRows, decode_in_parts
 from shardembed.data.input_files.files import InputFile
 from shardembed.data.reading.extents import InputReader
 from shardembed.errors import InvalidInputError
@@ -118,23 +118,23 @@ def read_valid_batches(
     """
     job, invalid_count = reader.job, 0
 
-    def decode_parts(rows: RawRows) -> list[SampleBatch]:
+    def decode_valid_rows(rows: RawRows) -> SampleBatch:
         nonlocal invalid_count
         try:
-            return [reader.decode_rows(rows)]
+            return reader.decode_rows(rows)
         except InvalidInputError as error:
             message = str(error)
         if (row_count := rows.batch.num_rows) > 1:
-            first = decode_parts(rows.slice_rows(0, row_count // 2))
-            return first + decode_parts(rows.slice_rows(row_count // 2, row_count))
+            halves = rows.slice_rows(0, row_count // 2), rows.slice_rows(row_count // 2, row_count)
+            return concatenate_batches(
+                [batch for half in halves for batch in decode_in_parts(decode_valid_rows, half)]
+            )
         if not rows.parse_error:
             reader.decode_rows(rows.slice_rows(0, 0))  # Raises an error of the whole schema.
         invalid_count += 1
         if invalid_count > job.data.max_invalid_rows:
             raise create_limit_error(job, message)
         report_row(rows.first_row, message)
-        return [create_placeholder(job)]
+        return create_placeholder(job)
 
-    return reader.read_batches(
-        file, start, stop, lambda rows: concatenate_batches(decode_parts(rows))
-    )
+    return reader.read_batches(file, start, stop, decode_valid_rows)

@@ -1,0 +1,69 @@
+"""The size of a batch follows its decoded values, not its bytes in the file."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from shardembed.data.batch import concatenate_batches
+from shardembed.data.decoding import transforms
+from shardembed.data.decoding.decode import SampleDecoder
+from shardembed.data.formats import parquet
+from shardembed.data.listing import list_dataset
+from shardembed.data.reading.extents import InputReader
+from shardembed.data.reading.invalid_rows import read_valid_batches
+from tests.support.jobs import create_job
+from tests.support.peak_memory import measure_peak_bytes
+
+ROW_COUNT = 4096
+
+
+def create_item_job(directory, columns, **options):
+    columns = {"label": np.arange(ROW_COUNT) % 2} | columns
+    defaults = {"dense_feature_count": 0, "eval_sample_count": 0, "row_group_size": ROW_COUNT}
+    return create_job(directory, train_data=[columns], **defaults, **options)
+
+
+@pytest.mark.parametrize("cell", [[7] * 500, ["category" * 5] * 100, "7," * 2000 + "7"])
+def test_dictionary_encoded_cells_are_read_in_small_batches(tmp_path, monkeypatch, cell):
+    monkeypatch.setattr(parquet, "MAX_BATCH_BYTES", 2**20)
+    pq.write_table(pa.table({"item": [cell] * ROW_COUNT}), path := tmp_path / "items.parquet")
+    assert path.stat().st_size < 2**16
+    batches = [
+        x.batch for x in parquet.ParquetSource(str(path)).read_rows([0], 5, ROW_COUNT, False)
+    ]
+    assert sum(batch.num_rows for batch in batches) == ROW_COUNT - 5
+    assert 2**18 < max(batch.nbytes for batch in batches) < 1.1 * 2**20
+
+
+def test_crosses_are_expanded_for_few_rows_at_once(tmp_path, monkeypatch):
+    rng = np.random.default_rng(0)
+    columns = {name: rng.integers(0, 1000, (ROW_COUNT, 20)).tolist() for name in "ab"}
+    columns |= {"label": [0, 1, None, *[0] * (ROW_COUNT - 3)], "item": np.arange(ROW_COUNT) % 10}
+    table = {"num_embeddings": 1000, "embedding_dim": 4}
+    job = create_item_job(
+        tmp_path,
+        columns,
+        tables=[table | {"name": "item"}, table | {"name": "ab", "hash": True, "max_length": 5}],
+        data={"transforms": [{"name": "ab", "cross": ["a", "b"]}], "max_invalid_rows": 1},
+    )
+    listing = list_dataset(job, "train")
+    valid_rows = pq.read_table(tmp_path / "train")[3:]
+
+    def read_file():
+        reader, reported = InputReader.create_for_listing(job, listing), []
+        batches = read_valid_batches(
+            reader, *listing.files, 0, ROW_COUNT, lambda row, _: reported.append(row)
+        )
+        return concatenate_batches(list(batches)).ids.tolist(), reported
+
+    def decode_request():
+        return SampleDecoder(job, True).decode_table(valid_rows).ids.tolist()
+
+    for decode in (read_file, decode_request):
+        monkeypatch.setattr(transforms, "MAX_PAIR_COUNT", 2**30)
+        expected = decode()
+        monkeypatch.setattr(transforms, "MAX_PAIR_COUNT", 2**14)
+        result, peak_bytes = measure_peak_bytes(decode)
+        assert result == expected
+        assert peak_bytes < 8 * ROW_COUNT * 20 * 20  # Less than one array of all pairs.
