@@ -1,5 +1,6 @@
 """Round trips of the encodings, and seeded fuzzing of their parsers."""
 
+import collections
 import contextlib
 
 import numpy as np
@@ -10,9 +11,11 @@ from shardembed.checkpoint.errors import CorruptFileError
 from shardembed.checkpoint.files import BLOCK_BYTES, PieceWriter, verify_file
 from shardembed.checkpoint.format.chunk_kernels import ChunkRows
 from shardembed.checkpoint.format.chunks import (
+    ChunkEntry,
     decode_chunk,
     decode_index,
     encode_index,
+    select_entries,
 )
 from shardembed.checkpoint.format.records import (
     MAX_PLAIN_MANIFEST_BYTES,
@@ -33,6 +36,7 @@ from shardembed.storage.shards import LocalShard
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.compression import FRAME_MAGIC
 from tests.support.checkpoints import CheckpointCluster, build_job, check_commit
+from tests.support.peak_memory import measure_peak_bytes
 
 
 def mutate_bytes(content, rng):
@@ -189,3 +193,33 @@ def test_large_manifest_is_compressed_and_restores(tmp_path):
         assert cluster.coordinator.manifest.cluster_state == cluster.cluster_state
     with pytest.raises(CorruptFileError, match="not a valid record"):
         decode_record(FRAME_MAGIC + bytes(range(64)), Manifest, "manifest")
+
+
+def test_index_entries_are_selected_in_linear_memory():
+    rng = np.random.default_rng(0)
+
+    def draw_shards(table_count):
+        bounds = zip(rng.integers(0, table_count, 20_000), rng.integers(0, 9, 20_000), strict=True)
+        return [
+            Shard(int(t), int(s), int(s) + 2, 0, 4, int(rng.choice([1, 1, 3]))) for t, s in bounds
+        ]
+
+    regions, shards = draw_shards(11_000), draw_shards(10_000)
+    content = encode_index(
+        [ChunkEntry(region, 1, index, 1, 0) for index, region in enumerate(regions)]
+    )
+    fields = np.frombuffer(content, "<u8").reshape(len(regions), -1)
+    selected, peak_bytes = measure_peak_bytes(select_entries, fields, shards)
+    assert peak_bytes < 2**25
+    by_table = collections.defaultdict(list)
+    for shard in shards:
+        by_table[shard.table_index].append(shard)
+    assert selected[:, -3].tolist() == [
+        index
+        for index, region in enumerate(regions)
+        if any(
+            own.row_multiplier != region.row_multiplier
+            or abs(own.position_start - region.position_start) < 2
+            for own in by_table[region.table_index]
+        )
+    ]

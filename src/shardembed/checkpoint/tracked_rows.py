@@ -124,7 +124,7 @@ class TrackedRows:
     def mark_loaded_rows(self, local: LocalShard, rows: NDArray[np.int64]) -> None:
         """Call it, from any thread, before overwriting local rows of one of the store's shards."""
         tracker = self.get_committer().tracker
-        tracker.mark_rows(build_row_keys(tracker.shards.index(local), rows))
+        tracker.mark_rows(build_row_keys(tracker.shard_indices[local], rows))
         self._files.activity.count_block()
 
     def load_rows(self, local: LocalShard, chunks: Iterable[RowChunk]) -> None:

@@ -121,11 +121,17 @@ def is_entry_valid(entry: ChunkEntry, layouts: Sequence[TableLayout], data_bytes
 
 def select_entries(fields: NDArray[np.uint64], shards: Sequence[Shard]) -> NDArray[np.uint64]:
     """Return the encoded index entries that can have a row of `shards`."""
-    tables, starts, stops, _, _, multipliers = fields.T[:REGION_FIELD_COUNT, :, None]
-    own = np.array([structs.astuple(shard) for shard in shards], np.uint64)
-    own_tables, own_starts, own_stops, _, _, own_multipliers = own.reshape(-1, REGION_FIELD_COUNT).T
-    overlaps = (multipliers != own_multipliers) | (starts < own_stops) & (own_starts < stops)
-    return fields[((tables == own_tables) & overlaps).any(axis=1)]
+    own = np.array(sorted(map(structs.astuple, shards)), np.uint64).reshape(-1, REGION_FIELD_COUNT)
+    first_shards = own[:, 0].searchsorted(fields[:, 0])
+    shard_counts = own[:, 0].searchsorted(fields[:, 0], "right") - first_shards
+    is_selected = np.zeros(len(fields), np.bool_)
+    for rank in range(shard_counts.max(initial=0)):  # Of a shard among those of its table.
+        indices = np.flatnonzero(shard_counts > rank)
+        _, starts, stops, _, _, multipliers = fields[indices, :REGION_FIELD_COUNT].T
+        _, own_starts, own_stops, _, _, own_multipliers = own[first_shards[indices] + rank].T
+        overlaps = (starts < own_stops) & (own_starts < stops)
+        is_selected[indices] |= (multipliers != own_multipliers) | overlaps
+    return fields[is_selected]
 
 
 def decode_index(

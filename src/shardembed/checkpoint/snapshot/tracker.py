@@ -119,6 +119,7 @@ class RowTracker:
         relocation_pools: Sequence[LocalShard] = (),
     ) -> None:
         self.shards = list(shards)
+        self.shard_indices = {local: index for index, local in enumerate(self.shards)}
         self.held_shards = shards = [*shards, *relocation_pools]
         self.slot_contents = SlotContents(slots) if slots else None
         self.segment_versions = number_segments(segment_names)
@@ -153,6 +154,7 @@ class RowTracker:
         self.row_hashes, self._seeded_hashes = hashes
         self.hashes = [self.row_hashes[rows] for rows in ranges]
         self._shard_order = np.argsort(table["row_offset"])
+        self._sorted_row_offsets = table["row_offset"][self._shard_order]
         self.buffer: ByteArray = np.empty(0, np.uint8)
         self._buffer_bytes = 0
         self._cancellation = cancellation
@@ -239,7 +241,7 @@ class RowTracker:
 
     def _list_keys(self, indices: NDArray[np.int32]) -> NDArray[np.int64]:
         """Return the row key of each of `indices` of `versions`."""
-        offsets = self.arrays.shards["row_offset"][self._shard_order]
+        offsets = self._sorted_row_offsets
         ranks = np.searchsorted(offsets, indices, "right") - 1
         return self._shard_order[ranks] << ROW_KEY_BITS | indices - offsets[ranks]
 
@@ -400,7 +402,7 @@ class RowTracker:
             hashes=self.row_hashes,
             seeded_hashes=self._seeded_hashes,
             shard_order=self._shard_order,
-            row_offsets=self.arrays.shards["row_offset"][self._shard_order],
+            row_offsets=self._sorted_row_offsets,
         )
         max_row_count = MAX_CHUNK_BYTES // layout.get_row_bytes(shard.column_count)
         for rows, indices in row_lists:
