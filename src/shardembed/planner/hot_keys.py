@@ -21,6 +21,7 @@ from shardembed.export_format.reader import create_table_readers
 from shardembed.numerics.key_directory.buckets import (
     NO_ROW,
     Buckets,
+    create_bucket_flags,
     create_buckets,
     find_rows,
     select_buckets,
@@ -51,6 +52,8 @@ def predict_rows(
     rows = np.concatenate([ranges[index].start + each for index, each in hot_buckets.items()])
     words = create_buckets(layout.row_count, layout.width)
     buckets = {index: words[ranges[index].start : ranges[index].stop] for index in hot_keys}
+    is_used = create_bucket_flags(layout.row_count)
+    is_used[rows] = True
     try:
         clock_offset = load_warm_start_buckets(job, rows, words) if job.warm_start else 0
     except ShardembedError:  # A resumed job does not need its warm start, and a new one reports it.
@@ -64,5 +67,6 @@ def predict_rows(
         for index, each in hot_buckets.items():
             keys = batch.ids[bounds[index] : bounds[index + 1]]
             keys = keys[np.isin(select_buckets(keys, len(ranges[index])), each)]
-            resolve_step(buckets[index], job.tables[index], keys, clock)
+            flags = is_used[ranges[index].start : ranges[index].stop]
+            resolve_step(buckets[index], job.tables[index], keys, clock, flags)
     return {index: find_rows(buckets[index], keys) for index, keys in hot_keys.items()}

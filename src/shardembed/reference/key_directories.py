@@ -12,9 +12,11 @@ from shardembed.data.batch import SampleBatch, copy_bags, remove_missing_rows
 from shardembed.export_format.rows import RowChunk
 from shardembed.numerics.key_directory.buckets import (
     TableUsage,
+    create_bucket_flags,
     create_buckets,
     find_rows,
     get_usage,
+    select_buckets,
 )
 from shardembed.numerics.key_directory.resolution import resolve_step
 
@@ -25,10 +27,10 @@ class KeyDirectories:
     def __init__(self, job: Job, layout: TableLayout, executor: Executor) -> None:
         self._job, self._executor = job, executor
         self._words = create_buckets(layout.row_count, layout.width)
-        self.buckets = {
-            table_index: self._words[rows.start : rows.stop]
-            for table_index, rows in list_bucket_ranges(job).items()
-        }
+        self._is_used = create_bucket_flags(layout.row_count)
+        ranges = {index: slice(x.start, x.stop) for index, x in list_bucket_ranges(job).items()}
+        self.buckets = {index: self._words[rows] for index, rows in ranges.items()}
+        self._table_flags = {index: self._is_used[rows] for index, rows in ranges.items()}
 
     def resolve_step(
         self, batch: SampleBatch, clock: int
@@ -38,7 +40,9 @@ class KeyDirectories:
 
         def resolve_keys(table_index: int, keys: NDArray[np.int64]) -> NDArray[np.int64]:
             buckets, table = self.buckets[table_index], self._job.tables[table_index]
-            rows, reset_rows[table_index] = resolve_step(buckets, table, keys, clock)
+            is_used = self._table_flags[table_index]
+            is_used[select_buckets(keys, len(buckets))] = True
+            rows, reset_rows[table_index] = resolve_step(buckets, table, keys, clock, is_used)
             return rows
 
         return self._replace_keys(batch, resolve_keys), reset_rows
@@ -63,13 +67,15 @@ class KeyDirectories:
         return remove_missing_rows(self._job, batch)
 
     def list_usages(self) -> list[TableUsage]:
-        return list(map(get_usage, self.buckets.values()))
+        return [get_usage(self.buckets[index][flags]) for index, flags in self._table_flags.items()]
 
     def write_chunk(self, chunk: RowChunk) -> None:
         self._words[chunk.row_ids] = chunk.weights.view(np.uint32)
+        self._is_used[chunk.row_ids] = True
 
     def get_chunk(self) -> RowChunk:
         """Return a copy of the buckets that were ever used."""
-        row_ids = np.flatnonzero(self._words.any(axis=1))
+        row_ids = np.flatnonzero(self._is_used)
+        row_ids = row_ids[self._words[row_ids].any(axis=1)]
         words, state = self._words[row_ids], np.empty((len(row_ids), 0), np.float32)
         return RowChunk(len(self._job.tables), 0, row_ids, words.view(np.float32), state)

@@ -27,6 +27,8 @@ from shardembed.numerics.rows import mix_bits
 
 Buckets = NDArray[np.uint32]  # [bucket, word], C-contiguous.
 
+MAP_NORESERVE = 0x4000  # Otherwise Linux refuses a mapping that exceeds the memory and swap.
+
 WAY_COUNT = BUCKET_ROW_COUNT
 # In words.
 USAGE_START, ENTRY_START, ENTRY_WIDTH = 32, 48, 3
@@ -240,8 +242,13 @@ class TableLookups:
 
 def create_buckets(bucket_count: int, width: int) -> Buckets:
     """Return empty buckets, which use no memory until they are written."""
-    memory = mmap.mmap(-1, 4 * bucket_count * width, mmap.MAP_PRIVATE)
+    memory = mmap.mmap(-1, 4 * bucket_count * width, mmap.MAP_PRIVATE | MAP_NORESERVE)
     return np.frombuffer(memory, np.uint32).reshape(bucket_count, width)
+
+
+def create_bucket_flags(bucket_count: int) -> NDArray[np.bool_]:
+    """Return False for each bucket. Like the buckets, they use no memory until they are written."""
+    return create_buckets(-(-bucket_count // 4), 1).view(np.bool_).ravel()[:bucket_count]
 
 
 def locate_buckets(buckets: Buckets, indices: NDArray[np.int64]) -> NDArray[np.int64]:

@@ -332,16 +332,22 @@ def resolve_keys(writer: Writer, rules: Any, lookups: Lookups) -> NDArray[np.int
 
 
 def resolve_step(
-    buckets: Buckets, table: TableConfig, keys: NDArray[np.int64], clock: int
+    buckets: Buckets,
+    table: TableConfig,
+    keys: NDArray[np.int64],
+    clock: int,
+    is_used: NDArray[np.bool_] | None = None,
 ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
     """Process a global batch in all `buckets` of `table`. `clock` is 1 in the first step.
 
     Return the row or NO_ROW of each key, and the sorted rows to reset to their seeded values.
+    A bucket for which `is_used` is False must be empty, and is not accessed.
     """
     if table.frozen:
         return find_rows(buckets, keys), np.empty(0, np.int64)
     rules, writer = np.array([build_key_rules(table)], KEY_RULES)[0], Writer(clock)
     lookups, swept = TableLookups(buckets, keys), list_swept_buckets(rules, clock, 0, len(buckets))
+    swept = swept if is_used is None else swept[is_used[swept]]
     evicted_rows = resolve_keys(writer, rules, lookups.addresses)
     expired_rows = expire_keys(writer, rules, swept, locate_buckets(buckets, swept))
     return lookups.compute_rows(), np.sort(np.append(evicted_rows, expired_rows))
