@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from shardembed.errors import RESUMABLE_EXIT_STATUS, InvalidInputError
+from shardembed.launcher.oom_kills import OutOfMemoryOutcome
 from shardembed.telemetry.outcome import Outcome
 from shardembed.telemetry.status import JobStatus
 
@@ -10,6 +11,8 @@ from shardembed.telemetry.status import JobStatus
 STALE_SECONDS = 1.0
 # This many exits of one agent are a loop, if the job reaches no new step meanwhile.
 MAX_EXIT_COUNT = 5
+# A restart frees all of an agent's memory, so after a second such kill it would not help.
+MAX_OOM_KILL_COUNT = 2
 
 
 class AgentExit(NamedTuple):
@@ -24,6 +27,7 @@ class AgentFailures:
         self._wait_seconds = wait_seconds
         self._exits: dict[str, AgentExit] = {}  # Of the hosts that have not joined again.
         self._exit_counts: dict[str, int] = {}  # Since `_progress_time`.
+        self._oom_outcomes: dict[str, list[Outcome]] = {}  # Likewise.
         self._member_names: set[str] = set()
         self._status_time = 0.0
         self._max_steps = (-1, -1)
@@ -33,6 +37,8 @@ class AgentFailures:
     def record_exit(self, name: str, outcome: Outcome | None) -> None:
         self._exits.pop(name, None)
         self._exits[name] = AgentExit(outcome, self._status_time)
+        if isinstance(outcome, OutOfMemoryOutcome):
+            self._oom_outcomes.setdefault(name, []).append(outcome)
         if outcome is None or name in self._member_names:  # Otherwise it interrupted no work.
             self._exit_counts[name] = self._exit_counts.get(name, 0) + 1
 
@@ -45,6 +51,7 @@ class AgentFailures:
             self._active_time = self._active_time if self._is_waiting else now
         if (steps := (status.committed_step or 0, status.step)) > self._max_steps:
             self._max_steps, self._progress_time, self._exit_counts = steps, now, {}
+            self._oom_outcomes = {}
         # An agent that cannot start may be listed for a moment, so only work ends its failure.
         for name in running_names & {host.name for host in status.hosts} & self._exits.keys():
             if not self._is_waiting and status.time != self._exits[name].status_time:
@@ -60,6 +67,9 @@ class AgentFailures:
 
     def find_outcome(self, is_restarting: bool, now: float) -> Outcome | None:
         """Unless `is_restarting`, all agents run, and apply the wait timeout themselves."""
+        for outcomes in self._oom_outcomes.values():
+            if len(outcomes) >= MAX_OOM_KILL_COUNT:
+                return outcomes[-1]
         if not (is_restarting and (reason := self.describe_wait(now))):
             return None
         name, (outcome, _) = self._get_latest_exit()

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import socket
 import subprocess
 import sys
@@ -13,6 +14,7 @@ import msgspec
 
 from shardembed.cluster.common.settings import AGENT_ENVIRONMENT
 from shardembed.launcher.local_agent import LaunchRequest
+from shardembed.launcher.oom_kills import count_oom_kills, create_oom_outcome
 from shardembed.system.linux import create_memfd
 from shardembed.telemetry.outcome import Outcome
 
@@ -31,6 +33,7 @@ class LocalHost:
         self._connection: socket.socket | None = None
         self._outcome_descriptor = -1
         self._start_time = 0.0
+        self._oom_kill_count = 0  # At the agent's start.
         self._restart_seconds = MIN_RESTART_SECONDS
         self.name = request.settings.name
         self.has_tracking = request.job.tracking is not None
@@ -42,6 +45,7 @@ class LocalHost:
     def start_agent(self) -> None:
         self._connection, agent_socket = socket.socketpair()
         self._outcome_descriptor = create_memfd("outcome")
+        self._oom_kill_count = count_oom_kills()
         with contextlib.ExitStack() as stack:
             stack.enter_context(agent_socket)
             log: int = subprocess.DEVNULL
@@ -62,7 +66,7 @@ class LocalHost:
             self._connection.sendall(msgspec.json.encode(self._request) + b"\n")
 
     def collect_outcome(self) -> Outcome | None:
-        """Call after the process has exited. Return None if a signal ended it."""
+        """Call after its exit. Return None if a signal other than an OOM kill ended it."""
         assert self.process and self._connection
         exit_status, self.process = self.process.wait(), None
         now = time.monotonic()
@@ -74,6 +78,8 @@ class LocalHost:
         with open(self._outcome_descriptor, "rb") as file, contextlib.suppress(msgspec.DecodeError):
             file.seek(0)
             return msgspec.json.decode(file.read(), type=Outcome)
+        if exit_status == -signal.SIGKILL and count_oom_kills() > self._oom_kill_count:
+            return create_oom_outcome(self.name)
         if exit_status < 0:
             return None
         path = self.directory / LOG_FILE_NAME
