@@ -20,6 +20,7 @@ Each note has the problem, the options with their measurements, and what failed.
 - [repeated-bags](repeated-bags.md): Indexing, pooling and sending once the bags that adjacent samples share.
 - [factored-gradients](factored-gradients.md): Computing `deepfm`'s vector gradients from factors instead of storing them.
 - [heap-fragmentation](heap-fragmentation.md): Why growing bags doubled the workers' shared memory.
+- [memory-budget](memory-budget.md): What limits each allocation that grows with the input.
 
 ## Dense models
 

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from shardembed.config.job import ModelConfig
 from shardembed.config.tables import build_table_layouts
 from shardembed.planner.cost.memory import compute_max_heap_bytes, compute_process_bytes
+from shardembed.planner.feasibility import InfeasiblePlanError
 from tests.support.planning import (
     DENSE_ROW_COUNT,
     SMALL_TABLES,
@@ -63,3 +64,26 @@ def test_frames_of_trained_replicas_are_planned():
     )
     added_bytes = sum(a.buffer_bytes - b.buffer_bytes for a, b in zip(trained, frozen, strict=True))
     assert added_bytes > 8 * 2 * updated_row_count * 128 * 3
+
+
+def test_shuffle_window_is_planned_and_named_in_a_refusal():
+    job = build_job(SMALL_TABLES)
+    shuffled = replace(job, data=replace(job.data, shuffle=True, shuffle_buffer_size=10**7))
+    statistics = replace(
+        draw_statistics(SMALL_TABLES), extent_count=100, max_extent_sample_count=10**8
+    )
+    cluster = build_cluster(1, memory_bytes=3 * 2**30)
+    create_checked_plan(job, statistics, cluster)
+    small_extents = replace(statistics, max_extent_sample_count=1000)
+    create_checked_plan(shuffled, small_extents, cluster)
+    with pytest.raises(InfeasiblePlanError, match=r"data\.shuffle_buffer_size = 10000000"):
+        create_checked_plan(shuffled, statistics, cluster)
+
+
+def test_scores_of_the_grouped_auc_are_planned_on_disk():
+    job, cluster = build_job(SMALL_TABLES), build_cluster(2, disk_bytes=10**10)
+    statistics = replace(draw_statistics(SMALL_TABLES), evaluation_sample_count=10**9)
+    create_checked_plan(job, statistics, cluster)
+    grouped = replace(job, evaluation=replace(job.evaluation, group_column="user"))
+    with pytest.raises(InfeasiblePlanError, match=r"evaluation\.group_column"):
+        create_checked_plan(grouped, statistics, cluster)

@@ -4,6 +4,7 @@ import pytest
 
 from shardembed.data.generator.workloads import SyntheticTable
 from shardembed.data.listing import list_dataset
+from shardembed.data.reading import sampling
 from shardembed.planner.statistics import Statistics, collect_statistics, compute_statistics
 from tests.support.jobs import create_job
 from tests.support.planning import (
@@ -98,3 +99,29 @@ def test_a_forced_hot_row_count_extends_the_list_of_hot_rows():
     job = force_settings(build_job(SMALL_TABLES), hot_rows=500)
     statistics = compute_statistics(job, draw_batch(SMALL_TABLES, 1024), 1024)
     assert [len(table.hot_rows) for table in statistics.tables] == [500, 500, 500, 20]
+
+
+@pytest.mark.parametrize("pooling", ["sum", "none"])
+@pytest.mark.parametrize("request_size", [1, 50, 3000])
+def test_rows_of_a_request_log_are_not_underestimated(tmp_path, request_size, pooling):
+    table = ITEM_TABLE | {"num_embeddings": 10**6, "pooling": pooling, "max_length": 1}
+    ids = np.random.default_rng(0).integers(0, 10**6, 600_000 // request_size)
+    columns = {"item": ids.repeat(request_size)}
+    model = {"factory": "ranking:Model"} if pooling == "none" else {}
+    job, statistics = collect_from_columns(
+        tmp_path, table, columns, row_group_size=16384, model=model
+    )
+    estimated = build_access_profile(job, statistics, build_cluster(1)).trained_fractions[0] * 10**6
+    assert 0.9 < estimated / len(np.unique(ids)) < (5 if request_size > 1024 else 1.2)
+
+
+@pytest.mark.parametrize("start_step", [None, 0])
+@pytest.mark.parametrize("long_row_count", [200, 4096])
+def test_sample_is_limited_by_its_decoded_ids(tmp_path, monkeypatch, long_row_count, start_step):
+    monkeypatch.setattr(sampling, "MAX_VALUE_COUNT", 20_000)
+    columns = {"item": [[1, 2] * 100] * long_row_count + [[3]] * (4096 - long_row_count)}
+    job, _ = collect_from_columns(tmp_path, ITEM_TABLE, columns, training={"batch_size": 4096})
+    batches = sampling.read_sample_batches(job, listing := list_dataset(job, "train"), 4096)
+    assert 1000 < sum(len(batch.ids) for batch in batches) <= 20_000
+    statistics = collect_statistics(job, listing, start_step)
+    assert statistics.window_sizes[-1] == sum(batch.sample_count for batch in batches)

@@ -75,7 +75,11 @@ def run_plan(
     )
     link = descriptions.LinkDescription(descriptions.parse_bandwidth(link_bandwidth))
     job = load_expanded_job(job_path, overrides or ())
-    statistics = collect_statistics(job, list_dataset(job, "train"))
+    listing = list_dataset(job, "train")
+    grouped_count = (
+        list_dataset(job, "eval", listing).sample_count if job.evaluation.group_column else 0
+    )
+    statistics = collect_statistics(job, listing, evaluation_sample_count=grouped_count)
 
     from shardembed.models.execution.runner import DenseRunner
 

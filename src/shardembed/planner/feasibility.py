@@ -95,6 +95,11 @@ def create_memory_error(costs: OptionCosts, shortfall: float) -> InfeasiblePlanE
         if host_count
         else "More hosts of this size do not help: use more memory or fewer workers per host."
     )
+    if shuffle_bytes := memory.compute_shuffle_bytes(profile).max():
+        remedy += (
+            f" Shuffling takes {format_byte_count(shuffle_bytes)} of each host, in proportion to "
+            f"data.shuffle_buffer_size = {profile.job.data.shuffle_buffer_size}."
+        )
     total_bytes = sum(host.memory_bytes for host in profile.cluster.hosts)
     return InfeasiblePlanError(
         f"The job does not fit into the {format_byte_count(total_bytes)} of memory of "
@@ -157,7 +162,8 @@ def compute_disk_capacities(
     dense = profile.layouts[-1]
     total_bytes = committed.sum() + dense.row_count * dense.get_row_bytes(dense.width)
     # The redundancy on a disk does not depend on its host's shards.
-    file_factor = required.sum() / (1 + memory.get_redundancy_factor(profile)) / total_bytes
+    file_bytes = max((required - memory.compute_score_file_bytes(profile)).sum(), 1)
+    file_factor = file_bytes / (1 + memory.get_redundancy_factor(profile)) / total_bytes
     return committed + (DISK_FILL_FRACTION * limits - required) / file_factor
 
 
@@ -169,12 +175,18 @@ def find_disk_error(profile: AccessProfile, estimate: Estimate) -> InfeasiblePla
     index = int((required - limits).argmax())
     host_count = int(np.ceil(required.sum() / max(limits.min(), 1) / SUGGESTED_FILL_FRACTION))
     host_count = max(host_count, profile.host_count + 1)
+    score_note = ""
+    if score_bytes := memory.compute_score_file_bytes(profile):
+        score_note = (
+            f" The scores of evaluation.group_column take {format_byte_count(score_bytes)} of "
+            "that, also with commit.url."
+        )
     return InfeasiblePlanError(
         f"The commits do not fit onto the disks: the shortfall is {int(shortfall)} bytes "
         f"({format_byte_count(shortfall)}). Host {index} needs "
         f"{format_byte_count(required[index])} for commit files, redundancy and compaction, and "
         f"has {format_byte_count(limits[index])}. Use {host_count} hosts of this size, use larger "
-        "disks, or set commit.url.",
+        f"disks, or set commit.url.{score_note}",
         "disk",
         int(shortfall),
         host_count,

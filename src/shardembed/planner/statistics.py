@@ -16,7 +16,9 @@ from shardembed.data.batch import SampleBatch, concatenate_batches
 from shardembed.data.kernels.repeated_bags import mark_repeated_bags
 from shardembed.data.listing import Listing
 from shardembed.data.reader import iterate_batches
-from shardembed.data.reading.sampling import read_sample_batches
+from shardembed.data.reading.extents import build_extents
+from shardembed.data.reading.sampling import MAX_PART_COUNT, read_sample_batches
+from shardembed.data.reading.schedule import StepSchedule
 from shardembed.numerics.key_directory.buckets import NO_ROW
 from shardembed.planner.hot_keys import ArraysByTable, predict_rows
 
@@ -48,6 +50,8 @@ class TableStatistics(Struct, frozen=True, array_like=True):
     # Of the bags that repeat the previous one and need no request. All other fields omit them.
     repeated_bag_rate: float = 0.0
     repeated_lookup_rate: float = 0.0
+    # The rows that occur in only one of the sample's MAX_PART_COUNT runs. None before 0.5.1.
+    single_run_row_count: int | None = None
 
     @property
     def input_lookup_rate(self) -> float:
@@ -59,20 +63,49 @@ class Statistics(Struct, frozen=True):
     # Increasing, from 1 to the number of samples that were read.
     window_sizes: tuple[float, ...]
     tables: tuple[TableStatistics, ...]
+    extent_count: int = 0
+    max_extent_sample_count: int = 0
+    evaluation_sample_count: int = 0
 
 
-def collect_statistics(job: Job, listing: Listing, start_step: int | None = None) -> Statistics:
+def read_step_batches(
+    job: Job, listing: Listing, start_step: int, sample_count: int
+) -> list[SampleBatch]:
+    """Return about `sample_count` samples from `start_step` on, in memory for a few times that."""
+    schedule = StepSchedule(job, listing, "train")
+    epoch, position = schedule.get_position(start_step)
+    batch_size = min(job.training.batch_size, sample_count)
+    buffer_size = min(job.data.shuffle_buffer_size, sample_count)
+    job = replace(
+        job,
+        training=replace(job.training, batch_size=batch_size, max_steps=None),
+        data=replace(job.data, shuffle_buffer_size=buffer_size),
+    )
+    first_step = epoch * -(-listing.sample_count // batch_size) + position // batch_size
+    batches = iterate_batches(job, listing, "train", first_step)
+    return list(itertools.islice(batches, round(sample_count / batch_size)))
+
+
+def collect_statistics(
+    job: Job, listing: Listing, start_step: int | None = None, evaluation_sample_count: int = 0
+) -> Statistics:
     """Sample the whole training input or, with `start_step`, the batches from that step on."""
     sample_bytes = sum(file.size for file in listing.files) / max(listing.sample_count, 1)
     sample_count = int(np.clip(MAX_SAMPLE_BYTES / sample_bytes, MIN_SAMPLE_COUNT, SAMPLE_COUNT))
-    batches, step_count = [], -(-sample_count // job.training.batch_size)
+    batch = concatenate_batches(read_sample_batches(job, listing, sample_count))
     if start_step is not None:
-        batches = list(
-            itertools.islice(iterate_batches(job, listing, "train", start_step), step_count)
+        batch = concatenate_batches(
+            read_step_batches(job, listing, start_step, batch.sample_count) or [batch]
         )
-    batches = batches or read_sample_batches(job, listing, sample_count)
+    step_count = -(-sample_count // job.training.batch_size)
     predict = functools.partial(predict_rows, job, listing, step_count)
-    return compute_statistics(job, concatenate_batches(batches), listing.sample_count, predict)
+    extent_sample_counts = build_extents(listing).row_counts
+    return replace(
+        compute_statistics(job, batch, listing.sample_count, predict),
+        extent_count=len(extent_sample_counts),
+        max_extent_sample_count=int(extent_sample_counts.max()),
+        evaluation_sample_count=evaluation_sample_count,
+    )
 
 
 def replace_hot_keys(table: TableStatistics, rows: NDArray[np.int64]) -> TableStatistics:
@@ -100,7 +133,8 @@ def compute_statistics(
     is_per_id = np.array([feature.is_per_id for feature in job.features])
     is_repeat = np.zeros(lengths.shape, np.bool_)
     bags = (batch.offsets, batch.ids, sample_count, job.training.micro_batch_size)
-    is_repeat &= mark_repeated_bags(*bags, is_per_id, is_repeat.ravel())[:, None]
+    if not job.data.shuffle:  # Shuffling separates the samples of a request.
+        is_repeat &= mark_repeated_bags(*bags, is_per_id, is_repeat.ravel())[:, None]
     table_indices = [feature.table_index for feature in job.features]
     feature_starts = np.searchsorted(table_indices, np.arange(len(job.tables) + 1))
     tables = [
@@ -170,8 +204,9 @@ def compute_table_statistics(
     feature_count, sample_count = lengths.shape
     divisor = max(sample_count, 1)
     level_count = len(window_counts)
-    samples = np.repeat(np.tile(np.arange(sample_count), feature_count), lengths.ravel())
-    keys = np.sort(ids << level_count | samples)
+    keys = ids << level_count
+    keys |= np.tile(np.arange(sample_count, dtype=np.int32), feature_count).repeat(lengths.ravel())
+    keys.sort()
 
     # Two consecutive lookups of a row share an aligned window of 2**k samples if their sample
     # indices differ only in the lowest k bits. One sort therefore serves every window size.
@@ -183,6 +218,10 @@ def compute_table_statistics(
 
     row_starts = np.flatnonzero(levels == level_count)
     lookup_counts = np.diff(row_starts)
+    first_runs, last_runs = (
+        keys[indices] % 2**level_count * MAX_PART_COUNT // divisor
+        for indices in (row_starts[:-1], row_starts[1:] - 1)
+    )
     is_forced = forced_hot_row_count is not None
     hot = np.flatnonzero(lookup_counts >= (1 if is_forced else MIN_HOT_ROW_LOOKUP_COUNT))
     hot = hot[np.argsort(-lookup_counts[hot], kind="stable")]
@@ -209,4 +248,5 @@ def compute_table_statistics(
         hot_sample_counts=tuple(hot_sample_counts.tolist()),
         repeated_bag_rate=int(is_repeat.sum()) / divisor,
         repeated_lookup_rate=(input_lookup_count - len(ids)) / divisor,
+        single_run_row_count=int(np.count_nonzero(first_runs == last_runs)),
     )

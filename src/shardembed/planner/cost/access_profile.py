@@ -393,6 +393,11 @@ class AccessProfile:
             np.array([table.single_row_counts for table in self.statistics.tables]),
         )
 
+    @cached_property
+    def single_run_row_counts(self) -> FloatArray:
+        counts = [table.single_run_row_count or 0 for table in self.statistics.tables]
+        return np.maximum(counts, self.row_curves[1][:, -1])
+
     def interpolate_curves(self, curves: FloatArray, sample_counts: FloatArray) -> FloatArray:
         """Evaluate each table's curve, linearly in the logarithm of its sample count."""
         level_count = curves.shape[1]
@@ -403,14 +408,14 @@ class AccessProfile:
 
     def estimate_distinct_rows(self, sample_counts: FloatArray) -> FloatArray:
         """Return the distinct rows of each table in its count of consecutive samples."""
-        distinct_curves, single_curves = self.row_curves
-        log_curves = np.log(np.maximum(distinct_curves, 1e-30))
+        log_curves = np.log(np.maximum(self.row_curves[0], 1e-30))
         measured = np.exp(self.interpolate_curves(log_curves, sample_counts))
         # Beyond the sample, the unseen fraction of the rows is exp(-c * sample_count**exponent),
-        # which is exact for uniform IDs. The rows that were seen once give the slope (Good-Turing).
+        # which is exact for uniform IDs. The slope is that of Good-Turing, with runs of samples as
+        # the observations, since consecutive samples often share their IDs.
         unseen_counts = np.maximum(self.row_counts - measured, 1e-3)
         hazards = np.log1p(measured / unseen_counts)
-        exponents = np.minimum(single_curves[:, -1] / (unseen_counts * hazards), 1)
+        exponents = np.minimum(self.single_run_row_counts / (unseen_counts * hazards), 1)
         ratios = np.maximum(sample_counts / self.statistics.window_sizes[-1], 1)
         return measured - unseen_counts * np.expm1(hazards * (1 - ratios**exponents))
 

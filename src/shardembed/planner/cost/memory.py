@@ -8,6 +8,9 @@ import numpy as np
 from shardembed.config.job import Job
 from shardembed.config.tables import KEY_TABLE_NAME, TableLayout, get_relocation_class
 from shardembed.data.loading.sample_loader import count_decoding_threads
+from shardembed.data.loading.sample_messages import SampleCodec
+from shardembed.data.reading.schedule import SHUFFLE_WINDOW_EXTENT_COUNT
+from shardembed.models.evaluation.grouped_auc import MAX_RECORD_BYTES, create_record_dtype
 from shardembed.numerics.expansions import compute_max_term_count
 from shardembed.planner.cluster import HOST_BYTES, WORKER_BYTES, HostDescription
 from shardembed.planner.cost.access_profile import LOOKUPS, AccessProfile, FloatArray
@@ -35,6 +38,8 @@ PYTORCH_WORKER_BYTES = 48 * 2**20
 # sums and outgoing messages in each host.
 WORKER_PARAMETER_BYTES = 16
 HOST_PARAMETER_BYTES = 106
+# The part of WORKER_PARAMETER_BYTES that is a growing buffer: the operands of deferred products.
+OPERAND_PARAMETER_BYTES = 12
 # In the heap, per dense parameter if all its sums have two terms: the copy of both, and the growth
 # of the sent and the received messages. See journal/design/arithmetic.md.
 EXPANSION_PARAMETER_BYTES = 16 + 8 + 12
@@ -42,6 +47,11 @@ EXPANSION_PARAMETER_BYTES = 16 + 8 + 12
 EXPANSION_MESSAGE_FACTOR = 1 + (128 / 24 - 1) / 32
 # The histograms of an evaluation. HOST_BYTES includes those of one label.
 LABEL_METRIC_BYTES = 24 * 2**20
+# The grouped AUC: its buffered records and their sorting, and the copies of a record on disk.
+GROUPED_AUC_BYTES = 20 * MAX_RECORD_BYTES
+GROUPED_AUC_COPY_COUNT = 3.6  # With the keys.
+# A decoded shuffle buffer exists as its parts, their concatenation and its permutation.
+SHUFFLE_COPY_COUNT = 3
 # Buffer bytes per byte that a host sends or receives, and per byte of its model input, in a step.
 # A model with factored gradients stores few input vectors, but its measured peak is no lower.
 LINK_BUFFER_FACTOR = 2.2
@@ -71,9 +81,17 @@ def compute_base_bytes(job: Job, dense_layout: TableLayout, worker_count: int) -
 
 
 def compute_max_heap_bytes(
-    job: Job, layouts: Sequence[TableLayout], plan: Plan, host_index: int, host: HostDescription
+    job: Job,
+    layouts: Sequence[TableLayout],
+    plan: Plan,
+    host_index: int,
+    host: HostDescription,
+    private_bytes: int = 0,
 ) -> int:
-    """Return the limit of a host's step buffers: the planned ones, and all unplanned memory."""
+    """Return the limit of a host's step buffers: the planned ones, and all unplanned memory.
+
+    `private_bytes` is the host's value of `compute_private_bytes`.
+    """
     table_bytes = Counter[str]()
     for owner, shard in plan.iterate_shards():
         if owner == host_index:
@@ -81,8 +99,11 @@ def compute_max_heap_bytes(
             table_bytes[layout.name] += shard.row_count * layout.get_row_bytes(shard.column_count)
     shard_bytes = table_bytes.total()
     buffer_fraction = min(job.commit.buffer_fraction, plan.max_buffer_fraction or 1.0)
+    operand_bytes = OPERAND_PARAMETER_BYTES * layouts[-1].row_count * layouts[-1].width
     return (
         host.memory_bytes
+        + operand_bytes * host.worker_count * (not job.model.has_own_kernels)
+        - private_bytes
         - compute_base_bytes(job, layouts[-1], host.worker_count)
         - shard_bytes
         - table_bytes[KEY_TABLE_NAME]  # The live directory.
@@ -91,10 +112,59 @@ def compute_max_heap_bytes(
     )
 
 
+def count_host_decoding_threads(profile: AccessProfile) -> FloatArray:
+    return np.array([count_decoding_threads(int(count)) for count in profile.worker_counts], float)
+
+
+def compute_shuffle_bytes(profile: AccessProfile) -> FloatArray:
+    """Return each host's encoded buffers of open extents, and those that its threads decode."""
+    job, statistics = profile.job, profile.statistics
+    if not job.data.shuffle:
+        return np.zeros(profile.host_count)
+    codec, rates = SampleCodec(job), profile.input_lookup_counts / profile.batch_size
+    tables = [feature.table_index for feature in job.features]
+    id_bytes = np.zeros(profile.table_count)
+    np.maximum.at(id_bytes, tables, codec.id_widths / 8 + 4 * codec.has_weights)
+    encoded_bytes = rates @ id_bytes + 4 * codec.float_count + len(tables)
+    decoded_bytes = (8 + 4 * codec.has_id_weights + 8 * bool(codec.mask_count)) * rates.sum()
+    decoded_bytes += 4 * (codec.float_count + len(tables))
+    own_extent_count = -(-statistics.extent_count * job.training.epochs // profile.host_count)
+    thread_counts = np.minimum(count_host_decoding_threads(profile), own_extent_count)
+    open_count = min(-(-SHUFFLE_WINDOW_EXTENT_COUNT // profile.host_count), own_extent_count)
+    return min(job.data.shuffle_buffer_size, statistics.max_extent_sample_count) * (
+        np.maximum(open_count, thread_counts) * encoded_bytes
+        + thread_counts * SHUFFLE_COPY_COUNT * decoded_bytes
+    )
+
+
+def count_grouped_auc_bytes(profile: AccessProfile) -> float:
+    """Return the size of the scores that each host collects for the grouped AUC."""
+    if not profile.job.evaluation.group_column:
+        return 0.0
+    record_bytes = create_record_dtype(len(profile.job.data.label_names)).itemsize
+    return record_bytes * profile.statistics.evaluation_sample_count / profile.host_count
+
+
+def compute_score_file_bytes(profile: AccessProfile) -> float:
+    score_bytes = count_grouped_auc_bytes(profile)
+    return GROUPED_AUC_COPY_COUNT * score_bytes * (score_bytes > MAX_RECORD_BYTES)
+
+
 def compute_process_bytes(profile: AccessProfile) -> FloatArray:
     """Return the memory of each host's interpreters, dense model and commit I/O."""
-    job, dense_layout, worker_bytes = profile.job, profile.layouts[-1], 0
+    job, dense_layout = profile.job, profile.layouts[-1]
     parameter_count = dense_layout.row_count * dense_layout.width
+    return (
+        np.array([compute_base_bytes(job, dense_layout, int(n)) for n in profile.worker_counts])
+        + compute_private_bytes(profile)
+        + (HOST_PARAMETER_BYTES + EXPANSION_PARAMETER_BYTES) * parameter_count
+        + profile.activation_bytes * profile.sample_shares
+    )
+
+
+def compute_private_bytes(profile: AccessProfile) -> FloatArray:
+    """Return what each host needs outside its shared memory, besides `compute_base_bytes`."""
+    job, worker_bytes = profile.job, 0
     if not profile.has_compiled_model:
         # Only sequences are padded to `max_length`. A pooled feature is one vector.
         sample_bytes = sum(
@@ -103,16 +173,15 @@ def compute_process_bytes(profile: AccessProfile) -> FloatArray:
         )
         sample_count = min(job.training.micro_batch_size, profile.batch_size)
         worker_bytes += PYTORCH_WORKER_BYTES + ACTIVATION_COPY_COUNT * sample_count * sample_bytes
-    thread_counts = np.array([count_decoding_threads(int(n)) for n in profile.worker_counts])
+    thread_counts = count_host_decoding_threads(profile)
     lookup_rate = sum(table.input_lookup_rate for table in profile.statistics.tables)
     has_evaluation = bool(job.data.eval or job.data.eval_fraction)
     return (
-        np.array([compute_base_bytes(job, dense_layout, int(n)) for n in profile.worker_counts])
-        + COORDINATOR_BYTES * min(profile.host_count, HOSTS_PER_COORDINATOR_HOST)
+        COORDINATOR_BYTES * min(profile.host_count, HOSTS_PER_COORDINATOR_HOST)
         + min(READER_BYTES * lookup_rate, MAX_READER_BYTES) * thread_counts
         + LABEL_METRIC_BYTES * (len(job.data.label_names) - 1) * has_evaluation
-        + (HOST_PARAMETER_BYTES + EXPANSION_PARAMETER_BYTES) * parameter_count
-        + profile.activation_bytes * profile.sample_shares
+        + GROUPED_AUC_BYTES * min(1, count_grouped_auc_bytes(profile) / MAX_RECORD_BYTES)
+        + compute_shuffle_bytes(profile)
         + profile.worker_counts.astype(np.float64) * worker_bytes
     )
 
@@ -219,9 +288,11 @@ def compute_disk_bytes(
     profile: AccessProfile, committed_bytes: FloatArray, changed_bytes: FloatArray
 ) -> FloatArray:
     """Return each host's peak disk use from its rows in the last commit and in all commits."""
+    score_bytes = compute_score_file_bytes(profile)
     if profile.job.commit.url is not None:
-        return np.zeros_like(committed_bytes)
+        return np.full_like(committed_bytes, score_bytes)
     if profile.job.warm_start is not None:
         changed_bytes = changed_bytes + committed_bytes
     own_bytes = np.clip(changed_bytes, committed_bytes, COMMIT_FILE_FACTOR * committed_bytes)
-    return COMMIT_PACKING_FACTOR * (own_bytes + get_redundancy_factor(profile) * own_bytes.mean())
+    redundancy_bytes = get_redundancy_factor(profile) * own_bytes.mean()
+    return score_bytes + COMMIT_PACKING_FACTOR * (own_bytes + redundancy_bytes)

@@ -197,7 +197,9 @@ class PlanReviewer:
         conditions = self._measure_conditions(samples[1:], heartbeats, speed_factors)
         if self._has_drifted.is_set():
             self._has_drifted.clear()
-            statistics = collect_statistics(self._host.job, prepared.listing, start_step=last.step)
+            statistics = collect_statistics(
+                self._host.job, prepared.listing, last.step, prepared.eval_listing.sample_count
+            )
             release_heap_memory()
             self._review.replace_profile(dataclasses.replace(self._profile, statistics=statistics))
         remaining_step_count = prepared.step_count - last.step

@@ -142,7 +142,12 @@ class Planning:
             job = self._host.job
             reach_fault_point("cluster.statistics")
             self._initial_statistics = start_thread(
-                "statistics", collect_statistics, job, listings.train
+                "statistics",
+                collect_statistics,
+                job,
+                listings.train,
+                None,
+                listings.eval.sample_count,
             )
 
     def measure_hardware(

@@ -1,0 +1,59 @@
+# Memory budget
+
+## Problem
+
+Release 0.5.0 limited only the workers' heap, and gave it all unplanned memory. Pre-images, input
+vectors, activations, the scores of the grouped AUC, the planner's sample, decoded batches and the
+shuffle window could each grow until the kernel killed the agent
+([the bugs](../bugs/unbounded-allocations.md)).
+
+The rule now: an allocation that grows with the input is planned, has a constant limit, or is drawn
+from the host's budget.
+
+| Allocation | Limit | Beyond it |
+|---|---|---|
+| Heap, pre-images, input vectors, activations, operands, keys of early replies | The budget: all memory that the plan gives to nothing else | A worker fault that commits the finished steps |
+| Scores and keys of the grouped AUC | 8 MiB per store | A temporary file, which the disk check counts |
+| The planner's sample | 2^23 decoded IDs | Fewer samples |
+| A Parquet batch | 64 MiB of decoded values | Fewer rows |
+| Crosses of lists | 2^21 pairs per batch | Fewer rows |
+| The shuffle window | Planned | The job is refused |
+
+Not bounded: an ORC stripe, which Arrow decodes whole; a single row; and a row group whose long rows
+are much longer than those before them, for one batch.
+
+## The budget
+
+The arena's first page has the limit, and the high-water size of each growing block. A process writes
+its block's new size and sums all of them, so the heap's kernel and Python need no common lock. Two
+simultaneous requests may both fail, or exceed the limit by one request. A freed block counts while
+its pages are resident, since the next generation reuses them.
+
+Pre-images are the only buffer that a step can do without.
+
+| Option | Result |
+|---|---|
+| Skip the log if it does not fit into what is left | Rejected without a run. The log is sized before the step's gradients reach the heap. A log that just fits starves the heap at every retry, and a step without a log cannot be undone if the heap then overflows |
+| A fault first, then a limit of half the largest log | Chosen. The fault precedes the step's updates, so the finished steps are committed. Smaller steps keep their log, and each further fault halves the limit. It lasts until the host's shards change |
+
+The cost is one recovery at the first such step. A later fault in a step without a log may replay
+steps, as with `commit.pre_images = false`.
+
+## Grouped AUC
+
+Planning the scores would have refused evaluations that are merely large, and `evaluate` has no plan.
+Scoring the data once per range of keys would multiply the time. So the records go to a file.
+Rounds of 8 MiB attach the keys and move each group to its host, which partitions its records by
+one byte of the key's hash after another until a partition fits. A single group above 8 MiB, such as
+a default user ID, gets the histogram of the overall AUC. That depends on the group alone, so the
+result is still the same on any number of hosts.
+
+**Wrong guess:** that this bounded the memory. With 15 million rows the peak was 1.41 GiB for a plan
+of 0.96. Each worker caches its last 64 task inputs, and the exchanged bytes were pickled by value.
+They are now in the arena, and the peak is 0.97 GiB.
+
+## Parquet batches
+
+The footer has the number of values of each column, which bounds numbers. It does not have the
+decoded size of dictionary-encoded strings. A read with string columns therefore begins with 64 rows,
+and each batch sets the size of the next.
