@@ -76,6 +76,35 @@ def test_night_without_a_positive_weight_keeps_the_label_baseline(tmp_path):
     assert "rate of label 'label'" in reason
 
 
+@pytest.mark.parametrize(
+    ("column", "transforms", "feature"),
+    [
+        ("price", [{"name": "price", "default": 3, "mean": 3}], "price"),
+        ("item", [{"name": "item", "default": 0}], "item"),
+        (
+            "price",
+            [
+                {"name": "bucket", "input": "price", "default": 3, "boundaries": [2, 4]},
+                {"name": "pair", "cross": ["bucket", "city"]},
+            ],
+            "pair",
+        ),
+    ],
+)
+def test_null_column_with_a_default_is_withheld(tmp_path, column, transforms, feature):
+    def make_tenth_null(values):
+        return pa.array(values, mask=np.arange(len(values)) % 10 == 0)
+
+    names = ["item", "city", *(["pair"] if feature == "pair" else [])]
+    table = {"name": "ids", "feature_names": names, "num_embeddings": 99, "embedding_dim": 4}
+    data = {"eval": None, "transforms": transforms, "dense_features": ["price"] * (len(names) < 3)}
+    nights = JobSequence(tmp_path, data=data | {"shuffle": True}, tables=[table | {"hash": True}])
+    features = nights.run_night({column: make_tenth_null})["input_statistics"]["features"]
+    assert (features[0]["name"], features[0]["null_rate"]) == (feature, 0.1)
+    with pytest.raises(QualityGateError, match=f"feature '{feature}'.* fell from 90% to 0%"):
+        nights.run_night({column: make_null})
+
+
 def test_dropped_column_with_a_default_is_withheld(tmp_path):
     data = {"eval": None, "column_defaults": {"price": 3, "item": 1}}
     nights = JobSequence(tmp_path, data=data)

@@ -49,6 +49,8 @@ class SampleBatch(NamedTuple):
     request_keys: NDArray[np.int64] | None = None
     # [sample_count, data.sequence_value_count], or None without groups. See `sequence_groups`.
     sequence_values: NDArray[np.float32] | None = None
+    # Per `job.defaulted_feature_names`, whether a default supplied it. Local, like `dense_nulls`.
+    is_defaulted: NDArray[np.bool_] | None = None
 
     @property
     def sample_count(self) -> int:
@@ -135,6 +137,7 @@ def slice_batch(batch: SampleBatch, start: int, stop: int) -> SampleBatch:
         None if batch.dense_nulls is None else batch.dense_nulls[start:stop],
         None if batch.request_keys is None else batch.request_keys[start:stop],
         None if batch.sequence_values is None else batch.sequence_values[start:stop],
+        None if batch.is_defaulted is None else batch.is_defaulted[start:stop],
     )
 
 
@@ -161,6 +164,7 @@ def permute_batch(
         None if batch.dense_nulls is None else batch.dense_nulls[order],
         None,
         None if batch.sequence_values is None else batch.sequence_values[order],
+        None if batch.is_defaulted is None else batch.is_defaulted[order],
     )
 
 
@@ -203,6 +207,18 @@ def concatenate_bags(parts: Sequence[Bags], sample_counts: Sequence[int]) -> Bag
     return offsets, ids, id_weights
 
 
+def concatenate_flags(
+    parts: Sequence[NDArray[np.bool_] | None], sample_counts: Sequence[int]
+) -> NDArray[np.bool_] | None:
+    """None is False for each sample and column."""
+    if (width := next((part.shape[1] for part in parts if part is not None), None)) is None:
+        return None
+    sized_parts = zip(parts, sample_counts, strict=True)
+    return np.concatenate(
+        [np.zeros((n, width), np.bool_) if x is None else x for x, n in sized_parts]
+    )
+
+
 def concatenate_batches(batches: Sequence[SampleBatch]) -> SampleBatch:
     """Return the samples of one or more batches of the same job, in order."""
     parts = [batch for batch in batches if batch.sample_count]
@@ -211,27 +227,19 @@ def concatenate_batches(batches: Sequence[SampleBatch]) -> SampleBatch:
     sample_counts = [part.sample_count for part in parts]
     masks = [part.sequence_masks for part in parts if part.sequence_masks]
     sequence_values = [x.sequence_values for x in parts if x.sequence_values is not None]
-    dense_nulls = request_keys = None
+    request_keys = None
     if any(part.request_keys is not None for part in parts):
         request_keys = np.concatenate(list(map(get_request_keys, parts)))
-    if any(part.dense_nulls is not None for part in parts):
-        dense_nulls = np.concatenate(
-            [
-                np.zeros(part.dense.shape, np.bool_)
-                if part.dense_nulls is None
-                else part.dense_nulls
-                for part in parts
-            ]
-        )
     return SampleBatch(
         np.concatenate([part.labels for part in parts]),
         np.concatenate([part.sample_weights for part in parts]),
         np.concatenate([part.dense for part in parts]),
         *concatenate_bags([part.bags for part in parts], sample_counts),
         concatenate_bags(masks, sample_counts) if masks else None,
-        dense_nulls,
+        concatenate_flags([part.dense_nulls for part in parts], sample_counts),
         request_keys,
         np.concatenate(sequence_values) if sequence_values else None,
+        concatenate_flags([part.is_defaulted for part in parts], sample_counts),
     )
 
 

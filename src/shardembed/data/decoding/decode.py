@@ -38,7 +38,12 @@ from shardembed.data.decoding.sequence_groups import (
     get_common_lengths,
     split_sequence_values,
 )
-from shardembed.data.decoding.transforms import ColumnTransformer, CrossSizeError, TransformError
+from shardembed.data.decoding.transforms import (
+    ColumnTransformer,
+    CrossSizeError,
+    RowFlags,
+    TransformError,
+)
 from shardembed.data.kernels import arrow_bags
 from shardembed.data.kernels.bags import Bags
 from shardembed.data.kernels.keys import apply_signed_log1p
@@ -131,12 +136,14 @@ def convert_text_columns(names: Collection[str], rows: RawRows) -> RawRows:
     return rows._replace(batch=pa.record_batch(arrays, schema.names))
 
 
-def append_transforms(transformer: ColumnTransformer, rows: RawRows) -> RawRows:
+def append_transforms(
+    transformer: ColumnTransformer, rows: RawRows, defaulted_rows: RowFlags | None = None
+) -> RawRows:
     if not transformer.transforms:
         return rows
     check_columns(transformer.source_names, rows.batch.schema.names, rows.source)
     try:
-        return rows._replace(batch=transformer.transform_batch(rows.batch))
+        return rows._replace(batch=transformer.transform_batch(rows.batch, defaulted_rows))
     except TransformError as error:
         subject = f"column {error.column_name!r}"
         if error.index < 0:  # Its type is invalid.
@@ -226,6 +233,7 @@ class SampleDecoder:
         self.defers_hashing = False
         self.nested_names = nested.select_nested_names(job.get_column_names(has_labels))
         self.transformer = ColumnTransformer(job, has_labels)
+        self.defaulted_names = job.defaulted_feature_names if has_labels else []
         data = job.data
         self.null_cell_resolvers = [NullCellResolver(job, group) for group in data.sequences]
         # The columns that are read before the features, which convert their own text.
@@ -266,7 +274,11 @@ class SampleDecoder:
         for resolver in self.null_cell_resolvers:
             batch = resolver.resolve_cells(rows.batch, partial(convert_column, rows))
             rows = rows._replace(batch=batch)
-        return self.decode_model_columns(append_transforms(self.transformer, rows))
+        flags: RowFlags | None = {} if self.defaulted_names else None
+        samples = self.decode_model_columns(append_transforms(self.transformer, rows, flags))
+        if not flags:
+            return samples
+        return samples._replace(is_defaulted=np.stack([flags[x] for x in self.defaulted_names], 1))
 
     def decode_model_columns(self, rows: RawRows) -> SampleBatch:
         schema, is_text = rows.batch.schema, rows.line_numbers is not None

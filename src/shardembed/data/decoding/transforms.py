@@ -28,6 +28,8 @@ from shardembed.errors import InvalidJobError
 # Of the crosses of lists in one batch. A pair takes about 50 bytes until `max_length` applies.
 MAX_PAIR_COUNT = 2**21
 
+RowFlags = dict[str, NDArray[np.bool_]]  # By column.
+
 
 class TransformError(Exception):
     def __init__(self, column_name: str, error: InvalidValueError) -> None:
@@ -41,6 +43,7 @@ class Cells(NamedTuple):
     values: NDArray
     is_null: NDArray[np.bool_]
     lengths: NDArray[np.int64] | None = None  # None for a column of scalars.
+    unfilled: "Cells | None" = None  # The cells before `fill_nulls`.
 
     def get_lengths(self) -> NDArray[np.int64]:
         return np.ones(len(self.values), np.int64) if self.lengths is None else self.lengths
@@ -51,7 +54,16 @@ class Cells(NamedTuple):
         if lengths is not None and not keeps_lengths:
             values = np.insert(values, np.cumsum(lengths)[lengths == 0], default)
             lengths = np.maximum(lengths, 1)
-        return Cells(values, np.zeros(len(values), bool), lengths)
+        return Cells(values, np.zeros(len(values), bool), lengths, self)
+
+    def find_defaulted_rows(self) -> NDArray[np.bool_]:
+        """Return which rows have elements, all of which `fill_nulls` has supplied."""
+        assert self.unfilled
+        if (lengths := self.unfilled.lengths) is None:
+            return self.unfilled.is_null
+        null_counts, stops = np.append(0, np.cumsum(self.unfilled.is_null)), np.cumsum(lengths)
+        is_null = null_counts[stops] - null_counts[stops - lengths] == lengths
+        return is_null & (self.get_lengths() > 0)
 
     def convert_to_lists(self) -> "Cells":
         """A scalar is a list of one element, and a null scalar is an empty list."""
@@ -181,8 +193,13 @@ class ColumnTransformer:
         }
         self._list_flags = find_list_flags(job) if self.transforms else {}
 
-    def transform_batch(self, batch: pa.RecordBatch) -> pa.RecordBatch:
-        """Return `batch` with the results, which replace the columns of the same name."""
+    def transform_batch(
+        self, batch: pa.RecordBatch, defaulted_rows: RowFlags | None = None
+    ) -> pa.RecordBatch:
+        """Return `batch` with the results, which replace the columns of the same name.
+
+        `defaulted_rows` receives the rows in which a default has supplied a result or its input.
+        """
         results: dict[str, pa.Array] = {}
         max_count = MAX_PAIR_COUNT
         for transform in self.transforms:
@@ -198,6 +215,10 @@ class ColumnTransformer:
                 except InvalidValueError as error:
                     raise TransformError(name, error) from None
             assert cells is not None
+            if defaulted_rows is not None:
+                flags = [defaulted_rows[x] for x in transform.input_names if x in defaulted_rows]
+                if flags := flags + ([cells.find_defaulted_rows()] if cells.unfilled else []):
+                    defaulted_rows[transform.name] = np.logical_or.reduce(flags)
             if transform.cross and cells.lengths is not None:
                 max_count -= len(cells.values)
             is_scalar = list_flags and not any(list_flags.values())

@@ -13,6 +13,7 @@ from shardembed.data.reading.extents import Extents
 from shardembed.data.reading.schedule import draw_permutation
 from shardembed.data.statistics.counts import CountLayout, SampleCounts, Sketches
 from shardembed.data.statistics.defaults import (
+    list_counted_names,
     list_dependent_indices,
     list_missing_columns,
 )
@@ -34,6 +35,12 @@ class SampleCounter:
         self._layout, self._known_sketches = CountLayout(job), known_sketches
         self._salts, self._groups = build_column_salts(job), job.data.sequences
         self._job, self._listing, self._file_indices = job, listing, extents.file_indices
+        # Each counted feature that has a column in `SampleBatch.is_defaulted`, with that column.
+        self._defaulted_features = [
+            (index, job.defaulted_feature_names.index(name))
+            for index, name in enumerate(list_counted_names(job))
+            if name in job.defaulted_feature_names
+        ]
         self._list_dependents = functools.cache(lambda x: list_dependent_indices(job, set(x)))
         self._feature_count, row_counts = len(job.features), extents.row_counts
         # Per extent, the index of its row with which the second half of the input begins.
@@ -84,6 +91,15 @@ class SampleCounter:
         if batch.sequence_values is not None:
             sequence_values = batch.sequence_values[start:stop]
             feature_counts[sequence_start:, 0] = count_non_null_lists(self._groups, sequence_values)
+        for index, column in self._defaulted_features if batch.is_defaulted is not None else ():
+            assert batch.is_defaulted is not None
+            is_defaulted = batch.is_defaulted[start:stop, column]
+            if (
+                index < self._feature_count
+            ):  # The default may be the padding, or be crossed with null.
+                bounds = batch.offsets[index * batch.sample_count :][start : stop + 1]
+                is_defaulted = is_defaulted & (bounds[1:] > bounds[:-1])
+            feature_counts[index, 0] -= np.count_nonzero(is_defaulted)
         known, updates = self._known_sketches, NO_UPDATES
         if is_sketched:
             updates = sketch_bags(batch.offsets, batch.ids, start, stop, known.ids, half)
