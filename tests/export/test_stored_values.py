@@ -12,7 +12,7 @@ from shardembed import load_model
 from shardembed.config.job import Job
 from shardembed.config.loader import load_job
 from shardembed.config.transforms import Transform
-from shardembed.config.validation import validate_job
+from shardembed.config.validation import check_round_trip
 from shardembed.errors import InvalidJobError
 from shardembed.export.serving.serving_model import ServingModel
 from shardembed.export.serving.writer import write_serving_export
@@ -50,6 +50,11 @@ def test_infinite_transform_default_and_nan_column_default_are_kept(tmp_path, de
         assert scores[0] != pytest.approx(scores[2], abs=1e-6)
 
 
+def test_text_that_json_cannot_encode_is_refused(tmp_path):
+    with pytest.raises(InvalidJobError, match="cannot be stored as JSON"):
+        load_job(write_days_job(tmp_path), ["data.column_defaults.brand=\udcff"])
+
+
 def test_nan_is_no_transform_default(tmp_path):
     with pytest.raises(InvalidJobError, match="default must be a number other than NaN"):
         load_job(write_days_job(tmp_path), [TRANSFORMS.format("nan")])
@@ -71,7 +76,7 @@ def test_job_that_json_changes_is_neither_valid_nor_published(tmp_path, changes,
     assert (tmp_path / "model" / "model.json").read_bytes() == content
     load_model(tmp_path / "model")
     with pytest.raises(InvalidJobError, match=setting):
-        validate_job(job)
+        check_round_trip(job)
 
 
 @pytest.mark.parametrize(

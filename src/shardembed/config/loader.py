@@ -20,7 +20,12 @@ from shardembed.config.stored_job import REMOVED_SETTINGS, find_sections
 from shardembed.config.suggestions import suggest_name
 from shardembed.config.table_source import InputSource, TableSource, validate_table_source
 from shardembed.config.urls import check_location
-from shardembed.config.validation import check_keys, describe_schema_error, validate_job
+from shardembed.config.validation import (
+    check_keys,
+    check_round_trip,
+    describe_schema_error,
+    validate_job,
+)
 from shardembed.errors import InvalidJobError
 
 NAME_RANGE_PATTERN = re.compile(r"\{(\d{1,9})\.\.(\d{1,9})\}")
@@ -74,7 +79,9 @@ def build_job(document: Document, base_directory: str, overrides: Sequence[str] 
     if job.data.sequence_nulls == "unrecorded":
         raise InvalidJobError('data.sequence_nulls is "unrecorded"; expected "keep" or "drop".')
     validate_job(job)
-    return resolve_paths(job, resolve_path(job.base_directory, base_directory))
+    resolved = resolve_paths(job, resolve_path(job.base_directory, base_directory))
+    check_round_trip(job)  # After the checks of the URLs, whose errors are more specific.
+    return resolved
 
 
 def drop_removed_settings(document: Document) -> None:

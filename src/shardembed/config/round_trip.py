@@ -31,6 +31,6 @@ def find_round_trip_error(record: msgspec.Struct) -> str | None:
     """Return why JSON does not preserve `record`, or None."""
     try:
         decoded = msgspec.json.decode(msgspec.json.encode(record), type=type(record))
-    except msgspec.ValidationError as error:
+    except (msgspec.ValidationError, UnicodeEncodeError) as error:
         return str(error)
     return describe_changed_value(record, decoded)

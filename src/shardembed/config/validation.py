@@ -155,6 +155,10 @@ def validate_job(job: Job) -> None:
     validate_optimizers(job)
     validate_gate_metrics(job)
     validate_model_sizes(job.model)
+
+
+def check_round_trip(job: Job) -> None:
+    """Hosts receive the job as JSON, and exports store it so."""
     error = find_round_trip_error(job)
     require(error is None, f"The job cannot be stored as JSON: {error}.")
 
