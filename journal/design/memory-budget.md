@@ -29,6 +29,10 @@ its block's new size and sums all of them, so the heap's kernel and Python need 
 simultaneous requests may both fail, or exceed the limit by one request. A freed block counts while
 its pages are resident, since the next generation reuses them.
 
+The limit excludes what the plan gives to readers, shuffling, metrics, the coordinator and PyTorch's
+activations, which 0.5.0 left to the heap. In 24 steps on 2 hosts, the buffers of `marketplace`, `uniform`, `multihot` and
+`long_bags` took 79%, 76%, 99% and 103% of their planned size. The limit is about 60 MiB above that size on a full host.
+
 Pre-images are the only buffer that a step can do without.
 
 | Option | Result |

@@ -47,9 +47,16 @@ def test_heap_may_take_the_planned_buffers_and_the_unplanned_memory_but_not_the_
     plan, estimate = create_checked_plan(job, draw_statistics(SMALL_TABLES), cluster)
     layouts = build_table_layouts(job, DENSE_ROW_COUNT)
     for index, (host, planned) in enumerate(zip(cluster.hosts, estimate.hosts, strict=True)):
-        heap_bytes = compute_max_heap_bytes(job, layouts, plan, index, host)
+        heap_bytes = compute_max_heap_bytes(job, layouts, plan, index, host, planned.private_bytes)
         assert heap_bytes >= planned.buffer_bytes + host.memory_bytes - planned.memory_bytes
-        assert heap_bytes <= host.memory_bytes - planned.shard_bytes - planned.snapshot_bytes
+        assert (
+            heap_bytes
+            <= host.memory_bytes
+            - planned.shard_bytes
+            - planned.snapshot_bytes
+            - planned.private_bytes
+        )
+        assert planned.private_bytes > 0
 
 
 def test_frames_of_trained_replicas_are_planned():

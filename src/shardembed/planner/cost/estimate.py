@@ -41,6 +41,7 @@ class HostEstimate(Struct, frozen=True):
     request_count: float
     served_row_count: float
     updated_row_count: float
+    private_bytes: float = 0.0  # The part of `process_bytes` that `compute_private_bytes` gives.
 
 
 class Estimate(Struct, frozen=True):
@@ -188,6 +189,7 @@ class CostModel(TimeModel):
             "embedding_seconds": self.embedding_seconds,
             "dense_seconds": compute_dense_seconds(profile),
             **self.estimate_counters(),
+            "private_bytes": memory.compute_private_bytes(profile),
         }
         host_values = zip(*(column.tolist() for column in columns.values()), strict=True)
         return Estimate(

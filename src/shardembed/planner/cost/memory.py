@@ -86,7 +86,7 @@ def compute_max_heap_bytes(
     plan: Plan,
     host_index: int,
     host: HostDescription,
-    private_bytes: int = 0,
+    private_bytes: int,
 ) -> int:
     """Return the limit of a host's step buffers: the planned ones, and all unplanned memory.
 

@@ -130,7 +130,7 @@ class GenerationDriver:
                 plan = live_state.plan
             else:
                 live_state = None
-        progress, results = self._restore_shards(commits, plan, live_state)
+        progress, results = self._restore_shards(commits, plan, placement, live_state)
         baseline = self._find_baseline(previous_state, progress)
         cluster_state = self._build_cluster_state(
             hardware, placement, baseline, previous_state or results[0]
@@ -200,7 +200,7 @@ class GenerationDriver:
         self._restore_counts(previous_state)
         self._context.update_state(has_live_state=False)
         hardware, placement = self._chooser.choose_placement(commits.manifest, previous_state)
-        progress, results = self._restore_shards(commits, placement.result.plan, None)
+        progress, results = self._restore_shards(commits, placement.result.plan, placement, None)
         baseline = previous_state.baseline
         cluster_state = self._build_cluster_state(hardware, placement, baseline, previous_state)
         self._start_training(progress, True, results, placement, cluster_state, runs_steps=False)
@@ -217,9 +217,13 @@ class GenerationDriver:
         skipped_rows.check_limit(self._host.job)
 
     def _restore_shards(
-        self, commits: CommitCoordinator, plan: Plan, live_state: LiveState | None
+        self,
+        commits: CommitCoordinator,
+        plan: Plan,
+        placement: MemberPlacement,
+        live_state: LiveState | None,
     ) -> tuple[TrainingProgress, list[RestoreResult]]:
-        manifest = commits.manifest
+        manifest, estimate = commits.manifest, placement.result.estimate
         self._context.enter_phase("restoring")
         commits.begin_generation(self._context.get_generation().number, plan, self.addresses)
         self._context.update_state(
@@ -236,6 +240,7 @@ class GenerationDriver:
             unrecorded_settings=list_unrecorded_settings(self._host.job),
             snapshot_nonce=live_state.snapshot_nonce if live_state else None,
             deletes_snapshots=not self.request.trusts_snapshots,
+            private_bytes=tuple(int(host.private_bytes) for host in estimate.hosts),
         )
         results: list[RestoreResult] = self._context.run_command(restore, RestoreResult)
         if manifest and not self._context.state.has_live_state:
