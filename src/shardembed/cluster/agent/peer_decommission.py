@@ -229,13 +229,14 @@ class PeerDecommission:
     def _fetch_reports(self) -> list[PeerReport]:
         """Return this agent's report, and those of the agents that it or they know."""
         reports: dict[str, PeerReport] = {}
-        polled: set[str] = set()
-        self._addresses.add_addresses(self._list_current_addresses())
-        while addresses := set(self._addresses.list_addresses()) - polled:
+        known = {*self._addresses.list_addresses(), *self._list_current_addresses()}
+        polled = {self._host.member.address}
+        while addresses := known - polled:
             polled |= addresses
             for report in filter(self._is_of_run, self._call_peers(addresses)):
                 reports[report.heartbeat.member.agent_id] = report
-                self._addresses.add_addresses(report.peer_addresses)
+                known.update(report.peer_addresses)
+        self._addresses.add_addresses(each.heartbeat.member.address for each in reports.values())
         reports.pop(self._host.member.agent_id, None)
         return [self._build_report(), *reports.values()]
 
