@@ -57,7 +57,7 @@ class AgentRecord(MemberRecord, frozen=True):
     """The latest agent of a disk. It has no lease, which a paused or cut-off agent would lose."""
 
     has_commit_files: bool = True  # Set before the disk accepts its first file.
-    head: CommitHead | None = None  # Only if the job has no run, or has refused the disk.
+    head: CommitHead | None = None  # Until the disk accepts a file of the run.
     exit_status: int | None = None  # None while the agent runs, and after it was killed.
     exit_reason: str = ""
 
