@@ -17,14 +17,15 @@ now also covers 15 MiB of activations and pre-images. Its assertions are unchang
 
 15 million evaluation rows killed each final evaluation on a host of 2 GiB. All scores were in memory,
 in several copies. They now go to a temporary file, and the peak is 0.97 GiB. The AUC of a group with more
-than 262,144 distinct scores is approximated like the overall one. Test: `tests/models/test_grouped_auc.py`.
+than 262,144 distinct scores is approximated like the overall one. Its CPU time rose from 44 to 54 ms for 100,000
+samples, and fell from 4.1 to 2.7 s for 5 million, with equal results. Test: `tests/models/test_grouped_auc.py`.
 
 ## The shuffle window
 
 Each of eight open extents holds 32,768 encoded samples, 2 GiB with 1,000 keys per sample. The plan
 omitted them. The order of the samples requires them, so they are planned, and a refusal names
 `data.shuffle_buffer_size`. The plan also no longer expects adjacent samples to share bags after
-shuffling. Test: `tests/planner/test_planned_memory.py`.
+shuffling. That job is now planned at 3.99 GiB, and its peak is 3.82. Test: `tests/planner/test_planned_memory.py`.
 
 ## The planner's sample
 
@@ -37,7 +38,8 @@ Test: `tests/planner/test_statistics.py`.
 
 A batch of Parquet was sized by encoded bytes, so a file of 31 MiB exceeded 2 GiB. A cross was expanded for
 8,192 rows before `max_length` applied. Both now decode fewer rows at once, also in `predict`,
-and the cross in serving. Test: `tests/data/test_decoded_batch_sizes.py`.
+and the cross in serving. A truncated batch also retained the array of all its IDs, 648 MiB in the planner's
+sample, and the plan sized readers by the IDs after truncation. Test: `tests/data/test_decoded_batch_sizes.py`.
 
 ## The restore of many tables
 

@@ -20,7 +20,8 @@ from the host's budget.
 | The shuffle window | Planned | The job is refused |
 
 Not bounded: an ORC stripe, which Arrow decodes whole; a single row; and a row group whose long rows
-are much longer than those before them, for one batch.
+are much longer than those before them, for one batch. The undo log of dynamic tables' keys is planned for
+the usual step, but is not drawn from the budget.
 
 ## The budget
 

@@ -12,6 +12,7 @@ from shardembed.data.formats import parquet
 from shardembed.data.listing import list_dataset
 from shardembed.data.reading.extents import InputReader
 from shardembed.data.reading.invalid_rows import read_valid_batches
+from shardembed.planner.statistics import collect_statistics
 from tests.support.jobs import create_job
 from tests.support.peak_memory import measure_peak_bytes
 
@@ -67,3 +68,17 @@ def test_crosses_are_expanded_for_few_rows_at_once(tmp_path, monkeypatch):
         result, peak_bytes = measure_peak_bytes(decode)
         assert result == expected
         assert peak_bytes < 8 * ROW_COUNT * 20 * 20  # Less than one array of all pairs.
+
+
+@pytest.mark.parametrize("element", [7, "7"])
+def test_truncated_batch_retains_no_discarded_ids(tmp_path, element):
+    table = {"name": "item", "num_embeddings": 10, "embedding_dim": 4, "max_length": 2}
+    job = create_item_job(tmp_path, {"item": [[element] * 500] * ROW_COUNT}, tables=[table])
+    listing, previous_bytes = list_dataset(job, "train"), pa.total_allocated_bytes()
+    batches = list(
+        InputReader.create_for_listing(job, listing).read_batches(*listing.files, 0, ROW_COUNT)
+    )
+    assert sum(len(batch.ids) for batch in batches) == 2 * ROW_COUNT
+    assert pa.total_allocated_bytes() - previous_bytes < 2**20  # All IDs have 16 MB.
+    if element == "7":  # Arrow holds them before the truncation.
+        assert collect_statistics(job, listing).decoded_element_rate == 500

@@ -17,7 +17,7 @@ from shardembed.data.kernels.repeated_bags import mark_repeated_bags
 from shardembed.data.listing import Listing
 from shardembed.data.reader import iterate_batches
 from shardembed.data.reading.extents import build_extents
-from shardembed.data.reading.sampling import MAX_PART_COUNT, read_sample_batches
+from shardembed.data.reading.sampling import MAX_PART_COUNT, read_bounded_runs
 from shardembed.data.reading.schedule import StepSchedule
 from shardembed.numerics.key_directory.buckets import NO_ROW
 from shardembed.planner.hot_keys import ArraysByTable, predict_rows
@@ -66,6 +66,7 @@ class Statistics(Struct, frozen=True):
     extent_count: int = 0
     max_extent_sample_count: int = 0
     evaluation_sample_count: int = 0
+    decoded_element_rate: float = 0.0  # The IDs per sample that a reader holds before truncation.
 
 
 def read_step_batches(
@@ -92,7 +93,10 @@ def collect_statistics(
     """Sample the whole training input or, with `start_step`, the batches from that step on."""
     sample_bytes = sum(file.size for file in listing.files) / max(listing.sample_count, 1)
     sample_count = int(np.clip(MAX_SAMPLE_BYTES / sample_bytes, MIN_SAMPLE_COUNT, SAMPLE_COUNT))
-    batch = concatenate_batches(read_sample_batches(job, listing, sample_count))
+    runs = read_bounded_runs(job, listing, sample_count)
+    element_rate = max(run.element_rate for run in runs)
+    batch = concatenate_batches([run.batch for run in runs if run.batch])
+    del runs
     if start_step is not None:
         batch = concatenate_batches(
             read_step_batches(job, listing, start_step, batch.sample_count) or [batch]
@@ -105,6 +109,7 @@ def collect_statistics(
         extent_count=len(extent_sample_counts),
         max_extent_sample_count=int(extent_sample_counts.max()),
         evaluation_sample_count=evaluation_sample_count,
+        decoded_element_rate=element_rate,
     )
 
 

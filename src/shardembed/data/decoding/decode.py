@@ -169,6 +169,14 @@ def decode_in_parts(
         part = rows.slice_rows(start, start + part_size)
 
 
+def trim_bags(bags: Bags) -> Bags:
+    """Remove the unused capacity. A small view would retain all of it, so that is copied."""
+    offsets, ids, id_weights = bags
+    is_copied = 2 * int(offsets[-1]) < len(ids)
+    ids, id_weights = ids[: offsets[-1]], id_weights[: offsets[-1]]
+    return (offsets, ids.copy(), id_weights.copy()) if is_copied else (offsets, ids, id_weights)
+
+
 def check_schema(job: Job, schema: pa.Schema, source: str, has_labels: bool) -> None:
     """Raise InvalidInputError if a column of `job` is missing or has an unsupported type."""
     nested_names = nested.select_nested_names(job.get_column_names(has_labels))
@@ -229,6 +237,7 @@ class SampleDecoder:
         self.has_labels = has_labels
         self.skips_unseen_ids = skips_unseen_ids
         self.unseen_id_count = 0
+        self.max_element_rate = 0.0  # Of a batch's IDs per sample, before `max_length` applies.
         # Leaves the keys of hashed tables in `ids`, for `hash_bags`. Set it before any decoding.
         self.defers_hashing = False
         self.nested_names = nested.select_nested_names(job.get_column_names(has_labels))
@@ -498,7 +507,8 @@ class SampleDecoder:
             bounds = offsets[feature_index * sample_count : (feature_index + 1) * sample_count + 1]
             self.gather_weights(rows, feature, np.diff(bounds), id_weights[bounds[0] : bounds[-1]])
         self.unseen_id_count += value
-        return offsets, ids[: offsets[-1]], id_weights[: offsets[-1]], trim_masks(masks)
+        self.max_element_rate = max(self.max_element_rate, len(ids) / sample_count)
+        return *trim_bags((offsets, ids, id_weights)), trim_masks(trim_bags(masks))
 
     def describe_bag_problem(
         self, status: int, feature: Feature, cell: pa.Scalar, value: int

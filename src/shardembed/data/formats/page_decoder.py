@@ -20,7 +20,7 @@ from shardembed.data.batch import (
     trim_masks,
 )
 from shardembed.data.decoding.columns import is_list
-from shardembed.data.decoding.decode import RawRows, SampleDecoder, check_schema
+from shardembed.data.decoding.decode import RawRows, SampleDecoder, check_schema, trim_bags
 from shardembed.data.decoding.feature_subsets import merge_features, select_features
 from shardembed.data.decoding.nested import select_leaves
 from shardembed.data.decoding.transforms import CrossSizeError
@@ -207,7 +207,7 @@ class PageDecoder:
                     raise
                 return None  # `ParquetSource.read_rows` names the column.
         level_counts = chunks["level_count"]
-        offsets, ids, _ = allocate_bags(len(chunks) * row_count, level_counts.sum(), False)
+        offsets, ids, no_weights = allocate_bags(len(chunks) * row_count, level_counts.sum(), False)
         mask_counts = level_counts[decoder.job.masked_feature_indices]
         masks = allocate_bags(len(mask_counts) * row_count, mask_counts.sum(), False)
         page_buffer = allocate_array(np.uint8, chunks["uncompressed_size"].max() + SLACK_BYTES)
@@ -232,8 +232,12 @@ class PageDecoder:
         except CrossSizeError:
             return None
         self._decoder.unseen_id_count += unseen_id_count + self._arrow_decoder.unseen_id_count
+        rates = (self._decoder.max_element_rate, self._arrow_decoder.max_element_rate)
+        self._decoder.max_element_rate = max(rates)
         batch = arrow_batch._replace(
-            offsets=offsets, ids=ids[: offsets[-1]], sequence_masks=trim_masks(masks)
+            offsets=offsets,
+            ids=trim_bags((offsets, ids, no_weights))[1],
+            sequence_masks=trim_masks(trim_bags(masks)),
         )
         if all(self._is_stored):
             return batch

@@ -28,6 +28,7 @@ MAX_SHARE_FACTOR = 2
 class SampledRun(NamedTuple):
     batch: SampleBatch | None  # None if the runs have exceeded the limit.
     value_count: float  # Then it is extrapolated from the first rows.
+    element_rate: float = 0.0  # See `SampleDecoder.max_element_rate`.
 
 
 def count_values(batch: SampleBatch) -> int:
@@ -39,6 +40,10 @@ def count_values(batch: SampleBatch) -> int:
 
 
 def read_sample_batches(job: Job, listing: Listing, sample_count: int) -> list[SampleBatch]:
+    return [run.batch for run in read_bounded_runs(job, listing, sample_count) if run.batch]
+
+
+def read_bounded_runs(job: Job, listing: Listing, sample_count: int) -> list[SampledRun]:
     """Return `sample_count` distinct samples, or all, as runs of consecutive rows in file order.
 
     Return fewer if they have more than about MAX_VALUE_COUNT values.
@@ -48,7 +53,7 @@ def read_sample_batches(job: Job, listing: Listing, sample_count: int) -> list[S
         runs = read_runs(job, listing, sample_count)
         value_count = sum(run.value_count for run in runs)
         if sample_count <= 1 or (value_count <= MAX_VALUE_COUNT and all(run.batch for run in runs)):
-            return [run.batch for run in runs if run.batch]
+            return runs
         max_fraction = 1 if value_count > MAX_VALUE_COUNT else 1 / MAX_SHARE_FACTOR
         fraction = RETRY_FRACTION * min(MAX_VALUE_COUNT / value_count, max_fraction)
         sample_count, runs = max(1, int(sample_count * fraction)), []
@@ -96,6 +101,8 @@ def read_runs(job: Job, listing: Listing, sample_count: int) -> list[SampledRun]
                 read_count += batch.sample_count
                 if value_count > max_count and sample_count > 1:
                     return SampledRun(None, value_count * row_total / read_count)
-        return SampledRun(concatenate_batches(batches), value_count)
+        return SampledRun(
+            concatenate_batches(batches), value_count, reader.decoder.max_element_rate
+        )
 
     return map_in_threads(read_range, ranges, min(SAMPLING_THREAD_COUNT, get_core_count()))

@@ -175,6 +175,7 @@ def compute_private_bytes(profile: AccessProfile) -> FloatArray:
         worker_bytes += PYTORCH_WORKER_BYTES + ACTIVATION_COPY_COUNT * sample_count * sample_bytes
     thread_counts = count_host_decoding_threads(profile)
     lookup_rate = sum(table.input_lookup_rate for table in profile.statistics.tables)
+    lookup_rate = max(lookup_rate, profile.statistics.decoded_element_rate)
     has_evaluation = bool(job.data.eval or job.data.eval_fraction)
     return (
         COORDINATOR_BYTES * min(profile.host_count, HOSTS_PER_COORDINATOR_HOST)
