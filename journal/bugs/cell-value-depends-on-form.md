@@ -13,8 +13,7 @@
 | A bucket with `default`, crossed into a group, made empty histories invalid | The group was not passed through a cross | It is |
 | `column_defaults` of `x[0]` replaced the vectors of a CSV file | The header was searched for `x[0]`, and not for `x` | The reader drops such a default. One for `x` now applies too |
 
-**Cost.** See the design. A misspelled field in a request's dictionaries is now null instead of an error, as it already was
-beside one complete row.
+**Cost.** See the design.
 
 **Tests.** `tests/data/test_cell_values.py` compares seeded jobs in 10 files and 8 request forms with plain Python. All its
 cases fail with 0.5.0. `tests/compatibility/test_released_cell_rules.py` scores and resumes two jobs of that release.

@@ -16,7 +16,9 @@ batch. So [a row had two values](../bugs/cell-value-depends-on-form.md).
 | The listing finds them while it reads all text | Exact, but the listing neither splits nor parses fields, and runs after the job is fixed |
 | The job reads them from the first training files, like the width of a dense vector | Chosen |
 
-`data.list_columns` covers only the inputs of crosses, so other jobs read nothing. A type decides at once. Text is a list if a
+`data.list_columns` covers only the inputs of crosses, so other jobs read nothing. A list type or a table's schema decides at once. Another
+type decides only with a value: at first it did without, and pandas' `double` for an empty or all-NaN file made a list a scalar.
+Up to 256 such files are passed over, which bounds the reads for a column that is always null. Text is a list if a
 value in the first block of 8 files has the separator or brackets. A list column that shows neither counts as a scalar. Its
 lists are still split, and its null is then one element in every format and batch, so training and serving still agree.
 
@@ -25,9 +27,26 @@ The setting is not part of a job's identity: it follows from the listing, and wo
 ## Earlier jobs
 
 Commits and exports without `data.cell_rules` keep the rules of 0.5.0, like [earlier ID rules](id-decoding.md). A warm start
-does not inherit them. Requests never had the byte rule, so a chain that kept it would go on training rows that serving does not read.
+at first did not inherit them, since requests never had the byte rule, and a chain that keeps it trains rows that serving does not read.
+That was wrong: a model that is scored on CSV lost its trained rows without a message (accuracy 1.0, then 0.49).
+
+| Option for a warm start | Result |
+|---|---|
+| Refuse it | Stops every nightly job with a cross, also those whose keys would not change |
+| Inherit the rules with any hashed table, like `id_notations` | Nearly every chain would keep the errors of defaults and groups, which change no key |
+| Inherit them if a loaded table has a transform of IDs, or a hashed Delta decimal | Chosen. Only those have other keys. Such a chain gets the new rules by starting from initial values |
+
+The listing has the same constants under both rules, because hosts list files before they learn which apply. The reader applies the rules.
 An export with the earlier rules is not deleted as the duplicate of a retry with equal weights.
 A server of 0.5.0 would ignore `list_columns` in an update, so an export that crosses lists has a new serving format.
+
+## Misspelled fields
+
+JSON omits nulls, so an omitted field must be null, and an error for a field that all rows omit depends on the batch.
+A dictionary is therefore refused only by its own keys: it lacks a used field, and has an unused one with a typing error of that name.
+A similarity ratio was rejected by reasoning, since it also matches `feature_a` with `feature_b`, and so was a replaced letter (`rate`, `date`).
+An unused `county` beside an omitted `country` is still refused, and the message gives the remedy. Recording the training files' field names
+would be exact, but adds a stored record and fails for fields that only requests have.
 
 ## Cost
 

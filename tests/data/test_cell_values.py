@@ -5,6 +5,7 @@ Plain Python computes the expected keys from the manual's rules.
 
 import bisect
 import csv
+import datetime
 import functools
 import itertools
 import math
@@ -42,6 +43,7 @@ def draw_row(generator):
     tags = [draw_value(["a", "b", "7"]) for _ in range(generator.choice([0, 1, 2]))]
     return {name: draw_value(values) for name, values in SCALAR_VALUES.items()} | {
         "tags": tags or draw_value([[]]),
+        "user": draw_value([{"topics": each} for each in (None, [], ["4"], ["x", None, "5"])]),
         "events": events or draw_value([[]]),
         "ages": draw_value([ages]) if ages in ([], [None]) else ages,
         "label": 0,
@@ -51,13 +53,15 @@ def draw_row(generator):
 def flatten_row(row):
     row, events = dict(row), row["events"]
     del row["events"]
+    row["user.topics"] = (row.pop("user") or {}).get("topics")
     return row | {f"events.{x}": events and [each[x] for each in events] for x in ("item", "price")}
 
 
 def draw_transforms(generator, has_lists):
     """Return them, and the results that can be in the sequence group."""
     sources = {
-        name: [name] for name in [*SCALAR_VALUES, *["tags", *sorted(GROUP_NAMES)] * has_lists]
+        name: [name]
+        for name in [*SCALAR_VALUES, *["tags", "user.topics", *sorted(GROUP_NAMES)] * has_lists]
     }
     transforms = []
     for index in range(6):
@@ -161,6 +165,20 @@ def write_files(directory, rows):
     return names
 
 
+def write_inferred_files(directory, rows):
+    """Write one file per row, after files whose types do not show the lists. Return all rows."""
+    directory.mkdir()
+    null_row = dict.fromkeys(rows[0]) | {"label": 0}
+    nans = {name: [math.nan] for name in flatten_row(null_row)} | {"label": [0]}
+    pq.write_table(pa.table(nans)[:0], directory / "a.parquet")
+    (directory / "b.csv").write_text(",".join(nans) + "\n")
+    for index in range(9):
+        pq.write_table(pa.table(nans), directory / f"c{index}.parquet")
+    for index, row in enumerate(rows):
+        pq.write_table(pa.Table.from_pylist([row]), directory / f"d{index:02}.parquet")
+    return [null_row] * 9 + rows
+
+
 def convert_like_pandas(value):
     if isinstance(value, dict):
         return {key: convert_like_pandas(each) for key, each in value.items()}
@@ -175,12 +193,22 @@ def convert_like_json(value):
     return list(map(convert_like_json, value)) if isinstance(value, list) else value
 
 
+def replace_cells(value, old, new):
+    if isinstance(value, dict):
+        return {key: replace_cells(each, old, new) for key, each in value.items()}
+    return new if value == old else value
+
+
 def create_requests(rows, has_separator):
     columns = {name: [row[name] for row in rows] for name in rows[0]}
     yield columns
     yield pa.table(columns)
     for convert in (convert_like_pandas, convert_like_json):
         yield {name: list(map(convert, values)) for name, values in columns.items()}
+    users = [row["user"] and replace_cells(row["user"], None, "NULL") for row in rows]
+    yield columns | {"user": users}
+    if has_separator:
+        yield columns | {"user": [replace_cells(row["user"], [], "[]") for row in rows]}
     rows = list(map(flatten_row, rows))
     yield {name: [row[name] for row in rows] for name in rows[0]}
     for marker in ("", "NULL"):  # As `fillna` writes them, also between lists.
@@ -188,6 +216,7 @@ def create_requests(rows, has_separator):
             name: [marker if row[name] is None else row[name] for row in rows] for name in rows[0]
         }
     if has_separator:
+        yield {name: [replace_cells(row[name], [], "[]") for row in rows] for name in rows[0]}
         yield {name: [format_cell(row[name], "None", False) for row in rows] for name in rows[0]}
 
 
@@ -214,6 +243,10 @@ def test_random_rows_decode_alike_in_every_form(tmp_path, seed):
         features.append("events.item")
         group = {"features": ["events.item", *group_names], "dense_features": ["ages"]}
         data["sequences"] = [group | {"name": "history", "max_length": MAX_LENGTH}]
+    job_rows = write_inferred_files(tmp_path / "parts", rows)
+    job = load_cell_job(tmp_path, data | {"train": "parts"}, features)
+    expected = [compute_expected_row(job, row) for row in job_rows]
+    assert list_decoded_rows(job, read_batches(job)) == expected
     for name in write_files(tmp_path, rows):
         options = {"list_separator": "|"} if has_lists and name[0].isdigit() else {}
         job = load_cell_job(tmp_path, data | options | {"train": name}, features)
@@ -265,3 +298,87 @@ def test_list_columns_come_from_the_first_files_that_show_them(tmp_path):
     transforms = [{"name": "crossed", "cross": ["item", "site", "tags", "words"]}]
     data = {"train": "site=a", "list_separator": "|", "transforms": transforms}
     assert load_cell_job(tmp_path, data, ["crossed"]).data.list_columns == ("tags", "words")
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_default_of_a_field_fills_each_struct_whatever_type_a_file_has(tmp_path, seed):
+    generator, struct = random.Random(seed), {"age": 1, "geo": None}
+    structs = [None, struct, struct | {"geo": {"country": 2}}]
+    rows = [
+        {
+            "user": generator.choice(structs),
+            "events": generator.choice([None, [], [None], generator.choices(structs, k=2)]),
+            "label": 0,
+        }
+        for _ in range(ROW_COUNT)
+    ]
+    (directory := tmp_path / "parts").mkdir()
+    for index, row in enumerate(rows):
+        pq.write_table(pa.Table.from_pylist([row]), directory / f"{index:02}.parquet")
+    pq.write_table(pa.Table.from_pylist(rows), directory / "99.parquet")
+    names = ["user.tier", "user.geo.city", "events.tier", "events.geo.city"]
+    data = {"train": "parts", "column_defaults": dict.fromkeys([*names, "events.price"], 5)}
+    job = load_cell_job(tmp_path, data | {"dense_features": ["events.price[{0..1}]"]}, names)
+    expected = [{} for _ in rows]
+    for row, keys in zip(rows, expected, strict=True):
+        for name, cells in (("user", [row["user"]]), ("events", row["events"] or [])):
+            keys[f"{name}.tier"] = [5 for cell in cells if cell]
+            keys[f"{name}.geo.city"] = [5 for cell in cells if cell and cell["geo"]]
+    batches = list(read_batches(job))
+    assert list_decoded_rows(job, batches) == 2 * expected
+    dense = np.concatenate([batch.dense for batch in batches]).tolist()
+    assert dense == 2 * [[5 if row["events"] else 0] * 2 for row in rows]
+
+
+@pytest.mark.parametrize("features", [["user.tier"], ["user.tier", "user.geo.city"]])
+def test_default_of_a_field_reads_no_unused_orc_timestamp(tmp_path, features):
+    user = {"valid_to": datetime.datetime(9999, 12, 31), "geo": {"city": 1}}
+    pyarrow.orc.write_table(pa.table({"user": [user, None], "label": [0, 1]}), tmp_path / "0.orc")
+    job = load_cell_job(tmp_path, {"train": "0.orc", "column_defaults": {"user.tier": 5}}, features)
+    assert [row["user.tier"] for row in list_decoded_rows(job, read_batches(job))] == [[5], []]
+
+
+def test_brackets_are_empty_in_a_group_and_in_a_column_of_scalars(tmp_path):
+    (tmp_path / "0.csv").write_text("item,history,dwell,label\n1,2,3,0\n")
+    group = {"name": "g", "features": ["history"], "dense_features": ["dwell"], "max_length": 2}
+    transforms = [
+        {"name": "crossed", "cross": ["item", "history"]},
+        {"name": "filled", "input": "crossed", "default": 9},
+    ]
+    data = {"train": "0.csv", "list_separator": "|", "sequences": [group], "transforms": transforms}
+    job = load_cell_job(tmp_path, data, ["history", "filled"])
+    decoder, other_row = RequestDecoder(job), {"item": [1], "history": [2], "dwell": [3]}
+
+    def decode_first_row(rows):
+        request = {name: [row[name] for row in rows] for name in other_row}
+        return list_decoded_rows(job, decoder.decode_request(request))[0]
+
+    for other_rows in ([], [other_row]):
+        with pytest.raises(InvalidInputError, match="equal element counts"):
+            decode_first_row([other_row | {"history": "[]"}, *other_rows])
+        row = {"item": "[]", "history": [2, 2], "dwell": [3, 3]}
+        assert decode_first_row([row, *other_rows])["filled"] == [9]
+
+
+def test_misspelled_field_is_refused_alone_and_in_a_batch(tmp_path):
+    user = {"age": 1, "item_id": 2, "slot_1": 3, "geo": {"city": 4}}
+    row = {"user": user, "events": [{"brand": 5}]}
+    pq.write_table(pa.Table.from_pylist([row | {"label": 0}]), tmp_path / "0.parquet")
+    features = ["user.age", "user.item_id", "user.slot_1", "user.geo.city", "events.brand"]
+    decoder = RequestDecoder(load_cell_job(tmp_path, {"train": "0.parquet"}, features))
+
+    def decode_rows(rows):
+        return list(decoder.decode_request({name: [each[name] for each in rows] for name in row}))
+
+    for other_rows in ([], [row]):
+        for cells, message in (
+            ({"user": {"aeg": 1}}, "'user'.* no field 'age'.* unused field 'aeg'"),
+            ({"user": {"itemId": 1}}, "no field 'item_id'.* unused field 'itemId'"),
+            ({"user": {"geo": {"cty": 1}}}, "'user.geo'.* no field 'city'"),
+            ({"events": [{"brand": 1}, {"brannd": 1}]}, "'events'.* no field 'brand'"),
+        ):
+            with pytest.raises(InvalidInputError, match=message):
+                decode_rows([row | cells, *other_rows])
+        for valid_user in ({"page": 1, "slot_2": 2, "item_ip": 3}, {"age": None, "Age": 1}):
+            (batch,) = decode_rows([row | {"user": valid_user}, *other_rows])
+            assert batch.offsets[1] == 0

@@ -11,8 +11,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deltalake.transaction import AddAction
-from pyiceberg.types import LongType
+from pyiceberg.types import LongType, StructType
 
+from shardembed.config.id_rules import adopt_unrecorded_settings
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
 from shardembed.errors import InvalidInputError
@@ -169,8 +170,29 @@ def test_added_field_has_one_value_in_each_struct(
     job = load_table_job(writer.source, names, column_defaults=defaults, **options)
     (batch,) = iterate_batches(job, list_dataset(job, "train"), "train")
     assert batch.offsets.tolist() == [0, 1, 2, 5, 6, 7, 8]
+    old_job = adopt_unrecorded_settings(job, ("cell_rules",))
+    (batch,) = iterate_batches(old_job, list_dataset(job, "train"), "train")
+    assert batch.offsets.tolist() == list(range(7))  # Release 0.5.0 has one value in each row.
     job = load_table_job(writer.source | {"filter": "user.kind = 7"}, names)
     assert read_selected_rows(job) == ([0, 2] if default_kind == "initial" else [])
+
+
+@pytest.mark.parametrize("create_writer", ["iceberg"], indirect=True)
+def test_initial_default_in_an_added_struct_follows_the_cell_rules(create_writer, load_table_job):
+    rows = create_rows(1, 0, 3)
+    writer = create_writer((), rows=rows)
+    writer.append_rows(rows)
+    with writer.table.update_schema() as update:
+        update.add_column("shop", StructType())
+    with writer.table.update_schema() as update:
+        update.add_column(("shop", "kind"), LongType(), default_value=7)
+    job = load_table_job(writer.source, ["shop.kind"])
+    listing = list_dataset(job, "train")
+    assert listing.files[0].partition_values == (("shop.kind", "7"),)  # As 0.5.0 has stored it.
+    for names, id_count in (((), 0), (("cell_rules",), 3)):
+        (batch,) = iterate_batches(adopt_unrecorded_settings(job, names), listing, "train")
+        assert len(batch.ids) == id_count
+    assert read_selected_rows(load_table_job(writer.source | {"filter": "shop.kind = 7"})) == []
 
 
 @pytest.mark.parametrize("create_writer", ["delta"], indirect=True)

@@ -106,7 +106,8 @@ def has_same_definition(job: Job, dense_layout: DenseLayout, index: ExportIndex)
 def has_other_id_notations(job: Job, other: Job) -> bool:
     """Equal weights then give other scores for some IDs, so neither export replaces the other."""
     is_hashed = any(table.has_keys for table in job.tables)
-    if job.data.transforms and job.data.cell_rules != other.data.cell_rules:
+    has_cell_rules = job.data.transforms or job.data.column_defaults or job.data.sequences
+    if has_cell_rules and job.data.cell_rules != other.data.cell_rules:
         return True
     return is_hashed and job.data.id_notations != other.data.id_notations
 

@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 
 from shardembed.config.deadline import check_deadline, parse_deadline
-from shardembed.config.id_rules import inherit_id_notations
+from shardembed.config.id_rules import inherit_id_rules
 from shardembed.config.identity import describe_arithmetic
 from shardembed.config.job import Job
 from shardembed.config.tables import TableLayout
@@ -23,6 +23,7 @@ from shardembed.data.reading.schedule import StepSchedule
 from shardembed.data.statistics.records import InputStatistics
 from shardembed.data.statistics.sketches import EMPTY_REGISTER, MAX_REGISTER_COUNT, Sketch
 from shardembed.data.statistics.summary import describe_feature, summarize_input
+from shardembed.data.warehouse.tables import list_decimal_columns
 from shardembed.export.gate.input_baselines import add_export_baselines
 from shardembed.export.gate.input_checks import find_input_change
 from shardembed.export.gate.quality_gate import describe_inactive_gate
@@ -144,7 +145,7 @@ def run_checks(
         statistics = statistics and add_export_baselines(job, statistics, index)
     repetition = None
     if is_full:
-        run_job = inherit_id_notations(job, index.job) if index else job
+        run_job = inherit_id_rules(job, index.job, list_decimal_columns) if index else job
         arithmetic = describe_arithmetic(job)
         inputs = RunInputs(
             run_job, arithmetic, dense_layout, listing, eval_listing, step_count, output_url

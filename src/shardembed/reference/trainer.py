@@ -20,7 +20,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from shardembed.config.id_rules import inherit_id_notations
+from shardembed.config.id_rules import inherit_id_rules
 from shardembed.config.identity import describe_arithmetic
 from shardembed.config.job import Job
 from shardembed.config.optimizers import list_schedules
@@ -37,6 +37,7 @@ from shardembed.data.reading.groups import GroupReader, check_group_column
 from shardembed.data.reading.invalid_rows import SkippedRows, SkippedSampleQueue
 from shardembed.data.reading.schedule import StepSchedule
 from shardembed.data.statistics.collector import CountCollector
+from shardembed.data.warehouse.tables import list_decimal_columns
 from shardembed.errors import QualityGateError
 from shardembed.export.baseline_scoring import ScoringShare, merge_shares, run_share
 from shardembed.export.gate.baseline import build_baseline, get_row_counts
@@ -147,7 +148,7 @@ class ReferenceTrainer:
         self.warm_start_index: ExportIndex | None = None
         if job.warm_start is not None:
             self.warm_start_index = index = read_warm_start_index(job)
-            self.job = inherit_id_notations(job, index.job)
+            self.job = inherit_id_rules(job, index.job, list_decimal_columns)
             try:
                 warm_start = WarmStart(job, self.layouts, dense_layout, index)
                 self._load_warm_start(warm_start)

@@ -82,12 +82,14 @@ def split_text(
     columns.reject_values(text, is_truncated, TRUNCATION_PROBLEM)
     if reads_objects and is_enclosed.true_count:
         text = replace_objects(text, is_enclosed)
-    text = pc.if_else(pc.equal(text, ""), None, text)
+    text = pc.if_else(is_blank := pc.equal(text, ""), None, text)
     lists = (
         pc.ascii_split_whitespace(text) if separator == " " else pc.split_pattern(text, separator)
     )
     if not is_enclosed.true_count:
         return lists
+    if (is_empty := pc.and_(is_enclosed, is_blank)).true_count:  # A null list may be one element.
+        lists = pc.if_else(is_empty, pa.scalar([], lists.type), lists)
     is_numeric = pc.match_substring_regex(text, build_numeric_list_pattern(separator))
     is_selected = pc.and_not(is_enclosed, is_numeric)
     if not is_selected.true_count:

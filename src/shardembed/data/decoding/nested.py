@@ -5,7 +5,7 @@ A column whose own name has one of these forms takes precedence.
 
 import itertools
 import re
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -75,10 +75,15 @@ def select_leaves(names: Iterable[str], paths: Iterable[Sequence[str]]) -> list[
     return [index for index, item in enumerate(prefixes) if not source_names.isdisjoint(item)]
 
 
-def select_parent_leaves(names: Iterable[str], paths: Sequence[Sequence[str]]) -> set[int]:
-    """Return a leaf of the innermost stored struct above each of `names` that is not stored."""
+def select_parent_leaves(
+    names: Iterable[str], paths: Sequence[Sequence[str]], costs: Mapping[int, int]
+) -> set[int]:
+    """Return a leaf of the innermost stored struct above each of `names` that is not stored.
+
+    It is that with the lowest of `costs`, which default to 0, and then the shortest path.
+    """
     leaves: dict[str, int] = {}
-    for index in sorted(range(len(paths)), key=lambda each: len(paths[each])):
+    for index in sorted(range(len(paths)), key=lambda x: (costs.get(x, 0), len(paths[x]))):
         for prefix in list_prefixes(paths[index]):
             leaves.setdefault(prefix, index)
     missing_names = (name for name in names if get_vector_name(name) not in leaves)
@@ -92,16 +97,28 @@ def find_parent_name(name: str, available: Collection[str]) -> str | None:
     return next((prefix for prefix in prefixes if prefix in available), None)
 
 
+def may_be_struct(data_type: pa.DataType) -> bool:
+    """Arrow infers the null type for structs that are all null."""
+    return bool(pa.types.is_struct(data_type) or pa.types.is_null(data_type))
+
+
+def repeat_where(value: pa.Scalar, is_valid: pa.BooleanArray) -> pa.Array:
+    return pa.repeat(value, 1).take(pc.if_else(is_valid, 0, None))
+
+
 def repeat_value(batch: pa.RecordBatch, name: str, value: pa.Scalar) -> pa.Array:
     """Return the column `name`, which `batch` lacks. A field has `value` once in each struct."""
     if "." in name:
         pairs = zip(batch.schema.names, batch.columns, strict=True)
         fields = dict(field for pair in pairs for field in iterate_fields(*pair))
         parent = fields.get(find_parent_name(name, fields) or "")
-        if parent is not None and pa.types.is_struct(columns.get_element_type(parent.type)):
-            structs = parent.flatten() if columns.is_any_list(parent.type) else parent
-            values = pa.repeat(value, 1).take(pc.if_else(structs.is_valid(), 0, None))
-            return values if structs is parent else columns.replace_elements(parent, values)
+        if parent is not None and may_be_struct(columns.get_element_type(parent.type)):
+            if not columns.is_any_list(parent.type):
+                return repeat_where(value, parent.is_valid())
+            if get_vector_name(name) != name:  # The list is the vector, and this is one element.
+                return repeat_where(value, pc.greater(pc.list_value_length(parent), 0))
+            values = repeat_where(value, parent.flatten().is_valid())
+            return columns.replace_elements(parent, values)
     return pa.repeat(value, batch.num_rows)
 
 

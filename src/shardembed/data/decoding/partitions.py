@@ -47,10 +47,11 @@ def format_constants(values: Mapping[str, Any]) -> tuple[tuple[str, str | None],
 
 
 def append_constant_columns(
-    batch: pa.RecordBatch, values: Mapping[str, str | pa.Scalar | None]
+    batch: pa.RecordBatch, values: Mapping[str, str | pa.Scalar | None], follows_structs: bool
 ) -> pa.RecordBatch:
-    stored_batch = batch
+    """Without `follows_structs`, a field has its value once in each row, as in release 0.5.0."""
+    parents = batch if follows_structs else batch.select([])
     for name, value in values.items():
         scalar = value if isinstance(value, pa.Scalar) else pa.scalar(value, pa.string())
-        batch = batch.append_column(name, repeat_value(stored_batch, name, scalar))
+        batch = batch.append_column(name, repeat_value(parents, name, scalar))
     return batch

@@ -13,6 +13,7 @@ import pyarrow as pa
 import xxhash
 from numpy.typing import NDArray
 
+from shardembed.config.job import DataConfig
 from shardembed.data.decoding import nested
 from shardembed.data.decoding.decode import RawRows
 from shardembed.data.decoding.partitions import select_path_constants
@@ -33,6 +34,7 @@ class ColumnarSource(abc.ABC):
     size: int
     checksum: int  # Of the footer.
     group_starts: list[int]  # The first row of each row group or stripe, and then the row count.
+    widens_decimals = True  # To the scale of the file's table. Release 0.5.0 did not.
 
     def __init__(self, handle: InputHandle) -> None:
         self.url, self.handle = handle.url, handle
@@ -55,6 +57,10 @@ class ColumnarSource(abc.ABC):
     def read_rows(
         self, leaves: list[int], start: int, stop: int, uses_threads: bool
     ) -> Iterator[RawRows]: ...
+
+    def list_fallible_leaves(self) -> list[int]:
+        """Return the leaves that may have a valid value on which `read_rows` fails."""
+        return []
 
     def get_extent_row_counts(self) -> list[int]:
         row_counts = []
@@ -91,8 +97,12 @@ class ColumnarSource(abc.ABC):
         values = select_path_constants(self.path, names, defaults)
         return {name: values[name] for name in self.select_missing_names(values)}
 
+    def list_null_fields(self, names: Collection[str], defaults: Mapping[str, Any]) -> list[str]:
+        """Return the results of `find_constants` whose struct is null in all rows of the file."""
+        return []
+
     def find_typed_constants(
-        self, names: Collection[str], defaults: Mapping[str, Any]
+        self, names: Collection[str], data: DataConfig
     ) -> dict[str, pa.Scalar]:
         """Return those results of `find_constants` whose type a table's schema states."""
         return {}
@@ -108,24 +118,25 @@ class LeafSelector:
     def __init__(self, column_names: list[str], includes_parents: bool = False) -> None:
         """`includes_parents` adds the structs that give a missing field its nulls and lengths."""
         self.column_names, self.includes_parents = set(column_names), includes_parents
-        self.cached: tuple[list[list[str]], list[int]] | None = None
+        self.cached: tuple[object, list[int]] | None = None
 
     def select_leaves(self, source: ColumnarSource) -> list[int]:
         cached = self.cached  # Other threads may replace it.
-        paths = source.get_column_paths()
-        if cached is None or cached[0] != paths:
+        key = paths, fallible_leaves = source.get_column_paths(), source.list_fallible_leaves()
+        if cached is None or cached[0] != key:
             leaves = nested.select_leaves(self.column_names, paths)
             if self.includes_parents and (names := nested.select_nested_names(self.column_names)):
-                leaves = sorted(nested.select_parent_leaves(names, paths).union(leaves))
-            self.cached = cached = (paths, leaves)
+                costs = dict.fromkeys(fallible_leaves, 1) | dict.fromkeys(leaves, -1)
+                leaves = sorted(nested.select_parent_leaves(names, paths, costs).union(leaves))
+            self.cached = cached = (key, leaves)
         return cached[1]
 
 
 class FooterCache:
     """The footers of recently read files, with the leaf indices of the job's columns."""
 
-    def __init__(self, column_names: list[str]) -> None:
-        self.leaf_selector = LeafSelector(column_names, includes_parents=True)
+    def __init__(self, column_names: list[str], includes_parents: bool) -> None:
+        self.leaf_selector = LeafSelector(column_names, includes_parents)
         self.footers: dict[tuple[str, int, int], tuple[ColumnarSource, list[int]]] = {}
 
     def open_file(

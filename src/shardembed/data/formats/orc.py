@@ -70,6 +70,11 @@ class OrcSource(ColumnarSource):
     def get_column_paths(self) -> list[list[str]]:
         return self._paths
 
+    def list_fallible_leaves(self) -> list[int]:
+        parts = (part for field in self._schema for part in iterate_parts(field.name, field.type))
+        names = {name for name, data_type in parts if has_timestamps(data_type)}
+        return [i for i, x in enumerate(self._paths) if not names.isdisjoint(list_prefixes(x))]
+
     def find_byte_ranges(self, leaves: list[int]) -> list[ByteRange]:
         return [(0, self.size)]
 

@@ -65,7 +65,7 @@ class InputReader:
         self.extra_columns = extra_columns
         self.decoder = SampleDecoder(job, has_labels, skips_unseen_ids)
         self.column_names = list(dict.fromkeys([*job.get_column_names(has_labels), *extra_columns]))
-        self.footers = FooterCache(self.column_names)
+        self.footers = FooterCache(self.column_names, job.data.has_current_cell_rules)
         self.extra_leaf_selector = LeafSelector(list(extra_columns), includes_parents=True)
         self.page_decoder = PageDecoder(self.decoder)
         # With it, a row whose value of `evaluation.group_column` is invalid is an invalid row.
@@ -174,28 +174,36 @@ class InputReader:
     ) -> Iterator[RawRows]:
         """Like `read_batches`, but not decoded, and with `extra_columns`."""
         location = locate_file(self.job, self.patterns[file.pattern_index], file.name)
+        data = self.job.data
+        # The kept columns of a table have its values, whichever rules the model's inputs have.
+        has_current_rules = data.has_current_cell_rules or bool(
+            location.table_file and not needs_job_columns
+        )
 
         def read_rows(handle: InputHandle) -> Iterator[RawRows]:
             nonlocal start
             if location.is_columnar:
                 source, leaves = self.footers.open_file(handle, file, location.open_columnar)
                 partition_values = self.get_partition_values(file, source)
+                if has_current_rules:
+                    names = source.list_null_fields(partition_values, data.column_defaults)
+                    partition_values |= dict.fromkeys(names)
+                source.widens_decimals = has_current_rules
                 if not needs_job_columns:  # A batch needs a stored column for its row count.
                     leaves = self.extra_leaf_selector.select_leaves(source) or leaves
-                    defaults = self.job.data.column_defaults
-                    partition_values |= source.find_typed_constants(self.extra_columns, defaults)
+                    partition_values |= source.find_typed_constants(self.extra_columns, data)
                 rows = source.read_rows(leaves, start, stop, self.uses_threads)
             else:
                 if (url := location.url) not in self.block_indices:
                     self.block_indices[url] = BlockIndex(file.text_blocks)
-                text = TextSource(handle, self.job.data)
+                text = TextSource(handle, data)
                 partition_values = text.select_missing_constants(
                     self.get_partition_values(file, text)
                 )
                 names = [name for name in self.column_names if name not in partition_values]
                 rows = text.read_rows(self.block_indices[url], names, start, stop)
             for raw_rows in rows:
-                batch = append_constant_columns(raw_rows.batch, partition_values)
+                batch = append_constant_columns(raw_rows.batch, partition_values, has_current_rules)
                 yield raw_rows._replace(batch=batch)
                 start += raw_rows.batch.num_rows
 

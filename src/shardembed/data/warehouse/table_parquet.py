@@ -11,6 +11,7 @@ import pyarrow as pa
 import xxhash
 from numpy.typing import NDArray
 
+from shardembed.config.job import DataConfig
 from shardembed.data.decoding import nested
 from shardembed.data.decoding.columns import (
     get_element_type,
@@ -20,6 +21,8 @@ from shardembed.data.decoding.columns import (
     normalize_text,
 )
 from shardembed.data.decoding.decode import RawRows
+from shardembed.data.decoding.list_text import split_text
+from shardembed.data.decoding.partitions import format_constant
 from shardembed.data.formats.parquet import ParquetLayout, ParquetSource
 from shardembed.data.input_files.handles import InputHandle
 from shardembed.data.warehouse.filters import RowFilter
@@ -65,6 +68,28 @@ def convert_constant(value: Any, data_type: pa.DataType) -> pa.Scalar:
     if isinstance(value, str) and not is_any_string(data_type):
         return normalize_text(pa.array([value]))[0].cast(data_type)
     return pa.scalar(value, data_type)
+
+
+def convert_default(data: DataConfig, name: str, data_type: pa.DataType) -> pa.Scalar:
+    """Return the entry `name` of `data.column_defaults`, in `data_type` if that holds its value."""
+    value = data.column_defaults[name]
+    values, element_type = pa.array([format_constant(value)]), get_element_type(data_type)
+    if is_any_list(data_type):
+        indices = nested.find_vector_elements(data.dense_features, [name]).get(name)
+        if indices:
+            values = pa.repeat(values[0], max(indices) + 1)
+        elif data.list_separator:
+            values = split_text(values, data.list_separator).flatten()
+    if not is_any_string(element_type):
+        values = normalize_text(values)
+    if isinstance(value, float) and pa.types.is_integer(element_type):
+        values = pa.repeat(value, len(values))  # Arrow does not read "2.0" as an integer.
+    with contextlib.suppress(pa.ArrowException):  # `--keep-type` can reconcile another type.
+        values = values.cast(element_type)
+    if not is_any_list(data_type):
+        return values[0]
+    is_null = values.null_count == len(values)
+    return pa.ListArray.from_arrays([0, len(values)], values, mask=pa.array([is_null]))[0]
 
 
 class SchemaMapping:
@@ -138,7 +163,9 @@ class TableParquetSource(ParquetSource):
 
     def rename_columns(self, batch: pa.RecordBatch) -> pa.RecordBatch:
         batch = batch if self._has_stored_names else self._rename_batch(batch)
-        for name in self._widened_names.intersection(batch.schema.names):
+        for name in self._widened_names.intersection(
+            batch.schema.names if self.widens_decimals else ()
+        ):
             index = batch.schema.get_field_index(name)
             data_type = self._mapping.widen_decimals(name, batch[index].type)
             batch = batch.set_column(index, name, batch[index].cast(data_type))
@@ -153,16 +180,17 @@ class TableParquetSource(ParquetSource):
         return pa.record_batch(arrays, schema=schema)
 
     def find_constants(self, names: Collection[str], defaults: Mapping[str, Any]) -> dict[str, Any]:
-        missing_names = self.select_missing_names(names)
         values = {**self._mapping.defaults, **defaults, **self._file.constants}
-        for name in self._mapping.defaults.keys() & missing_names:
-            if not self._has_parent(name) and name not in (*defaults, *self._file.constants):
-                values[name] = None  # The initial default of a field does not fill a null struct.
         return {
             name: values[name if name in values else nested.get_vector_name(name)]
-            for name in missing_names
+            for name in self.select_missing_names(names)
             if name in values or nested.get_vector_name(name) in values
         }
+
+    def list_null_fields(self, names: Collection[str], defaults: Mapping[str, Any]) -> list[str]:
+        """The initial default of a field does not fill a null struct."""
+        names = (self._mapping.defaults.keys() & names).difference(defaults, self._file.constants)
+        return [name for name in self.select_missing_names(names) if not self._has_parent(name)]
 
     def _has_parent(self, name: str) -> bool:
         """Return False for a field of a struct that is null in all rows of this file."""
@@ -174,16 +202,23 @@ class TableParquetSource(ParquetSource):
         return self._mapping.defaults[parent_name] is not None and self._has_parent(parent_name)
 
     def find_typed_constants(
-        self, names: Collection[str], defaults: Mapping[str, Any]
+        self, names: Collection[str], data: DataConfig | None
     ) -> dict[str, pa.Scalar]:
+        """Without `data`, only the table gives values."""
         scalars, types = {}, self._mapping.column_types
-        for name, value in self.find_constants(types.keys() & names, defaults).items():
+        defaults = data.column_defaults if data else {}
+        values = self.find_constants(types.keys() & names, defaults)
+        values |= dict.fromkeys(self.list_null_fields(values, defaults))
+        for name, value in values.items():
             data_type = types[name]
             parent_name = nested.find_parent_name(name, self._stored_names)
             if parent_name and is_any_list(types[parent_name]):  # `repeat_value` adds the lists.
                 data_type = data_type.value_type
-            with contextlib.suppress(pa.ArrowException):  # `column_defaults` may have any type.
-                scalars[name] = convert_constant(value, data_type)
+            if data and name in defaults and name not in self._file.constants:
+                scalars[name] = convert_default(data, name, data_type)
+            else:
+                with contextlib.suppress(pa.ArrowException):
+                    scalars[name] = convert_constant(value, data_type)
         return scalars
 
     def get_extent_row_counts(self) -> list[int]:
@@ -232,10 +267,10 @@ class TableParquetSource(ParquetSource):
         """The result has one element if the partition determines all columns of the filter."""
         types = row_filter.column_types
         names = types.keys() - self._file.constants.keys()
-        scalars = self.find_typed_constants(names, {})
+        scalars = self.find_typed_constants(names, None)
         scalars |= {x: pa.scalar(self._file.constants[x], types[x]) for x in types.keys() - names}
         paths = self.layout.column_paths
-        leaves = nested.select_parent_leaves(scalars.keys() & names, paths)
+        leaves = nested.select_parent_leaves(scalars.keys() & names, paths, {})
         leaves.update(nested.select_leaves(names - scalars.keys(), paths))
 
         def select_rows(batch: pa.RecordBatch) -> NDArray[np.bool_]:

@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator
 from types import ModuleType
 from typing import TYPE_CHECKING
 
+import pyarrow as pa
 from msgspec.structs import replace
 
 from shardembed.config.job import Job
@@ -21,6 +22,8 @@ from shardembed.config.snapshot_pins import (
     map_table_sources,
 )
 from shardembed.config.table_source import TableSource
+from shardembed.data.decoding.columns import get_element_type
+from shardembed.data.decoding.nested import append_struct_fields, create_empty_record_batch
 from shardembed.data.input_files.directories import DirectoryEntry
 from shardembed.data.input_files.files import translate_read_errors
 from shardembed.data.input_files.input_storage import create_directory_reader
@@ -94,6 +97,17 @@ def get_table_files(source: TableSource) -> dict[str, "TableFile"]:
     """Return the files in the order of their samples, by their name relative to the table."""
     with snapshot_lock:
         return read_table_files(source)
+
+
+def list_decimal_columns(job: Job) -> set[str]:
+    """Return the decimal columns and fields of Delta tables. Iceberg cannot change a scale."""
+    names = set()
+    for _, source in list_table_sources(job):
+        if source.format == "delta" and (files := get_table_files(source)):
+            schema = next(iter(files.values())).schema.arrow_schema
+            fields = append_struct_fields(create_empty_record_batch(schema)).schema
+            names |= {x.name for x in fields if pa.types.is_decimal(get_element_type(x.type))}
+    return names
 
 
 def find_table_files(source: TableSource, on_progress: Callable[[], None]) -> Iterator[FoundFile]:

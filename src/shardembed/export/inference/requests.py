@@ -9,6 +9,7 @@ import math
 import re
 import uuid
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
 from types import NoneType
 from typing import Any
 
@@ -26,6 +27,7 @@ from shardembed.data.decoding.list_text import split_text
 from shardembed.data.decoding.nested import get_vector_name
 from shardembed.data.decoding.null_cells import list_group_sources, replace_null_markers
 from shardembed.errors import InvalidInputError
+from shardembed.export.inference.field_names import check_field_names
 
 # The rows that are decoded or copied at once, which bounds the memory used besides the result.
 CHUNK_ROW_COUNT = 8192
@@ -45,8 +47,22 @@ BASE_TYPES = (str, bytes, dict, datetime.datetime, datetime.date, decimal.Decima
 HASHED_TABLE = TableConfig(name="ids", num_embeddings=1, embedding_dim=1, hash=True)
 
 Splitter = Callable[[pa.Array], pa.Array]
-# The fields of a struct that the job reads, each with its own.
-FieldTree = dict[str, "FieldTree"]
+
+
+@dataclass
+class ColumnRules:
+    """How to convert the Python values of a column or a struct field that the job reads."""
+
+    name: str = ""
+    split: Splitter | None = None
+    # Set if a null marker is a null list, where that differs from a list of one null.
+    replace_markers: Callable[[pa.Array], pa.Array] | None = None
+    fields: dict[str, "ColumnRules"] = field(default_factory=dict)
+
+    @functools.cached_property
+    def element_rules(self) -> "ColumnRules":
+        """In a list of structs, each value of a field is one element, and is not split."""
+        return ColumnRules(self.name, fields={x: y.element_rules for x, y in self.fields.items()})
 
 
 class RequestDecoder:
@@ -54,35 +70,37 @@ class RequestDecoder:
 
     def __init__(self, job: Job) -> None:
         self._decoder = SampleDecoder(job, has_labels=False, skips_unseen_ids=True)
-        self._split_text: Splitter | None = None
-        self._sequence_splitters: dict[str | None, Splitter] = {}
+        split: Splitter | None = None
+        sequence_splitters: dict[str | None, Splitter] = {}
         if separator := job.data.list_separator:
-            self._split_text = functools.partial(
+            split = functools.partial(
                 split_text, separator=separator, reads_objects=has_current_notations(job.data)
             )
             sequences = filter(job.has_mask, job.features)
             names = [name for each in sequences for name in (each.name, each.weight_column)]
-            self._sequence_splitters = dict.fromkeys(
+            sequence_splitters = dict.fromkeys(
                 [*names, *job.data.dense_sequence_names, *self._decoder.text_names],
-                functools.partial(self._split_text, keeps_indices=True),
+                functools.partial(split, keeps_indices=True),
             )
+        marker_tables: dict[str, TableConfig | None] = dict.fromkeys(
+            (job.data.list_columns or ()) if job.data.has_current_cell_rules else (), CROSS_TABLE
+        )
+        for group in job.data.sequences:
+            marker_tables |= {x.name: x.table for x in list_group_sources(job, group)}
         # The job's columns, and the structs and vectors that may contain them.
-        self._source_names = {
+        source_names = {
             name[: match.start()]
             for name in job.get_column_names(has_labels=False)
             for match in re.finditer(r"[.\[]|$", name)
         }
-        # By whose rules a null marker is a null list, where that differs from a list of one null.
-        self._marker_tables: dict[str, TableConfig | None] = dict.fromkeys(
-            (job.data.list_columns or ()) if job.data.has_current_cell_rules else (), CROSS_TABLE
-        )
-        for group in job.data.sequences:
-            self._marker_tables |= {x.name: x.table for x in list_group_sources(job, group)}
-        self._fields: FieldTree = {}
-        for name in filter(lambda each: "." in each, sorted(self._source_names)):
-            fields = self._fields
-            for key in get_vector_name(name).split("."):
-                fields = fields.setdefault(key, {})
+        self._rules = {x: ColumnRules(x, sequence_splitters.get(x, split)) for x in source_names}
+        for name, rules in self._rules.items():
+            if name in marker_tables:
+                table = marker_tables[name]
+                rules.replace_markers = functools.partial(replace_null_markers, job.data, table)
+            if "." in name and get_vector_name(name) == name:
+                parent_name, _, key = name.rpartition(".")
+                self._rules[parent_name].fields[key] = rules
 
     @property
     def unseen_id_count(self) -> int:
@@ -96,24 +114,13 @@ class RequestDecoder:
             rows = table.slice(start, CHUNK_ROW_COUNT) if len(table) > CHUNK_ROW_COUNT else table
             yield self._decoder.decode_table(rows, first_row=start)
 
-    def _replace_markers(self, name: str, values: Any) -> Any:
-        """Replace the null markers among lists, which would each become a list of one element."""
-        if name not in self._marker_tables or not isinstance(values, Collection):
-            return values
-        types = set(map(type, values)) if has_python_objects(values) else set()
-        if str not in types or types.isdisjoint(LIST_TYPES):
-            return values
-        texts = pa.array([each if isinstance(each, str) else "0" for each in values], pa.string())
-        texts = replace_null_markers(self._decoder.job.data, self._marker_tables[name], texts)
-        return [each if text.is_valid else None for each, text in zip(values, texts, strict=True)]
-
     def _convert_request(self, request: Any) -> pa.Table | pa.RecordBatch:
         if isinstance(request, pa.Table | pa.RecordBatch):
             return request
         # The Arrow stream of a Polars frame has the addresses of Python objects as their values.
         schema = getattr(request, "schema", None)
         if isinstance(schema, Mapping) and any(
-            name in self._source_names and str(dtype) == "Object" for name, dtype in schema.items()
+            name in self._rules and str(dtype) == "Object" for name, dtype in schema.items()
         ):
             request = request.to_dict()
         # The conversion of a pandas frame would infer types, and include the unused columns.
@@ -124,16 +131,11 @@ class RequestDecoder:
                 raise InvalidInputError(f"The input is not a table: {error}") from None
         items = list_columns(request)
         names = [name for name, _ in items]
-        check_columns(list(self._source_names.intersection(names)), names, "The input")
+        check_columns(list(self._rules.keys() & names), names, "The input")
         arrays = {
-            name: convert_column(
-                name,
-                self._replace_markers(name, values),
-                self._sequence_splitters.get(name, self._split_text),
-                self._fields.get(name),
-            )
+            name: convert_column(name, values, self._rules[name])
             for name, values in items
-            if name in self._source_names
+            if name in self._rules
         }
         row_count = len(next(iter(arrays.values()), ()))
         for name, values in arrays.items():
@@ -157,9 +159,7 @@ def list_columns(request: Any) -> list[tuple[str, Any]]:
     return items
 
 
-def convert_column(
-    name: str, values: Any, split: Splitter | None, used_fields: FieldTree | None = None
-) -> pa.Array | pa.ChunkedArray:
+def convert_column(name: str, values: Any, rules: ColumnRules) -> pa.Array | pa.ChunkedArray:
     if isinstance(values, pa.Array | pa.ChunkedArray):
         return values
     try:
@@ -168,10 +168,10 @@ def convert_column(
         if hasattr(values, "__dlpack__"):  # A tensor or a NumPy array.
             values = convert_array(values)
             if values.ndim == 2:
-                elements = convert_column(name, values.reshape(-1), None)
+                elements = convert_column(name, values.reshape(-1), ColumnRules())
                 offsets = np.arange(len(values) + 1) * values.shape[1]
                 return pa.LargeListArray.from_arrays(offsets, elements)
-        return convert_values(values, split, used_fields)
+        return convert_values(values, rules)
     except (*CONVERSION_ERRORS, columns.InvalidValueError) as error:
         raise InvalidInputError(f"The input, column {name!r}: {error}.") from None
 
@@ -181,13 +181,24 @@ def convert_array(values: Any) -> NDArray:
     return np.asanyarray(values.detach() if hasattr(values, "detach") else values)
 
 
-def convert_values(
-    values: Any, split: Splitter | None, used_fields: FieldTree | None = None
-) -> pa.Array | pa.ChunkedArray:
+def replace_markers(values: Any, rules: ColumnRules) -> Any:
+    """Replace the null markers among lists, which would each become a list of one element."""
+    if rules.replace_markers is None or not isinstance(values, Collection):
+        return values
+    types = set(map(type, values)) if has_python_objects(values) else set()
+    if not any(issubclass(each, str) for each in types) or types.isdisjoint(LIST_TYPES):
+        return values
+    texts = pa.array([each if isinstance(each, str) else "0" for each in values], pa.string())
+    texts = rules.replace_markers(texts)
+    return [each if text.is_valid else None for each, text in zip(values, texts, strict=True)]
+
+
+def convert_values(values: Any, rules: ColumnRules) -> pa.Array | pa.ChunkedArray:
     """Values of several types are converted to text, which has the same meaning.
 
     Arrow would convert them to one type, such as -1 to a date, and can crash while it does.
     """
+    values, split = replace_markers(values, rules), rules.split
     plain_type = find_plain_type(values)
     value_types = set[Any]()
     if plain_type is None and has_python_objects(values):
@@ -195,7 +206,7 @@ def convert_values(
             values = [None if is_missing(value) else replace_masked(value) for value in values]
         value_types = set(iterate_value_types(values))
     if value_types == {dict}:
-        return convert_structs(list(values), split, used_fields or {})
+        return convert_structs(list(values), rules)
     if len(value_types) > 1 and set() < value_types - INTEGER_TYPES <= FLOAT_TYPES:
         has_lists = any(isinstance(cell, LIST_TYPES) for cell in values)
         plain_type = pa.list_(pa.float64()) if has_lists else pa.float64()
@@ -254,13 +265,13 @@ def replace_masked(value: Any) -> Any:
     return list(map(replace_masked, value)) if isinstance(value, list | tuple) else value
 
 
-def convert_structs(cells: list[Any], split: Splitter | None, used_fields: FieldTree) -> pa.Array:
+def convert_structs(cells: list[Any], rules: ColumnRules) -> pa.Array:
     """A field that a dictionary omits, as JSON does with nulls, is null."""
     if not all(isinstance(cell, dict) or is_missing(cell) for cell in cells):
         if any(isinstance(cell, dict) for cell in cells):
             raise TypeError("some values are dictionaries, and others are lists of them")
         lists = [[] if is_missing(cell) else list(cell) for cell in cells]
-        elements = convert_structs(list(itertools.chain.from_iterable(lists)), None, used_fields)
+        elements = convert_structs(list(itertools.chain.from_iterable(lists)), rules.element_rules)
         offsets, mask = (
             np.cumsum([0, *map(len, lists)]),
             pa.array(list(map(is_missing, cells)), pa.bool_()),
@@ -269,12 +280,14 @@ def convert_structs(cells: list[Any], split: Splitter | None, used_fields: Field
     cells = [cell if isinstance(cell, dict) else {} for cell in cells]
     fields = {}
     keys = dict.fromkeys(itertools.chain.from_iterable(cells))
+    check_field_names(rules.name, rules.fields.keys(), keys, cells)
     for key in keys:
         values = [cell.get(key) for cell in cells]
+        field_rules = rules.fields.get(str(key)) or ColumnRules()
         # An unused field may have any type. A used one that is left out is reported as missing.
         with contextlib.suppress(*CONVERSION_ERRORS):
-            fields[str(key)] = convert_values(values, split, used_fields.get(str(key)))
-    for name in used_fields.keys() - map(str, keys):
+            fields[str(key)] = convert_values(values, field_rules)
+    for name in rules.fields.keys() - map(str, keys):
         fields[name] = pa.nulls(len(cells))
     if not fields:
         return pa.array([{}] * len(cells), pa.struct([]))

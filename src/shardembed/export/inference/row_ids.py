@@ -11,7 +11,12 @@ from shardembed.config.job import Job, TableConfig
 from shardembed.data.decoding.columns import format_value
 from shardembed.data.decoding.decode import decode_table
 from shardembed.errors import InvalidInputError
-from shardembed.export.inference.requests import CONVERSION_ERRORS, convert_values, is_missing
+from shardembed.export.inference.requests import (
+    CONVERSION_ERRORS,
+    ColumnRules,
+    convert_values,
+    is_missing,
+)
 
 
 def convert_to_arrow(ids: Any) -> tuple[pa.Array | pa.ChunkedArray, int]:
@@ -22,7 +27,7 @@ def convert_to_arrow(ids: Any) -> tuple[pa.Array | pa.ChunkedArray, int]:
         raise InvalidInputError(f"ids must be a sequence of IDs, such as [{format_value(ids)}]")
     try:
         ids = np.asanyarray(ids) if hasattr(ids, "__array__") else list(ids)
-        values = convert_values(ids, None)
+        values = convert_values(ids, ColumnRules())
     except CONVERSION_ERRORS as error:
         raise InvalidInputError(f"ids must be a sequence of IDs: {error}") from None
     # NaN selects no row, but beside other types of values it has become a null.

@@ -23,11 +23,12 @@ from shardembed.cluster.common.messages import (
 from shardembed.cluster.common.summary import build_summary
 from shardembed.cluster.coordinator.generation.generation_state import GenerationState
 from shardembed.config.deadline import Deadline, check_deadline, get_stop_time
-from shardembed.config.id_rules import inherit_id_notations
+from shardembed.config.id_rules import inherit_id_rules
 from shardembed.config.progress import TrainingProgress
 from shardembed.config.run_record import RunIdentity
 from shardembed.data.overlap import check_held_out
 from shardembed.data.statistics.records import InputStatistics
+from shardembed.data.warehouse.tables import list_decimal_columns
 from shardembed.errors import InvalidJobError, ShardembedError
 from shardembed.export.baseline_scoring import SCORING_PROCESS_BYTES, ShareResult, merge_shares
 from shardembed.export.gate.baseline import (
@@ -158,7 +159,7 @@ class ModelPublisher:
         host, prepared = self._host, self._host.get_prepared_job()
         if host.job.warm_start:
             self._warm_start = index = read_warm_start_index(host.job)
-            host.job = inherit_id_notations(host.job, index.job)
+            host.job = inherit_id_rules(host.job, index.job, list_decimal_columns)
         initial_values = prepared.workers.pool.get_initial_dense_values()
         result = start_run(self._build_inputs(), self._warm_start, initial_values, on_progress)
         if isinstance(result, Provenance):
