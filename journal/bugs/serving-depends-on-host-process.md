@@ -22,7 +22,8 @@ of the loader, and needs no `ServingModel`.
 **Fix.** Both loaders run with float32 and the CPU as defaults. The dtype is global, so the last running call restores it.
 Explicit dtypes in the graph would cover neither eager models nor promotions such as the division of integers.
 
-**Cost.** In a process with another default dtype, other threads see float32 during a call.
+**Cost.** In a process with another default dtype, other threads see float32 during a call. In three alternating runs
+on one thread, a request of one row took 0.94 to 0.99 ms instead of 0.91 to 0.94. With 100 rows both took 1.1 to 1.2 ms.
 
 ## Invalid requests raised other errors
 

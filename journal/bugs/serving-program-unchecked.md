@@ -25,7 +25,8 @@ A list of namespaces would change with each PyTorch release. **Cost:** one impor
 **Cause.** The neighbors in the check had 9 elements, and its batches 8 samples.
 
 **Fix.** A sample is also scored beside bags of 33, 129 and 513 elements, beside one just above each integer in the graph
-up to 2,048, and in a full micro-batch. Longer bags would need gigabytes with attention.
+up to 2,048, and in a full micro-batch. Longer bags would need gigabytes with attention. **Cost:** the export of a small
+attention model took 1.18 to 1.26 s instead of 1.13 to 1.16, in three alternating runs.
 
 ## A valid model was refused
 

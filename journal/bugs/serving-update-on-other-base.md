@@ -13,7 +13,8 @@ accepted an update against the second, and 603 of 1,000 scores were wrong.
 compares them. A new `model_id` would also have protected earlier loaders, but a running server would then refuse every
 update after the upgrade of the trainer. So a base or a loader of 0.5.0 is still compared only by `model_id`.
 
-**Cost.** The writer hashes the rows that it reads anyway. An update reads no more than before.
+**Cost.** The writer hashes the rows that it reads anyway. In three alternating runs with a table of 256 MB, an update
+took 0.58 to 0.65 s to write instead of 0.53 to 0.59. A server reads no more than before.
 
 ## Fields in a list of structs
 

@@ -288,3 +288,26 @@ def test_uuids_are_written_to_csv_as_their_text():
     column = pa.array([value and value.bytes for value in values], pa.uuid())
     table = pa.table({"id": pa.chunked_array([column[:1], column[:0], column[1:]])})
     assert escape_formulas(table)["id"].to_pylist() == [value and str(value) for value in values]
+
+
+@pytest.mark.parametrize(
+    "times",
+    [
+        np.array(["9999-12-31", "0001-01-02", "2027-01-08T00:00:00.000001"], "datetime64[us]"),
+        np.array(["2027-01-08", "1969-12-31T23:59:59.999999999", "NaT"], "datetime64[ns]"),
+    ],
+)
+def test_kept_int96_timestamps_are_unchanged(tmp_path, times):
+    write_sharded_export(tmp_path / "model", job := create_job(tmp_path))
+    kept = {"time": pa.array(times, from_pandas=True)}
+    kept["times"] = pa.ListArray.from_arrays([0, 0, 1, 3], kept["time"])
+    samples = pa.table(draw_samples(job, 3, np.random.default_rng(0)).to_pydict() | kept)
+    path = tmp_path / "input.parquet"
+    options = {"use_deprecated_int96_timestamps": True, "store_schema": False}
+    pq.write_table(samples, path, row_group_size=2, **options)
+    request = ScoringRequest(
+        str(tmp_path / "model"), [str(path)], False, list(kept), worker_count=1
+    )
+    result = pa.concat_tables(rows.kept_columns for rows in score_files(request))
+    assert result["time"].combine_chunks().equals(kept["time"])
+    assert result["times"].combine_chunks().flatten().equals(kept["time"])

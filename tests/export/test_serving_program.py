@@ -85,6 +85,12 @@ def test_custom_operator_is_refused(tmp_path, monkeypatch):
     [
         (None, "history.shape[1]", 20),
         (None, "history.shape[1]", 1000),
+        pytest.param(
+            None,
+            "history.shape[1]",
+            5000,
+            marks=pytest.mark.xfail(strict=True, reason="The check ends at MAX_SEQUENCE_LENGTH"),
+        ),
         (50, "mask.sum(1).max()", 45),
     ],
 )

@@ -100,3 +100,15 @@ def test_new_process_loads_a_model_with_all_kinds_of_inputs(tmp_path):
     run_reference(job, tmp_path / "model")
     code = "import shardembed; shardembed.load_model('model').dense_module"
     subprocess.run([sys.executable, "-P", "-c", code], cwd=tmp_path, check=True)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="Only native code receives the path"
+)
+def test_load_refuses_a_changed_file_of_any_native_reader(tmp_path):
+    np.float32([TRAINED_CAP]).tofile(tmp_path / "cap.bin")
+    expression = "torch.from_file(f'{DIRECTORY}/cap.bin', size=1).item()"
+    run_reference(create_reading_job(tmp_path, [expression]), tmp_path / "model")
+    np.float32([LATER_CAP]).tofile(tmp_path / "cap.bin")
+    with pytest.raises(InvalidJobError, match=r"cap\.bin"):
+        predict_rows(tmp_path)

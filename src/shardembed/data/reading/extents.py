@@ -14,6 +14,7 @@ from shardembed.data.decoding.decode import RawRows, SampleDecoder, decode_in_pa
 from shardembed.data.decoding.group_decoder import GroupDecoder
 from shardembed.data.decoding.partitions import append_constant_columns, format_constants
 from shardembed.data.formats.columnar import ColumnarSource, FooterCache, LeafSelector
+from shardembed.data.formats.int96_timestamps import ExactUnitSelector
 from shardembed.data.formats.page_decoder import PageDecoder
 from shardembed.data.formats.parquet import ParquetSource
 from shardembed.data.formats.text import BlockIndex, TextSource
@@ -70,6 +71,7 @@ class InputReader:
         self.page_decoder = PageDecoder(self.decoder)
         # With it, a row whose value of `evaluation.group_column` is invalid is an invalid row.
         self.group_decoder: GroupDecoder | None = None
+        self.unit_selector: ExactUnitSelector | None = None  # Applies to `extra_columns` alone.
         self.uses_threads = False
         # Called after each read, also of rows that are skipped. It may raise to cancel.
         self.on_progress: Callable[[], None] = lambda: None
@@ -192,6 +194,8 @@ class InputReader:
                 if not needs_job_columns:  # A batch needs a stored column for its row count.
                     leaves = self.extra_leaf_selector.select_leaves(source) or leaves
                     partition_values |= source.find_typed_constants(self.extra_columns, data)
+                    if self.unit_selector and type(source) is ParquetSource:
+                        source = self.unit_selector.apply_unit(source, leaves)
                 rows = source.read_rows(leaves, start, stop, self.uses_threads)
             else:
                 if (url := location.url) not in self.block_indices:

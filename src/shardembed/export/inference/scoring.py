@@ -30,6 +30,7 @@ from shardembed.data.decoding.decode import RawRows, check_columns
 from shardembed.data.decoding.ids import log_unseen_ids
 from shardembed.data.decoding.nested import append_struct_fields
 from shardembed.data.formats.columnar import MAX_BATCH_ROW_COUNT
+from shardembed.data.formats.int96_timestamps import ExactUnitSelector
 from shardembed.data.input_files.files import InputFile, translate_read_errors
 from shardembed.data.listing import Listing, get_patterns, list_dataset, list_files, sort_listing
 from shardembed.data.reading.extents import InputReader, build_extents
@@ -122,6 +123,8 @@ class Scorer:
         self._reader = InputReader(
             job, patterns, request.has_labels, self._kept_names, skips_unseen_ids=True
         )
+        if not request.has_labels:  # `evaluate` forms the groups of training.
+            self._reader.unit_selector = ExactUnitSelector()
 
     @functools.cached_property
     def model(self) -> ExportedModel:
