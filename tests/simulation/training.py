@@ -112,6 +112,10 @@ class SimulatedMesh:
             if self.aborted.wait(self.steps.step_seconds / 2):
                 raise AbortedError("the mesh was closed")
 
+    def list_lost_peers(self):
+        """A broken link also breaks new connections, so none is lost by itself."""
+        return []
+
     def get_unconnected_peers(self):
         late_peers = self._peers[self._arrivals[self._peers] < self._arrival]
         return self._list_broken_peers() or late_peers.tolist()
