@@ -79,6 +79,10 @@ def draw_transforms(generator, has_lists):
         if sum(each not in SCALAR_VALUES for each in inputs) < 4:
             sources[name] = inputs
             transforms.append({"name": name} | steps)
+    if has_lists:  # Only a default after a cross with a longer list shows what a null cell is.
+        sources["pairs"] = sources["filled"] = generator.sample(["tags", "user.topics"], 2)
+        transforms.append({"name": "pairs", "cross": sources["pairs"]})
+        transforms.append({"name": "filled", "input": "pairs", "default": 5})
     lists = {
         x["name"]: [y for y in sources[x["name"]] if y not in SCALAR_VALUES] for x in transforms
     }
