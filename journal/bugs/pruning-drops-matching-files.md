@@ -18,6 +18,8 @@ Less pruning would have refused two entries with disjoint filters as "listed twi
 entries list, and refuses only if both select rows of it.
 
 **Cost.** A filter on a Delta decimal or binary column that is no partition reads that column of every file.
+deltalake reads the log for each predicate that it is given, so adjacent ones are joined as SQL first. With 199 commits, that
+reduced the CPU time of listing the files for 100 predicates from 2.2 to 2.8 s to 0.15 to 0.18 s.
 
 **Test.** `test_random_filters_select_the_rows_of_a_full_scan` in `tests/data/test_table_selection.py` evaluates 480 seeded
 filters in plain Python on the library's unfiltered scan. All 8 of its tables fail with 0.5.0.

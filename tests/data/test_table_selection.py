@@ -121,6 +121,27 @@ def test_random_filters_select_the_rows_of_a_full_scan(
         assert read_selected_rows(job) == expected, text
 
 
+@pytest.mark.parametrize("create_writer", ["delta"], indirect=True)
+def test_long_filter_reads_the_log_once(create_writer, load_table_job, monkeypatch):
+    writer = create_writer(())
+    for index in range(3):
+        writer.append_rows(create_rows(1, 100 * index, 2))
+    predicates, file_uris = [], deltalake.DeltaTable.file_uris
+
+    def record_predicate(table, file_pruning_predicate):
+        predicates.append(file_pruning_predicate)
+        return file_uris(table, file_pruning_predicate=file_pruning_predicate)
+
+    monkeypatch.setattr(deltalake.DeltaTable, "file_uris", record_predicate)
+    for text, expected in (
+        ("({}) AND row > 0".format(" OR ".join(f"row = {x}" for x in range(101))), [1, 100]),
+        (" AND ".join(f"(row > {x} OR row < 0)" for x in range(101)), [101, 200, 201]),
+    ):
+        predicates.clear()
+        assert read_row_numbers(load_table_job(writer.source | {"filter": text})) == expected
+        assert len(list(filter(None, predicates))) == 1
+
+
 def test_entries_may_share_a_file_from_which_only_one_selects_rows(create_writer, load_table_job):
     commits = [create_rows(1, 0, 2), create_rows(1, 2, 2)]
     commits = [rows.append_column("ratio", [[x + 0.0] * 2]) for x, rows in enumerate(commits)]

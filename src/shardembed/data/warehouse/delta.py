@@ -6,6 +6,7 @@ import itertools
 import os
 import threading
 from collections.abc import Iterator
+from typing import NamedTuple
 from urllib.parse import unquote
 
 import numpy as np
@@ -168,6 +169,19 @@ def format_pruning_predicate(predicate: Predicate) -> str | None:
     return term + predicate.effective_operator + (f" ({literals})" if literals else "")
 
 
+class SqlTerm(NamedTuple):
+    text: str
+    operator: str | None = None  # The outermost AND or OR.
+
+    def format_operand(self, operator: str) -> str:
+        """The parser limits the depth of parentheses, so a chain of one operator has none."""
+        return self.text if self.operator in (None, operator) else f"({self.text})"
+
+
+# deltalake reads the log for each SQL text, so texts are joined before they become sets of paths.
+PruningTerm = set[str] | SqlTerm
+
+
 def list_add_actions(table: DeltaTable, row_filter: RowFilter | None) -> dict[str, dict]:
     """Return the files that may match `row_filter`, by their path relative to the table."""
     actions = pa.table(table.get_add_actions())
@@ -178,7 +192,7 @@ def list_add_actions(table: DeltaTable, row_filter: RowFilter | None) -> dict[st
         urls = table.file_uris(file_pruning_predicate=predicate)
         return {get_relative_path(url, table) for url in urls}
 
-    def select_paths(predicate: Predicate) -> set[str] | None:
+    def convert_predicate(predicate: Predicate) -> PruningTerm | None:
         name = predicate.column_name
         if paths and name in table.metadata().partition_columns:  # As for the file's rows.
             is_match = predicate.evaluate_rows(
@@ -186,12 +200,20 @@ def list_add_actions(table: DeltaTable, row_filter: RowFilter | None) -> dict[st
             )
             return set(itertools.compress(paths, is_match.to_pylist()))
         text = format_pruning_predicate(predicate)
-        return list_paths(text) if text and name in column_names else None
+        return SqlTerm(text) if text and name in column_names else None
 
-    def join_paths(operator: str, left: set[str], right: set[str]) -> set[str]:
+    def select_paths(term: PruningTerm) -> set[str]:
+        return list_paths(term.text) if isinstance(term, SqlTerm) else term
+
+    def join_terms(operator: str, left: PruningTerm, right: PruningTerm) -> PruningTerm:
+        if isinstance(left, SqlTerm) and isinstance(right, SqlTerm):
+            texts = (each.format_operand(operator) for each in (left, right))
+            return SqlTerm(f" {operator} ".join(texts), operator)
+        left, right = select_paths(left), select_paths(right)
         return left & right if operator == "AND" else left | right
 
-    selected = row_filter and convert_for_pruning(row_filter.condition, select_paths, join_paths)
+    term = row_filter and convert_for_pruning(row_filter.condition, convert_predicate, join_terms)
+    selected = None if term is None else select_paths(term)
     if other_paths := list_paths(None).difference(paths):
         raise ValueError(f"its file {min(other_paths)} is outside its directory, as in a clone")
     is_selected = [selected is None or path in selected for path in paths]
