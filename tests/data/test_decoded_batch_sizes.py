@@ -2,6 +2,7 @@
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.orc
 import pyarrow.parquet as pq
 import pytest
 
@@ -9,6 +10,8 @@ from shardembed.data.batch import concatenate_batches
 from shardembed.data.decoding import transforms
 from shardembed.data.decoding.decode import SampleDecoder
 from shardembed.data.formats import parquet
+from shardembed.data.formats.orc import OrcSource
+from shardembed.data.input_files.input_storage import create_handle
 from shardembed.data.listing import list_dataset
 from shardembed.data.reading.extents import InputReader
 from shardembed.data.reading.invalid_rows import read_valid_batches
@@ -82,3 +85,12 @@ def test_truncated_batch_retains_no_discarded_ids(tmp_path, element):
     assert pa.total_allocated_bytes() - previous_bytes < 2**20  # All IDs have 16 MB.
     if element == "7":  # Arrow holds them before the truncation.
         assert collect_statistics(job, listing).decoded_element_rate == 500
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Arrow decodes a whole ORC stripe.")
+def test_well_compressed_orc_stripe_is_decoded_in_parts(tmp_path):
+    offsets, ids = np.arange(16385) * 1000, np.zeros(16384 * 1000, np.int64)  # 125 MiB.
+    table = pa.table({"item": pa.ListArray.from_arrays(offsets, ids)})
+    pyarrow.orc.write_table(table, path := tmp_path / "items.orc")
+    rows = next(OrcSource(create_handle(str(path))).read_rows([0], 0, 16384, False))
+    assert rows.batch.get_total_buffer_size() < 1.1 * parquet.MAX_BATCH_BYTES
