@@ -34,6 +34,11 @@ The limit excludes what the plan gives to readers, shuffling, metrics, the coord
 activations, which 0.5.0 left to the heap. In 24 steps on 2 hosts, the buffers of `marketplace`, `uniform`, `multihot` and
 `long_bags` took 79%, 76%, 99% and 103% of their planned size. The limit is about 60 MiB above that size on a full host.
 
+That was not enough for a step with 16 times the usual IDs on a host of 3.2 GiB, which had one OOM kill among its
+faults: the agent decodes and copies such a step outside the budget. So half of the unplanned memory, up to 480 MiB per
+decoding thread, is a margin. Four runs then had no kill, but peaks of 3.11 to 3.19 GiB. A still larger step can
+exceed the margin, and drawing the agent's copies from the budget remains to be done.
+
 Pre-images are the only buffer that a step can do without.
 
 | Option | Result |

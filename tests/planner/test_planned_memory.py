@@ -57,6 +57,9 @@ def test_heap_may_take_the_planned_buffers_and_the_unplanned_memory_but_not_the_
             - planned.private_bytes
         )
         assert planned.private_bytes > 0
+        full_host = replace(host, memory_bytes=planned.memory_bytes)
+        assert planned.count_reserved_bytes(full_host) == int(planned.private_bytes)
+        assert planned.count_reserved_bytes(host) == int(planned.private_bytes + 480 * 2**20)
 
 
 def test_frames_of_trained_replicas_are_planned():

@@ -230,7 +230,7 @@ class Restore(Struct, frozen=True, tag=True):
     # If set, the hosts load `live_progress` from their local snapshots of this generation.
     snapshot_nonce: str | None = None
     deletes_snapshots: bool = False
-    private_bytes: tuple[int, ...] = ()  # `HostEstimate.private_bytes`, by host index.
+    private_bytes: tuple[int, ...] = ()  # `HostEstimate.count_reserved_bytes` of each host.
 
 
 class RestoreResult(Struct, frozen=True):

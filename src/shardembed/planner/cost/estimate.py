@@ -6,6 +6,8 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec import Struct
 
+from shardembed.data.loading.sample_loader import count_decoding_threads
+from shardembed.planner.cluster import HostDescription
 from shardembed.planner.cost import keys, memory
 from shardembed.planner.cost.access_profile import (
     COMMIT_INTERVAL_SECONDS,
@@ -42,6 +44,12 @@ class HostEstimate(Struct, frozen=True):
     served_row_count: float
     updated_row_count: float
     private_bytes: float = 0.0  # The part of `process_bytes` that `compute_private_bytes` gives.
+
+    def count_reserved_bytes(self, host: HostDescription) -> int:
+        """Return `private_bytes` and a margin, since a large step also takes more to decode."""
+        unplanned_bytes = max(0, host.memory_bytes - self.memory_bytes)
+        max_bytes = 2 * memory.MAX_READER_BYTES * count_decoding_threads(host.worker_count)
+        return int(self.private_bytes + min(unplanned_bytes / 2, max_bytes))
 
 
 class Estimate(Struct, frozen=True):

@@ -90,7 +90,7 @@ def compute_max_heap_bytes(
 ) -> int:
     """Return the limit of a host's step buffers: the planned ones, and all unplanned memory.
 
-    `private_bytes` is the host's value of `compute_private_bytes`.
+    `private_bytes` is the result of `HostEstimate.count_reserved_bytes`.
     """
     table_bytes = Counter[str]()
     for owner, shard in plan.iterate_shards():

@@ -50,6 +50,7 @@ from shardembed.data.reading.invalid_rows import SkippedRows
 from shardembed.data.statistics.summary import summarize_input
 from shardembed.export.gate.baseline import Baseline
 from shardembed.export_format.provenance import Provenance
+from shardembed.planner.cost.estimate import HostEstimate
 from shardembed.storage.plan import Plan
 from shardembed.storage.shards import has_same_placement
 from shardembed.telemetry.events import (
@@ -224,6 +225,7 @@ class GenerationDriver:
         live_state: LiveState | None,
     ) -> tuple[TrainingProgress, list[RestoreResult]]:
         manifest, estimate = commits.manifest, placement.result.estimate
+        hosts = placement.cluster.hosts
         self._context.enter_phase("restoring")
         commits.begin_generation(self._context.get_generation().number, plan, self.addresses)
         self._context.update_state(
@@ -240,7 +242,7 @@ class GenerationDriver:
             unrecorded_settings=list_unrecorded_settings(self._host.job),
             snapshot_nonce=live_state.snapshot_nonce if live_state else None,
             deletes_snapshots=not self.request.trusts_snapshots,
-            private_bytes=tuple(int(host.private_bytes) for host in estimate.hosts),
+            private_bytes=tuple(map(HostEstimate.count_reserved_bytes, estimate.hosts, hosts)),
         )
         results: list[RestoreResult] = self._context.run_command(restore, RestoreResult)
         if manifest and not self._context.state.has_live_state:
