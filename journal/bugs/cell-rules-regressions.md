@@ -21,6 +21,8 @@
 A struct column that a Parquet file has as NaN gets the default, because `a.b` may also be a column beside the number `a`.
 
 **Cost.** A job with a cross reads the first rows of one Parquet file at its start, and one block of a CSV file also without `list_separator`.
+With 65,536 Parquet rows, loading the job takes 2.3 ms instead of 0.4 ms in 0.5.0. Decoding 1, 100 and 10,000 dictionaries with structs and a cross
+takes 0.68, 2.15 and 144 to 151 ms instead of 0.63, 2.02 and 140 ms (CPU time, the best repeat of three alternating runs on a busy machine).
 
 **Tests.** `tests/data/test_cell_values.py`, `test_table_selection.py` and `test_kept_table_columns.py`.
 `tests/compatibility/test_released_cell_rules.py` compares scores, resumes and warm starts, also with an adopted generation, with those of 0.5.0.
