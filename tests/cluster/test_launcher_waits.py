@@ -8,9 +8,12 @@ import tempfile
 
 import pytest
 
+from shardembed.checkpoint.format.names import get_job_tag
 from shardembed.cluster.agent.state_directory import describe_read_only_disk
 from shardembed.errors import InvalidJobError
 from shardembed.launcher.control import read_directory_status
+from shardembed.launcher.local_cluster import read_job_id
+from shardembed.launcher.stop_request import REQUEST_FILE_NAME
 from shardembed.telemetry.status import read_latest_status
 from tests.cluster.test_storage_outages import wait_for_outage_report
 from tests.support.clusters import wait_until
@@ -82,9 +85,12 @@ def test_stop_before_the_first_generation_reports_the_commit_at_the_url(harness,
     harness.faults.add_rule("start", "agent.model_described", "block", after_rule="finished")
     harness.start_train(1).wait_for_exit()
     harness.faults.mark_fired("finished")
+    # The launcher waits for this lease of a killed run, so the stop precedes its agents.
+    job_tag = get_job_tag(read_job_id(harness.state_directory))
+    (tmp_path / "shared" / f"lease-{job_tag}-t1-abc").touch()
     shutil.rmtree(harness.state_directory)
     command = harness.start_train(1)
-    harness.wait_for_fault("start")
+    wait_until((harness.state_directory / REQUEST_FILE_NAME).exists, "the launcher")
     stop = harness.start_command("stop", "--state-dir", harness.state_directory)
     assert "Step 8 is committed" in stop.wait_for_exit().stderr
     command.wait_for_exit(75)
