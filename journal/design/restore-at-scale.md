@@ -4,7 +4,7 @@
 in 390 s ([time table](full-size-time-table.md)). Restoring hosts stopped sending heartbeats, and each abort discarded every loaded row.
 
 **The question for a cluster.** Does a job with the brief's share per host recover with the default timeouts, and where does the
-time go? One machine has neither the memory nor the cores for 14 such survivors.
+time go? One machine has neither the memory nor the cores for 14 such survivors. And does that hold with 64 hosts in three redundancy groups?
 
 ## Why a restoring host was silent
 
@@ -63,11 +63,26 @@ a lost flag after two aborts with and without a slot map, was not tried again.
 
 `marketplace`, `block16`, default timeouts, a commit every 20 steps, hosts of 8 cores and 32 GiB. One run each. Seconds from the fault to the end of the next step.
 
-| Fault | Target at full size | 0.5.0, 64 hosts | 21 hosts, 1.3 billion rows |
-|---|---|---|---|
-| One member destroyed during a commit | 25 | 48 | 18 |
-| Power loss of an eighth | 45 | 103 | 36 |
-| One member's outgoing packets dropped | 35 | 121 | 25 |
-| A third destroyed | 60 | Never | 91: wait 15, plan 4, restore 46 / 54 / 70 |
+| Fault | Target | 0.5.0, 64 hosts | 21 hosts, 1.3 billion rows | **64 hosts, 4 billion rows** | Its phases |
+|---|---|---|---|---|---|
+| One member destroyed during a commit | 25 | 48 | 18 | **18** | Detect 6.5, probe and plan 2, restore 8, step 1.4 |
+| Power loss of an eighth, restart after 5 s | 45 | 103 | 36 | **27** | One abandoned generation until 14, restore 11, step 1.5 |
+| One member's outgoing packets dropped for 40 s | 35 | 121 | 25 | **29** | Detect 8, probe and plan 2, restore 17.5, step 1.5 |
+| A contiguous third cut off and destroyed | 60 | Never | 91 | **57** | Wait 13.6, plan 2, restore 20 / 25 / 40 (half, 90%, last), step 1.7 |
 
-No healthy host was declared lost, and the 9 commits after step 0 have the reference's digests. That run preceded the pool without a lock and the repair that respects disks.
+No healthy host was declared lost, and no coordinator resigned. All commits after step 0 have the reference's digests: 9 on 21 hosts, and 5 on 64, the last after the loss of the third.
+On 64 hosts, each of 91 steps has one training loss in all replays, and the 82 that the reference ran have its loss. The runs took 22 and 76 core-hours.
+
+The run on 21 hosts preceded the pool without a lock and the repair that respects disks. Its survivors replaced all of their shards, and restored in 46 / 54 / 70 s.
+
+**What these runs do not show.**
+
+- The machines differ from those of the 0.5.0 run, and the planner chose no relocation, unlike then. Restores with slot maps were tested only on one machine.
+- The third was lost at step 60, not 80, so there were fewer stored rows. The margin of 3 s is within the spread between clusters.
+- The status after the repair was not recorded.
+
+**What remains slow.**
+
+- After the loss of the third, the last three hosts took 36 to 39 s, and the other 40 at most 29. Two survivors had over 35% steal time, and were still faulting in pages.
+- The commit that restores the tolerance then took 64 s, in which the job tolerated no further loss. Training ran for 20 steps of it, and then waited for the next commit.
+- The partitioned member returned 11 s after the next step, before the repair commit had ended. The job went back to it, which cost a second pause of 17 s and the steps since.
