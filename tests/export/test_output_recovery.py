@@ -146,6 +146,6 @@ def test_restored_index_does_not_revive_the_model_that_it_names(nights):
 def test_unreadable_index_is_not_published(nights):
     history, job = describe_history(nights.output_directory), load_job(nights.write_job())
     job = replace(job, data=replace(job.data, column_defaults={"price": math.nan}))
-    with pytest.raises(ExportError, match="Nothing was published"):
+    with pytest.raises(ExportError, match="the new index is not a valid export index"):
         run_reference(job, nights.output_directory)
     assert describe_history(nights.output_directory) == history

@@ -38,7 +38,6 @@ from shardembed.export_format.index import (
     ExportIndex,
     Publication,
     StoredExport,
-    decode_index,
     encode_index,
     replace_publication,
 )
@@ -226,10 +225,7 @@ def publish_index(
 ) -> None:
     """Publish `index`, unless `precondition` refuses the state that it would replace."""
     change_id, export_id, swap_count = create_change_id(), index.export_id, 0
-    # JSON has no infinity or NaN. An unreadable `model.json` would also prevent every rollback.
-    decode_index(
-        content := encode_index(index), f"Nothing was published: the index for {directory.url}"
-    )
+    content = encode_index(index)
 
     def check_files() -> None:
         tombstones = (name for name in directory.list_files() if name.endswith(".tombstone"))
