@@ -6,6 +6,7 @@ The journal records why the product is designed as it is, including the options 
 | Directory | Contents |
 |---|---|
 | [`design/`](design/README.md) | One note per design decision, indexed by topic |
-| [`bugs/`](bugs/README.md) | The bugs found up to release 0.4.1, grouped by root cause |
+| [`bugs/`](bugs/README.md) | One note per bug. Those up to release 0.4.1 are grouped by root cause |
 
-Add a new decision to `design/` and its index. Record a new bug in the note of the design that it changes.
+Add a new decision to `design/` and its index. Add a file for each new bug to `bugs/` and its index.
+Some notes cite `experiment-*` branches. Those were never merged, and no longer exist.

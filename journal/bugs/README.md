@@ -2,7 +2,7 @@
 
 The 527 notes are of bugs found up to release 0.4.1. Each file begins with their common cause and the rule that applies
 now. The notes themselves are unchanged, with their failed attempts, wrong guesses and figures. Their fixes, code, tests
-and open cases are therefore those of that time. The [changelog](../../CHANGELOG.md) has the later fixes.
+and open cases are therefore those of that time. The bugs [of 0.5.0](#found-in-050-and-later) have a file each.
 
 Each note has a short name as its anchor, by which comments and tests refer to it.
 [suspected-bugs.md](suspected-bugs.md) has the suspicions that were not confirmed.
@@ -86,3 +86,69 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 | [An outcome did not identify the run that it ended](outcome-without-run.md) | 10 |
 | [`stop` inferred the end of a job from etcd](unconfirmed-stop.md) | 11 |
 | [An agent had no status or signal handling during its start](unobserved-startup.md) | 9 |
+
+## Found in 0.5.0 and later
+
+- [An aborted restore discarded all rows](aborted-restore-discards-rows.md)
+- [`resume --from-commit` refused a restored backup](backup-not-listed.md)
+- [The gate scored the warm start with other weights](baseline-with-other-weights.md)
+- [A blocked deletion kept an agent from exiting](blocked-deletion-prevents-exit.md)
+- [The new cell rules changed earlier models, and missed some inputs](cell-rules-regressions.md)
+- [The value of a cell depended on the file format, the request's form or the other rows](cell-value-depends-on-form.md)
+- [Three failures around a compiled program](compiled-job-failures.md)
+- [A resume accepted a changed constant](constants-missing-from-identity.md)
+- [A job stayed at step 0 past its deadline](deadline-before-the-first-step.md)
+- [A default hid a null column from the gate](defaults-hide-null-columns.md)
+- [Training and loads of an eager model recorded too few, or different, inputs](eager-inputs-recorded-incompletely.md)
+- [A compiled program lacked effects of the model's code](effects-missing-from-programs.md)
+- [One entry's version pinned another entry of the table](entry-pins-other-entry.md)
+- [`evaluate` scored trained rows as the holdout](evaluate-holdout-moves.md)
+- [`export` published another job, or settings that had been corrected](export-of-another-job-or-setting.md)
+- [`torch.set_flush_denormal` corrupted moved rows](flushed-subnormals.md)
+- [A frozen night expired the keys of a dynamic table](frozen-steps-expire-keys.md)
+- [Leaving hosts handed over only under one coordinator, or under none](hand-over-needs-one-coordinator.md)
+- [A run's identity and outcome were inferred](inferred-run-identity.md)
+- [`predict --keep` changed distant INT96 timestamps](kept-int96-timestamp-overflows.md)
+- [Agents on Debian never connected over IPv6](listener-of-one-address-family.md)
+- [A member without etcd never learned of a new coordinator](member-without-etcd-misses-successor.md)
+- [A column that a file lacks became one string per row](missing-columns-as-text-constants.md)
+- [The date 9999-12-31 overflowed in nanoseconds](nanosecond-timestamp-overflow.md)
+- [New agents restarted a running job after etcd was emptied](newcomers-restart-running-job.md)
+- [JSON replaced infinity and NaN by null, and nothing read the result back](nonfinite-values-lost-in-json.md)
+- [Generated code selected other buckets, and omitted range checks](operators-differ-from-aten.md)
+- [A hung mount at `commit.url` kept agents from a signal, and discarded their steps](outage-of-the-commit-location.md)
+- [An S3 store that ignores `If-None-Match` was accepted](partial-s3-conditions.md)
+- [Another user's job blocked a shared `commit.url`](private-job-at-shared-url.md)
+- [The program cache changed a job's result](program-cache-changed-results.md)
+- [Pruning dropped files with matching rows](pruning-drops-matching-files.md)
+- [A rename changed the columns that a resumed job read from imported files](rename-changes-imported-columns.md)
+- [Reordering merged separate requests](reordered-requests.md)
+- [Replacements eroded the tolerance of a large cluster](replacements-erode-the-tolerance.md)
+- [The disk check predicted almost no new rows for a log of requests](request-logs-defeat-disk-check.md)
+- [A restore from stripes silenced healthy hosts](restore-silences-hosts.md)
+- [Three faults around an output's index and a job's ID](restored-index-and-refused-launch.md)
+- [A resume accepted the same files in another order](resume-accepts-other-file-order.md)
+- [A frozen layer's cache kept its initial values after a warm start](retained-initial-values.md)
+- [The reader tried every subset of stripes](search-for-corrupt-stripes.md)
+- [The loaders depended on the state of their process](serving-depends-on-host-process.md)
+- [Serving programs with shared state, foreign operators or hidden dependences](serving-program-unchecked.md)
+- [A server accepted updates that it could not apply](serving-update-on-other-base.md)
+- [Local snapshots kept the space that a hand-over needed](snapshots-block-copies.md)
+- [Workers on busy cores: not reproduced](starved-workers.md)
+- [A coordinator decided from what only an earlier term knew](state-of-an-earlier-term.md)
+- [The gate compared a trained prefix with a whole input](statistics-of-a-prefix.md)
+- [`status` reported an older commit after a restart](status-forgets-commit.md)
+- [`stop` reported no commit for a job at `commit.url`](stop-denies-commit-at-url.md)
+- [`stop` took the agents of another job for paused members](stop-waits-for-other-job.md)
+- [The clients of tables had other outage rules and S3 settings than that of files](table-clients-differ-from-file-client.md)
+- [`import-torchrec` dropped the graph, or one of two tied tensors](torchrec-import-drops-records.md)
+- [MLflow printed a password, and its run stayed RUNNING](tracking-password-and-status.md)
+- [Trained rows were recognized by names](trained-rows-by-names.md)
+- [Allocations that grew with the input had no limit](unbounded-allocations.md)
+- [The members could not give a commit its tolerance, although other agents could](unsafe-choice-of-members.md)
+- [An unsynced log line decided whether a commit was deleted](unsynced-report-log.md)
+- [A setting or a file name counted as protection](unverified-protection.md)
+- [Connections that nothing watched](unwatched-connections.md)
+- [`predict --keep` could not write a UUID to CSV](uuid-not-written-to-csv.md)
+- [Three faults of a warm start that changes its tables](warm-start-changes.md)
+- [A widened decimal had two keys](widened-decimal-has-two-keys.md)

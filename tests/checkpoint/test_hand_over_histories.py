@@ -59,7 +59,7 @@ def test_leaving_host_with_a_longer_history_does_not_displace_the_commit(cluster
     check_restore_without(cluster, [0, 9])
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="docs/known-issues.md")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md")
 def test_leaving_host_hands_over_the_commit_of_another_run(cluster):
     cluster.begin_generation([0], spares=[5])
     cluster.train(fraction=1.0)

@@ -184,7 +184,7 @@ def test_diverged_head_with_more_steps_is_kept_although_its_log_lacks_the_report
     assert not select(caught_up, [disk]).refusals
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="docs/known-issues.md")
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="README.md")
 def test_backup_is_not_continued_while_only_absent_disks_have_a_later_commit():
     """The absent disks have LATER. etcd and the only connected disk are from the time of ROOT."""
     with pytest.raises(CommitUnavailableError):

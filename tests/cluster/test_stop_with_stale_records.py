@@ -103,7 +103,7 @@ def test_agent_of_another_job_is_no_member_of_a_crashed_run(metadata):
         assert stop_job(metadata.store, JOB_ID, 0, requires_agents=False) is None
 
 
-@pytest.mark.xfail(raises=RecoverableError, strict=True, reason="docs/known-issues.md")
+@pytest.mark.xfail(raises=RecoverableError, strict=True, reason="README.md")
 def test_silent_program_on_the_port_of_a_member_does_not_delay_a_stop(metadata):
     with socket.create_server(("127.0.0.1", 0)) as server:
         raise_generation(metadata, f"127.0.0.1:{server.getsockname()[1]}")

@@ -103,7 +103,7 @@ def test_corrupt_column_is_named(tmp_path, clean_night_count, column, corrupt, e
     assert f'`unchecked_columns = ["{column}"]` to [export]' in reason
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="docs/known-issues.md")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md")
 def test_renamed_ids_that_rarely_recur_are_withheld(tmp_path):
     history, rng = InputHistory(tmp_path), np.random.default_rng(5)
     for day, offset in enumerate([0, 0, 10**9]):  # 2% of a night's users are in the previous one.

@@ -92,7 +92,7 @@ def test_full_validation_decides_the_start_as_a_run_does(tmp_path):
     assert validate_job(path, output, *REPEAT_OVERRIDES) == []
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="docs/known-issues.md")
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="README.md")
 def test_retry_on_rewritten_files_with_fewer_columns_is_withheld(tmp_path):
     nights = JobSequence(tmp_path)
     nights.run_night()
@@ -128,7 +128,7 @@ def test_independent_inputs_with_recurring_samples_are_distinct(tmp_path, value_
     assert compare_inputs(tmp_path, {"id_0": first}, {"id_0": first[::-1]})
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="docs/known-issues.md")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md")
 def test_repeated_part_of_a_200_times_larger_input_is_found(tmp_path):
     ids = np.arange(200_000)
     assert compare_inputs(tmp_path, {"id_0": ids}, {"id_0": ids[:1000]})

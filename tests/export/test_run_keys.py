@@ -232,7 +232,7 @@ def test_published_run_is_evaluated_on_data_that_is_added(tmp_path):
     assert len(history) == 1 and describe_history(nights.output_directory) == history
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="docs/known-issues.md")
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="README.md")
 def test_rollback_in_another_location_during_the_swap_withholds_the_model(nights, fault_handlers):
     def roll_back_warm_start(name, file_name="", **context):
         if name == "export.rename" and file_name.endswith("index.pending"):
@@ -245,7 +245,7 @@ def test_rollback_in_another_location_during_the_swap_withholds_the_model(nights
         run_stage(nights.write_job(sample_count=256), "model", "tuned")
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="docs/known-issues.md")
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="README.md")
 def test_retry_that_gains_its_first_name_is_still_withdrawn(nights):
     nights.run_job(job_path := nights.write_job(sample_count=256))
     restore_previous_export(nights.output_directory)
