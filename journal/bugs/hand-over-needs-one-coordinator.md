@@ -25,7 +25,8 @@ and only at addresses that a coordinator had named to the same process.
   every two host timeouts. Replies name such callers, so that hosts which restart on new ports find each other through any that has not.
 
 **Cost.** When all agents get SIGTERM, the last commit waits for one poll: about a heartbeat interval, or half a host timeout if a known machine does not answer.
-Each agent writes `peers.json` when the hosts change.
+Three small agents on a busy machine exited 0.57 to 0.67 s after the signal, against 0.58 to 0.62 s (four alternating runs each).
+While copies to a reachable agent keep failing, the last steps are not committed. Each agent writes `peers.json` when the hosts change.
 
 **Tests.** `tests/cluster/test_hand_over_to_peers.py`, `test_head_waits_for_the_copies_to_agents_of_another_coordinator`,
 `test_requests_of_a_peer_and_of_the_coordinator_do_not_cancel_each_other`.

@@ -167,6 +167,9 @@ Writing the model showed two gaps in the first fix: a coordinator ended the job 
 The oracle gained the URL, and counts the receivers of both coordinators for a publication and at the job's end. Seed 3585 failed only because it still took a
 replaced coordinator's outdated view of a host's signal.
 
+Of 19,701 schedules from seed 10,000, two failed `publication` (11150, 22857). A head was withheld after failed copies only if an earlier attempt had succeeded, but the receiver
+had the stored commit anyway. It is now withheld after any failure. Then none of 34,301 schedules from that seed failed.
+
 Not simulated, and tested only with real files or agents: a truncated object, a lost line of the log, and the addresses of restarted agents.
 
 ## Wrong guesses

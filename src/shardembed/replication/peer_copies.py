@@ -42,7 +42,6 @@ class PeerCopies:
         self.request: PeerCopyRequest | None = None
         self.result: PeerCopyResult | None = None
         self.delays_exit = False
-        self._copied_head: CommitHead | None = None
 
     def annotate_event(self, event: ClusterObserved, state: ReplicationState) -> ClusterObserved:
         holder_ids = frozenset(
@@ -57,13 +56,9 @@ class PeerCopies:
         self.request = PeerCopyRequest(holder_ids, (event.head, pending_head))
         phase = self._get_phase(self.request)
         self.delays_exit = phase in ("pending", "failed")
-        if phase == "complete":
-            self._copied_head = event.head
-        # A head that the receivers lack must not replace one that they have.
-        is_withheld = phase == "failed" and pending_head and self._copied_head == event.head
-        return dataclasses.replace(
-            event, awaits_peer_copies=phase == "pending" or bool(is_withheld)
-        )
+        # The receivers may have the stored commit although the attempt has failed.
+        is_withheld = phase == "failed" and pending_head is not None
+        return dataclasses.replace(event, awaits_peer_copies=phase == "pending" or is_withheld)
 
     def _get_phase(self, request: PeerCopyRequest) -> PeerCopyPhase:
         if (result := self.result) is None or not request.holder_ids <= result.request.holder_ids:

@@ -35,6 +35,11 @@ def test_schedules_with_urls_snapshots_and_two_coordinators_violate_no_promise()
     assert sum(result.outcome == "recovered" for result in results) > 0.9 * len(results)
 
 
+@pytest.mark.parametrize("seed", [11150, 22857])
+def test_failed_copies_to_a_peer_that_has_the_stored_commit_publish_no_head(seed):
+    assert run_schedule(generate_extended_schedule(seed)).error_message is None
+
+
 @pytest.mark.parametrize("seed", [550188, 514018, 4159061, 4712926, 7034031])
 def test_schedules_that_once_failed_violate_no_promise(seed):
     assert run_schedule(generate_schedule(seed)).error_message is None
