@@ -137,7 +137,10 @@ def test_one_long_generation_without_steps_does_not_use_up_the_wait_timeout():
     def fail_evaluation(end_time):
         view = GenerationView(("a",), "evaluating", age_seconds=3000)
         state.monitor = SimpleNamespace(
-            build_view=lambda: view, get_step=lambda: None, state=GenerationState()
+            build_view=lambda: view,
+            get_step=lambda: None,
+            state=GenerationState(),
+            driver=SimpleNamespace(agent_ids=view.agent_ids),
         )
         state.observe_cluster("a", end_time)
         state.monitor = None
