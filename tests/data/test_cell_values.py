@@ -342,6 +342,34 @@ def test_default_of_a_field_reads_no_unused_orc_timestamp(tmp_path, features):
     assert [row["user.tier"] for row in list_decoded_rows(job, read_batches(job))] == [[5], []]
 
 
+@pytest.mark.xfail(raises=InvalidInputError, strict=True, reason="README.md")
+def test_default_of_a_field_fills_an_orc_struct_with_only_timestamps(tmp_path):
+    user = {"valid_to": datetime.datetime(9999, 12, 31)}
+    pyarrow.orc.write_table(pa.table({"user": [user, None], "label": [0, 1]}), tmp_path / "0.orc")
+    data = {"train": "0.orc", "column_defaults": {"user.tier": 5}}
+    job = load_cell_job(tmp_path, data, ["user.tier"])
+    assert [row["user.tier"] for row in list_decoded_rows(job, read_batches(job))] == [[5], []]
+
+
+@pytest.mark.parametrize(
+    "null_value",
+    [
+        None,
+        pytest.param(
+            math.nan,
+            marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md"),
+        ),
+    ],
+)
+def test_default_of_a_field_does_not_fill_a_file_without_structs(tmp_path, null_value):
+    (directory := tmp_path / "parts").mkdir()
+    for index, user in enumerate([{"age": 1}, null_value]):
+        pq.write_table(pa.table({"user": [user], "label": [0]}), directory / f"{index}.parquet")
+    data = {"train": "parts", "column_defaults": {"user.tier": 5}}
+    job = load_cell_job(tmp_path, data, ["user.tier"])
+    assert [row["user.tier"] for row in list_decoded_rows(job, read_batches(job))] == [[5], []]
+
+
 def test_brackets_are_empty_in_a_group_and_in_a_column_of_scalars(tmp_path):
     (tmp_path / "0.csv").write_text("item,history,dwell,label\n1,2,3,0\n")
     group = {"name": "g", "features": ["history"], "dense_features": ["dwell"], "max_length": 2}
