@@ -14,8 +14,30 @@ from tests.support.exports import write_sharded_export
 from tests.support.jobs import DEFAULT_TABLES, create_job
 
 
-@pytest.mark.parametrize("dtype", ["float32", "int8"])
-def test_update_is_refused_by_another_model_with_the_digest_of_its_base(tmp_path, dtype):
+def delete_table_checksums(directory):
+    """Release 0.5.0 wrote none."""
+    document = json.loads((path := directory / "serving.json").read_text())
+    del document[CHECKSUM_KEY]
+    for table in document["tables"]:
+        del table["checksum"], table["base_checksum"]
+    path.write_text(json.dumps(document))
+
+
+@pytest.mark.parametrize(
+    ("dtype", "has_checksums"),
+    [
+        ("float32", True),
+        ("int8", True),
+        pytest.param(
+            "float32",
+            False,
+            marks=pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="README.md"),
+        ),
+    ],
+)
+def test_update_is_refused_by_another_model_with_the_digest_of_its_base(
+    tmp_path, dtype, has_checksums
+):
     user, item, tag = DEFAULT_TABLES
     run_reference(
         create_job(tmp_path, tables=[user, item], model={"name": "deepfm"}), tmp_path / "old"
@@ -35,6 +57,8 @@ def test_update_is_refused_by_another_model_with_the_digest_of_its_base(tmp_path
         return write_serving_export(tmp_path / name, tmp_path / f"{name}_full", dtype).model_id
 
     assert train_model("first", "old", 0.5, 0) == train_model("corrected", "old", 0.01, 0)
+    if not has_checksums:
+        delete_table_checksums(tmp_path / "first_full")
     train_model("next", "corrected", 0.01, 2)
     train_model("latest", "next", 0.01, 2)
     write_serving_export(tmp_path / "latest", tmp_path / "chained", dtype, tmp_path / "next")
@@ -55,13 +79,9 @@ def test_update_applies_to_a_base_without_table_checksums(tmp_path):
     for seed, name in enumerate(("first", "second")):
         write_sharded_export(tmp_path / name, job, seed)
         write_serving_export(tmp_path / name, tmp_path / f"{name}_full")
-    document = json.loads((path := tmp_path / "first_full" / "serving.json").read_text())
-    del document[CHECKSUM_KEY]
-    for table in document["tables"]:
-        del table["checksum"], table["base_checksum"]
-    path.write_text(json.dumps(document))
-    write_serving_export(tmp_path / "second", tmp_path / "update", base_url=path.parent)
-    (served := ServingModel(path.parent)).apply_update(tmp_path / "update")
+    delete_table_checksums(base := tmp_path / "first_full")
+    write_serving_export(tmp_path / "second", tmp_path / "update", base_url=base)
+    (served := ServingModel(base)).apply_update(tmp_path / "update")
     expected = ServingModel(tmp_path / "second_full").tables
     torch.testing.assert_close(served.tables, expected, rtol=0, atol=0)
 
