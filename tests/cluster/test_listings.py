@@ -3,15 +3,21 @@
 import os
 import shutil
 import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
+import pytest
 
 from shardembed.cluster.common.listing_cache import ListingCache
 from shardembed.cluster.common.listing_queue import GroupReply, GroupRequest, ListingQueue
-from shardembed.cluster.common.listings import is_small_input
-from shardembed.data.description import MAX_GROUP_FILE_COUNT, FileEntry
+from shardembed.cluster.common.listings import ListingProvider, is_small_input
+from shardembed.cluster.common.settings import Timeouts
+from shardembed.data.description import MAX_GROUP_FILE_COUNT, FileDescriber, FileEntry
 from tests.support.clusters import wait_until
+from tests.support.jobs import create_job
 
 
 def write_job_with_groups(harness, group_count):
@@ -27,6 +33,36 @@ def test_group_is_assigned_again_after_a_doubling_timeout():
     assert queue.handle_request(GroupRequest(["a"], True, {"b": b"files"}), 3) == GroupReply()
     assert queue.handle_request(request, 4) == GroupReply({"b": b"files"}, "a")
     assert [queue.handle_request(request, now).assigned_key for now in (11, 12)] == [None, "a"]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md")
+def test_group_is_not_assigned_again_while_its_host_reads(tmp_path, monkeypatch):
+    job, timeouts = create_job(tmp_path), Timeouts(host_seconds=0.2)
+    describe_files, read_paths = FileDescriber.describe_files, []
+
+    def describe_slowly(describer, entries):
+        """Read the files, which reports progress, for 10 host timeouts."""
+        read_paths.extend(entry.real_path for entry in entries)
+        deadline = time.monotonic() + 10 * timeouts.host_seconds
+        while time.monotonic() < deadline:
+            describe_files(describer, entries)
+            time.sleep(0.01)
+        return describe_files(describer, entries)
+
+    monkeypatch.setattr(FileDescriber, "describe_files", describe_slowly)
+    monkeypatch.setattr("shardembed.cluster.common.listings.MAX_SMALL_FILE_COUNT", 0)
+    rpc, members = Mock(), [Mock() for _ in range(3)]
+    providers = [
+        ListingProvider(job, member, rpc, tmp_path / f"host-{index}", Mock(), Mock())
+        for index, member in enumerate(members)
+    ]
+    _, _, handle_request = rpc.register_method.call_args_list[0].args
+    rpc.call = lambda address, method, request, *_: handle_request(request)
+    for provider in providers:
+        provider.coordinator = members[0]
+    with ThreadPoolExecutor(len(providers)) as executor:
+        list(executor.map(lambda each: each.load_listings(timeouts, len(providers)), providers))
+    assert sorted(read_paths) == sorted(set(read_paths))
 
 
 def test_invalid_and_unknown_groups_are_assigned_to_every_host():
