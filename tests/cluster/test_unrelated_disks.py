@@ -10,7 +10,7 @@ from shardembed.cluster.common.job_metadata import JobMetadata
 from shardembed.metadata.etcd import EtcdStore
 from shardembed.telemetry.status import read_latest_status
 from tests.support.checkpoints import read_files, read_latest_head
-from tests.support.clusters import JOB_ID, wait_until
+from tests.support.clusters import JOB_ID, WAIT_TIMEOUT_SECONDS, wait_until
 from tests.support.job_control import (
     delete_records,
     fetch_job_status,
@@ -144,5 +144,28 @@ def test_restored_backup_can_be_resumed_while_etcd_has_the_run(harness, etcd):
     agent.process.send_signal(signal.SIGTERM)
     agent.wait_for_exit(75)
     resume_from_disk(harness, etcd)
+    harness.check_result(harness.start_agent("a", etcd, 1))
+    assert harness.read_events("training_started")[-1]["step"] == 4
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="README.md")
+def test_restored_backup_of_the_commit_url_can_be_resumed(harness, etcd):
+    url, backup = harness.directory / "url", harness.directory / "backup"
+    harness.write_job(12, commit={"url": str(url)})
+    harness.start_agent("a", etcd, 1, "--set=training.max_steps=4").wait_for_exit()
+    shutil.copytree(url, backup)
+    harness.start_agent("a", etcd, 1, "--set=training.max_steps=8").wait_for_exit()
+    shutil.rmtree(harness.state_directory / "a")
+    shutil.rmtree(url)
+    backup.rename(url)
+    agent = harness.start_agent("a", etcd, 1)
+    harness.wait_for_event("waiting", lambda event: "commit" in event["reason"])
+    agent.process.send_signal(signal.SIGTERM)
+    agent.wait_for_exit(75)
+    commit_id = read_latest_head(url).commit_id
+    command = start_control_command(harness, etcd, "resume", "--from-commit", commit_id)
+    if command.process.wait(WAIT_TIMEOUT_SECONDS) == 2:
+        pytest.fail(command.stderr)
+    command.wait_for_exit()
     harness.check_result(harness.start_agent("a", etcd, 1))
     assert harness.read_events("training_started")[-1]["step"] == 4
