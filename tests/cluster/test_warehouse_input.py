@@ -95,3 +95,17 @@ def test_launch_before_the_rows_arrive_pins_nothing(harness, writer):
     writer.append_rows(rows)
     summary = harness.start_train(1, *writer.options).get_summary()
     assert summary["committed_samples"] == rows.num_rows
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="README.md")
+@pytest.mark.parametrize("writer", ["delta"], indirect=True)
+def test_agent_that_is_killed_before_the_first_commit_pins_nothing(harness, writer, etcd):
+    agent = harness.start_agent("a", etcd, 2, *writer.options)
+    harness.wait_for_event("input_listed", host="a")
+    agent.kill()
+    writer.append_rows(writer.read_rows()[:50])
+    summary = harness.start_agent("a", etcd, 1, *writer.options).get_summary()
+    sample_count, expected_count = summary["committed_samples"], writer.read_rows().num_rows
+    if sample_count == expected_count - 50:
+        pytest.fail("The new launch trained the snapshot of the killed agent.")
+    assert sample_count == expected_count
