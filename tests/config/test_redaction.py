@@ -3,9 +3,11 @@ import json
 import pytest
 from msgspec.structs import replace
 
-from shardembed.config.job import CommitConfig, WarmStartConfig
+from shardembed.checkpoint.reader import open_commit
+from shardembed.config.job import CommitConfig, ModelConfig, WarmStartConfig
 from shardembed.config.loader import load_job
 from shardembed.config.redaction import encode_redacted_json, redact_job, redact_text
+from tests.support.checkpoints import CheckpointCluster, build_job
 from tests.support.jobs import write_job
 
 
@@ -49,3 +51,13 @@ def test_only_the_urls_of_a_job_are_redacted(tmp_path):
     redacted = redact_job(job)
     assert "secret" not in repr(redacted)
     assert (redacted.data.train[1], redacted.data.dense_features) == ("/a?key=1", (column,))
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md")
+def test_commit_has_no_credentials_of_model_kwargs(tmp_path):
+    model = ModelConfig(factory="unused:Model", kwargs={"url": "https://user:hunter2@host/a"})
+    with CheckpointCluster(tmp_path, replace(build_job(), model=model)) as cluster:
+        cluster.begin_generation([0])
+        cluster.train()
+    with open_commit([str(tmp_path)]) as commit:
+        assert "hunter2" not in repr(commit.manifest.job)
