@@ -5,6 +5,8 @@ import signal
 
 import pytest
 
+from shardembed.config.run_record import RunRecord
+from shardembed.replication.runs import KnownRun, find_superseding_run
 from shardembed.telemetry.status import read_latest_status
 from tests.support.clusters import wait_until
 from tests.support.job_control import delete_records
@@ -67,3 +69,9 @@ def test_run_without_a_trained_commit_yields_to_that_of_a_running_member(harness
         assert "of step 0 of another run" in newcomer.wait_for_exit(2).stderr
     else:
         harness.check_result(newcomer)
+
+
+@pytest.mark.xfail(strict=True, reason="a new run is final once it has committed a trained step")
+def test_trained_new_run_yields_to_a_running_member_with_a_later_step():
+    new_run, earlier_run = (RunRecord(run_id=name, job_fingerprint="job") for name in "ab")
+    assert find_superseding_run(new_run, 4, [KnownRun(earlier_run, 2304)])
