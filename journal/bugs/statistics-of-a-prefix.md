@@ -17,10 +17,15 @@ withheld. With a column that this partition lacked, the stopped night itself was
 Rates and null shares come from those ranges. The sketches of IDs also keep the trained rows. An outage of the input abandons the estimate
 after 10 s without a read, because a deadline's model must still be published.
 
+The first version moved each range to the beginning of its row group, to decode fewer rows, and its stride aliased with 64 files. A second
+model-run test showed that it published a column that was 85% null, and withheld an intact day in time order. The offsets now cover each
+extent evenly, and each extent is decoded once. If that would exceed 2^28 cells, 32 or 16 extents supply the ranges.
+
 Two related faults are fixed too. The return from a published fall of 25% is a rise of 33%, which withheld every later night: the
 rates of the last seven ancestors are now all acceptable. And a night without a positive weight no longer erases the labels' baseline.
 
 **Cost.** Only a shortened run pays: 1.5 to 1.8 s of CPU time with 3 columns and 2.8 to 3.3 s with 614, on up to four threads
-(four runs each on a busy machine). A deadline's reserve must cover it.
+(four runs each on a busy machine). Those figures are of the first version: large row groups now add their decoding, for up to 2^28 cells
+or 16 row groups, whichever is more. A deadline's reserve must cover it.
 
 **Tests.** `tests/export/test_whole_inputs.py`.

@@ -5,6 +5,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from shardembed.data.reading.extents import Extents
 from shardembed.data.statistics import estimate
 from shardembed.errors import QualityGateError
 from tests.export.test_input_checks import InputHistory, draw_night, lose_half, make_null
@@ -51,6 +52,17 @@ def test_corrupt_input_is_withheld_although_nights_are_shortened(nights, corrupt
     for training in PREFIX, {}:
         with pytest.raises(QualityGateError, match="may be corrupt"):
             run_ordered_night(nights, corrupt, training=training)
+
+
+@pytest.mark.parametrize("extent_count", [1, 3, 16, 61, 64, 128, 1024])
+@pytest.mark.parametrize(("row_count", "column_count"), [(2**20, 40), (2**20, 614), (40_000, 3)])
+def test_ranges_cover_the_input_and_its_extents_evenly(extent_count, row_count, column_count):
+    row_counts = np.full(extent_count, row_count)
+    extents = Extents(np.arange(extent_count), np.zeros_like(row_counts), row_counts)
+    ranges = list(estimate.iterate_ranges(extents, column_count))
+    rows = np.concatenate([index * row_count + np.arange(*bounds) for index, *bounds in ranges])
+    for fractions in (rows / row_counts.sum(), rows % row_count / row_count):
+        assert np.histogram(fractions, 4, (0, 1))[0] / len(rows) == pytest.approx(0.25, abs=0.05)
 
 
 def test_prefix_without_an_estimate_passes_on_its_baseline(nights):

@@ -6,8 +6,10 @@ from collections.abc import Callable, Iterator
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from shardembed.config.job import Job
+from shardembed.data.batch import slice_batch
 from shardembed.data.listing import Listing
 from shardembed.data.reading.extents import Extents, InputReader, build_extents
 from shardembed.data.reading.invalid_rows import read_valid_batches
@@ -19,9 +21,32 @@ from shardembed.system.threads import map_in_threads
 
 RANGE_COUNT = 64
 MAX_RANGE_ROW_COUNT = 8192
-# Per range, the cells that are counted, and those that are decoded only to reach it.
-MAX_RANGE_CELL_COUNT, MAX_SKIPPED_CELL_COUNT = 2**19, 2**21
+MAX_RANGE_CELL_COUNT = 2**19
+# A range is reached only by decoding its extent, so large extents supply several ranges each.
+MAX_DECODED_CELL_COUNT, MIN_STRATUM_COUNT = 2**28, 16
 MAX_THREAD_COUNT = 4
+GOLDEN_RATIO = (1 + 5**0.5) / 2
+
+
+def select_positions(row_counts: NDArray[np.int64], column_count: int) -> Iterator[int]:
+    """Yield the first row of each range. Rows may be ordered across extents and within each.
+
+    A fixed stride selects the extents. It could alias with their size, so the offsets within them
+    follow a low-discrepancy sequence instead.
+    """
+    stops, stratum_count = np.cumsum(row_counts), RANGE_COUNT
+    while True:
+        midpoints = (np.arange(stratum_count) + 0.5) * stops[-1] / stratum_count
+        range_counts = np.bincount(stops.searchsorted(midpoints, "right"))
+        cell_count = row_counts[np.flatnonzero(range_counts)].sum() * column_count
+        if cell_count <= MAX_DECODED_CELL_COUNT or stratum_count <= MIN_STRATUM_COUNT:
+            break
+        stratum_count //= 2
+    range_counts *= RANGE_COUNT // stratum_count
+    for number, index in enumerate(np.flatnonzero(range_counts)):
+        phase, count = (0.5 + number * GOLDEN_RATIO) % 1, range_counts[index]
+        offsets = (np.arange(count) + phase) * row_counts[index] // count
+        yield from (int(stops[index] - row_counts[index] + offset) for offset in offsets)
 
 
 def iterate_ranges(extents: Extents, column_count: int) -> Iterator[tuple[int, int, int]]:
@@ -32,11 +57,8 @@ def iterate_ranges(extents: Extents, column_count: int) -> Iterator[tuple[int, i
     if total_count <= RANGE_COUNT * max_row_count:
         yield from ((index, 0, int(count)) for index, count in enumerate(extents.row_counts))
         return
-    for part in range(RANGE_COUNT):
-        position = part * total_count // RANGE_COUNT
+    for position in select_positions(extents.row_counts, column_count):
         index = int(stops.searchsorted(position, "right"))
-        scale = min(1.0, MAX_SKIPPED_CELL_COUNT / column_count / int(extents.row_counts[index]))
-        position = int(starts[index] + (position - starts[index]) * scale)
         stop = min(position + max_row_count, total_count)
         while position < stop:
             start = int(starts[index])
@@ -53,19 +75,25 @@ def estimate_input(
     counter = SampleCounter(job, listing, extents, totals.sketches)
     readers = defaultdict[int, InputReader](lambda: InputReader.create_for_listing(job, listing))
 
-    def count_range(bounds: tuple[int, int, int]) -> None:
-        (index, start, stop), reader = bounds, readers[threading.get_ident()]
+    ranges = defaultdict[int, list[tuple[int, int]]](list)
+    for index, start, stop in iterate_ranges(extents, len(job.get_column_names())):
+        ranges[index].append((start, stop))
+
+    def count_extent(index: int) -> None:
+        reader, bounds = readers[threading.get_ident()], np.array(ranges[index])
         reader.decoder.defers_hashing, reader.on_progress = True, on_progress
         file, first_row = listing.files[extents.file_indices[index]], int(extents.row_starts[index])
-        for batch in read_valid_batches(reader, file, first_row + start, first_row + stop):
-            rows = start + np.arange(batch.sample_count)
-            counts: list[SampleCounts] = counter.count_samples(batch, 0, index, rows)
-            start += batch.sample_count
-            with lock:
-                totals.add_samples(counts)
+        offset, end = int(bounds.min()), int(bounds.max())
+        for batch in read_valid_batches(reader, file, first_row + offset, first_row + end):
+            for start, stop in np.clip(bounds - offset, 0, batch.sample_count).tolist():
+                if start < stop:
+                    part, rows = slice_batch(batch, start, stop), offset + np.arange(start, stop)
+                    counts: list[SampleCounts] = counter.count_samples(part, 0, index, rows)
+                    with lock:
+                        totals.add_samples(counts)
+            offset += batch.sample_count
 
-    ranges = list(iterate_ranges(extents, len(job.get_column_names())))
-    map_in_threads(count_range, ranges, min(MAX_THREAD_COUNT, get_core_count()))
+    map_in_threads(count_extent, list(ranges), min(MAX_THREAD_COUNT, get_core_count()))
     uncounted = replace(
         trained,
         size=replace(trained.size, sample_count=0, is_estimate=True),
