@@ -13,6 +13,9 @@ operator between the samples and a bucket or a comparison. A negative index make
 The comparison of the listed operators with ATen found two more: `x.index_put(indices, x, accumulate=True)` read values that it
 had already changed, and `x ** -0.5` differed at negative infinity.
 
+The first version refused `out=` for an operator that the program calls, which a second model-run test found. A pointwise one is now
+called without it, and its result is copied. Others remain refused, since `out` selects the precision of a reduction.
+
 **Cost.** The benchmark's programs have the same bytes as before. A call of ATen is not fused, and ends a subgraph. In microseconds of thread
 time per sample, in three alternating runs on a loaded Xeon, HSTU with logarithmic time buckets went from 187, 190 and 240 to 192, 210 and 258. It still skips
 its padding. HSTU with shared requests, which gains only a check of its indices, went from 73, 72 and 69 to 82, 77 and 73.

@@ -152,6 +152,7 @@ BUCKET_CASES = [
     lambda x, y: x.fmod(y),
     lambda x, y: x.div(y, rounding_mode="trunc"),
     lambda x, y: x.clone().floor_divide_(0.1),
+    lambda x, y: torch.div(x.detach(), 0.1, rounding_mode="floor", out=torch.empty_like(x)),
     lambda x, y: x.round(decimals=1),
     lambda x, y: x.long(),
     lambda x, y: x.int(),

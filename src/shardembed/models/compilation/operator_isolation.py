@@ -152,11 +152,24 @@ def get_dimension_order(value: object) -> list[int] | None:
     return list(value.dim_order()) if isinstance(value, Tensor) else None
 
 
+def find_output_argument(node: fx.Node) -> fx.Node | None:
+    """Return `out` of a pointwise operator. That of a reduction also selects its precision."""
+    output, target = node.kwargs.get("out"), node.target
+    is_pointwise = isinstance(target, torch._ops.OpOverload) and torch.Tag.pointwise in target.tags
+    return output if is_pointwise and isinstance(output, fx.Node) else None
+
+
 def describe_call(node: fx.Node, tensors: list[fx.Node], sizes: list[fx.Node]) -> AtenCall:
     target: Any = node.target
     name, inputs, results = target.__name__, [*tensors, *sizes], node.meta["val"]
     refusal = UncompilableModelError(f"a program cannot call {target.name()} with its arguments")
-    if target._schema.is_mutable:
+    kwargs = dict(node.kwargs)
+    if output := find_output_argument(node):
+        name = target.overloadpacket.__name__
+        del kwargs["out"]
+        if get_value(output).shape != results.shape:
+            raise refusal
+    elif target._schema.is_mutable:
         name = get_name(node)
         if name == target.overloadpacket.__name__ or not hasattr(aten, name):
             raise refusal
@@ -164,7 +177,7 @@ def describe_call(node: fx.Node, tensors: list[fx.Node], sizes: list[fx.Node]) -
         raise refusal
     try:
         arguments = encode_argument(
-            (node.args, node.kwargs), lambda x: inputs.index(x) if isinstance(x, fx.Node) else None
+            (node.args, kwargs), lambda x: inputs.index(x) if isinstance(x, fx.Node) else None
         )
     except UnsupportedArgumentError:
         raise refusal from None
@@ -185,7 +198,8 @@ def replace_with_call(node: fx.Node) -> None:
                 inverse = list(map(order.index, sorted(order)))
                 results[index] = add_call(graph, aten.permute.default, output, inverse)
         if node.target._schema.is_mutable:  # type: ignore[union-attr]
-            results[0] = add_call(graph, aten.copy_.default, node.args[0], results[0])
+            destination = find_output_argument(node) or node.args[0]
+            results[0] = add_call(graph, aten.copy_.default, destination, results[0])
     if isinstance(get_value(node), Tensor):
         node.replace_all_uses_with(results[0])
     for user in list(node.users):
