@@ -10,6 +10,8 @@ on the random initial values, and its scores differed by up to 0.20.
 **Fix.** `checks/retained_values.py` finds the tensors that the first pass reads more often than later ones, or that a pass reads
 through an earlier view. The layout has the hashes of their initial values. A warm start or an import with other values is refused, as is a
 pass that changes them. A cache of a trained weight that only `train()` clears is now refused too.
+A frozen parameter's cache that `train()` clears is exempt, except in a compiled model (`"auto"` then compiles no warm start): the checks leave the module in evaluation mode, so
+the hook runs after the load. The first version of the check refused it, which a second model-run test found.
 
 Refusing every such model would have stopped cold starts, and nightly jobs with a fixed table, which were right. Loading before the first
 pass would not suffice: graphs and programs store the view as a constant, and a resume has no warm start to read.

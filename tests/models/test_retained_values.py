@@ -6,6 +6,7 @@ import pytest
 from shardembed.config.loader import load_job
 from shardembed.errors import InvalidJobError
 from shardembed.export.initialization.torchrec import build_dense_table
+from shardembed.models.compilation import selection
 from shardembed.models.execution.runner import DenseRunner
 from shardembed.models.preflight.description import describe_model
 from shardembed.reference.trainer import ReferenceTrainer, run_reference
@@ -51,6 +52,27 @@ def test_cache_that_each_evaluation_fills_again_is_accepted(tmp_path):
     forward = "if self.training: self.cache = None\n" + CACHE.format("self.tower(torch.ones(2))")
     job = create_model_job(tmp_path, FROZEN, forward, methods=CLEARING_METHOD)
     assert not describe_model(DenseRunner(job)).layout.retained_hashes
+
+
+def test_frozen_cache_that_train_clears_has_the_loaded_values(tmp_path, monkeypatch, capsys):
+    digests, expression = [], "self.tower(torch.ones(2))"
+    for forward in (f"extra = (dense * {expression}).sum(1)", CACHE.format(expression)):
+        (directory := tmp_path / str(len(digests))).mkdir()
+        job = create_model_job(directory, FROZEN, forward, methods=CLEARING_METHOD)
+        run_reference(job, directory / "model")
+        overrides = ["warm_start.path=model", "seed=9", *allow_repeats()]
+        digests.append(run_reference(load_job(directory / "job.toml", overrides))["model_digest"])
+    assert digests[0] == digests[1]
+    with pytest.raises(InvalidJobError, match=r"initial value of 'tower\."):
+        compiled_job = load_job(directory / "job.toml", [*overrides, "model.execution=compiled"])
+        describe_model(DenseRunner(compiled_job)).layout.check_retained_values(
+            (runner := DenseRunner(job)).get_initial_values(), runner.layout.tensors, "the test"
+        )
+    monkeypatch.setattr(selection, "MIN_COMPILED_SAMPLE_COUNT", 0)
+    monkeypatch.setattr(selection, "MIN_COMPILED_OPERATION_COUNT", 0)
+    large_job = load_job(directory / "job.toml", [*overrides, "model.execution=auto"])
+    assert run_reference(large_job)["model_digest"] == digests[0]
+    assert "not compiled, because it caches a result of 'tower." in capsys.readouterr().err
 
 
 @pytest.mark.parametrize("condition", ["1", "(dense.min() < 0)"])

@@ -43,7 +43,7 @@ class ReadCounter(AccessRecorder):
         return result
 
 
-def compare_first_passes(runner: DenseRunner) -> set[str]:
+def compare_first_passes(runner: DenseRunner, is_compiled: bool) -> set[str]:
     """A cache makes the first pass read a tensor more often than the later ones do."""
     inputs = create_synthetic_input(runner.spec, runner.spec.get_synthetic_sample_count(), key=0)
     counts, names = [], set[str]()
@@ -55,14 +55,23 @@ def compare_first_passes(runner: DenseRunner) -> set[str]:
                 runner.predict_logits(*inputs)
         counts.append(counter.counts)
         names.update(counter.stale_addresses)
-    return names | {each.name for each in (counts[0] - counts[1]) + (counts[2] - counts[4])}
+    excess = counts[0] - counts[1]
+    cached = {each.name for each in excess}
+    if runner.has_mode_hooks and not is_compiled:
+        # `train()` clears these caches, and runs between a load and the first pass. A buffer may
+        # change between two of its calls, and a program would store the cache as a constant.
+        cleared = {
+            x.name for x in excess if counts[4][x] >= excess[x] and counts[3][x] == counts[0][x]
+        }
+        cached -= cleared & dict(runner.module.named_parameters()).keys()
+    return names | cached | {each.name for each in counts[2] - counts[4]}
 
 
-def hash_retained_values(runner: DenseRunner) -> dict[str, str]:
+def hash_retained_values(runner: DenseRunner, is_compiled: bool) -> dict[str, str]:
     """Return `DenseLayout.retained_hashes`. Call it in a fork."""
     try:
         names = call_with_accepted_inputs(
-            runner.job, runner.spec, lambda: call_in_fork(compare_first_passes, runner)
+            runner.job, runner.spec, lambda: call_in_fork(compare_first_passes, runner, is_compiled)
         )
     except (InvalidJobError, SystemExit) as error:
         if not is_model_exception(error):
@@ -90,5 +99,6 @@ def start_retention_check(runner: DenseRunner) -> Iterator[Callable[[], dict[str
     ):
         yield dict
         return
-    with start_fork(hash_retained_values, runner) as wait_for_hashes:
+    is_compiled = runner.job.model.execution == "compiled"  # See also `check_cleared_caches`.
+    with start_fork(hash_retained_values, runner, is_compiled) as wait_for_hashes:
         yield wait_for_hashes

@@ -20,6 +20,7 @@ from shardembed.models.checks.determinism import (
     create_synthetic_input,
     hash_array,
 )
+from shardembed.models.checks.retained_values import hash_retained_values
 from shardembed.models.compilation.cache import load_entry
 from shardembed.models.compilation.causal_masks import find_causal_masks
 from shardembed.models.compilation.compiler_process import create_entry
@@ -155,6 +156,14 @@ def selects_automatically(model: ModelConfig) -> bool:
     return model.execution == "auto" and model.precision == "float32"
 
 
+def check_cleared_caches(runner: DenseRunner, layout: DenseLayout) -> None:
+    """A program would keep the initial values of a cache that `train()` clears after a load."""
+    if runner.job.warm_start and runner.has_mode_hooks and runner.job.model.execution == "auto":
+        hashes = call_in_fork(hash_retained_values, runner, True)
+        if names := hashes.keys() - layout.retained_hashes.keys():
+            raise UncompilableModelError(f"it caches a result of {min(names)!r} between passes")
+
+
 def select_execution(runner: DenseRunner, layout: DenseLayout, sample_count: int) -> str:
     """Give `runner` a program if the job uses one. Return a hash of its results, or else "".
 
@@ -177,6 +186,7 @@ def select_execution(runner: DenseRunner, layout: DenseLayout, sample_count: int
             key = (
                 call_in_fork(compute_key, runner, layout, examples[1]) if index else wait_for_key()
             )
+        check_cleared_caches(runner, layout)
         return load_program(runner, examples[index], key)
     except UncompilableModelError as error:
         if is_auto:

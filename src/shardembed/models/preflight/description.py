@@ -72,6 +72,8 @@ def describe_model(runner: DenseRunner) -> ModelDescription:
             from shardembed.models.preflight.partial_batches import check_partial_micro_batches
 
             check_partial_micro_batches(runner)
+        if runner.has_mode_hooks:  # The next pass then calls `train()`, on the loaded values.
+            runner.module.train(False)
     finally:
         runner.bind_values(bound_values)
     return description
