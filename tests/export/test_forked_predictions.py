@@ -1,0 +1,49 @@
+"""A process may be forked while one of its threads is inside `ExportedModel.predict`."""
+
+import os
+import signal
+import threading
+
+import pytest
+
+from shardembed import load_model
+from shardembed.config.loader import load_job
+from shardembed.reference.trainer import run_reference
+
+JOB = (
+    '[data]\ntrain = "train.csv"\n'
+    '[[tables]]\nname = "item"\nnum_embeddings = 4\nembedding_dim = 4\n'
+)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
+def test_child_predicts_after_a_fork_during_a_call(tmp_path, monkeypatch):
+    (tmp_path / "train.csv").write_text("item,label\n1,0\n2,1\n")
+    (tmp_path / "job.toml").write_text(JOB)
+    run_reference(load_job(tmp_path / "job.toml"), tmp_path / "model")
+    model, request = load_model(tmp_path / "model"), {"item": [1, 2]}
+    model.predict(request)
+    is_inside, is_forked = threading.Event(), threading.Event()
+    run_micro_batches = model._run_micro_batches
+
+    def run_after_fork(*arguments, **keywords):
+        if not is_inside.is_set():
+            is_inside.set()
+            is_forked.wait(5)  # A fork that waits for the call continues after this timeout.
+        return run_micro_batches(*arguments, **keywords)
+
+    monkeypatch.setattr(model, "_run_micro_batches", run_after_fork)
+    (thread := threading.Thread(target=model.predict, args=(request,))).start()
+    is_inside.wait()
+    if (process_id := os.fork()) == 0:
+        exit_code = 1
+        try:
+            signal.signal(signal.SIGALRM, signal.SIG_DFL)
+            signal.alarm(3)
+            model.predict(request)
+            exit_code = 0
+        finally:
+            os._exit(exit_code)
+    is_forked.set()
+    thread.join()
+    assert os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1]) == 0
