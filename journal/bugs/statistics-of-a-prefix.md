@@ -26,6 +26,6 @@ rates of the last seven ancestors are now all acceptable. And a night without a 
 
 **Cost.** Only a shortened run pays: 1.5 to 1.8 s of CPU time with 3 columns and 2.8 to 3.3 s with 614, on up to four threads
 (four runs each on a busy machine). Those figures are of the first version: large row groups now add their decoding, for up to 2^28 cells
-or 16 row groups, whichever is more. A deadline's reserve must cover it.
+or 16 row groups, whichever is more. With 40 int8 columns and row groups of 2^20 rows, one file took 0.4 s and 64 took 3.9 s (one run). A deadline's reserve must cover it.
 
 **Tests.** `tests/export/test_whole_inputs.py`.
