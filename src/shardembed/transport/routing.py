@@ -70,6 +70,7 @@ class Router:
         self._decoder = msgspec.msgpack.Decoder(RoutedCall)
         # The addresses of agents that are probably alive. Any thread may replace it.
         self.intermediaries: Sequence[str] = ()
+        self.recent_peers: Sequence[str] = ()  # More of them, known without a coordinator or etcd.
         methods.register_method(DELIVER_METHOD, self._deliver_call)
         methods.register_method(FORWARD_METHOD, self._forward_call)
 
@@ -166,7 +167,8 @@ class Router:
         return direct_attempt.result()
 
     def _choose_intermediaries(self, timeout: float, *omitted_addresses: str | None) -> list[str]:
-        addresses = list(set(self.intermediaries) - {self._methods.address, *omitted_addresses})
+        known_addresses = {*self.intermediaries, *self.recent_peers}
+        addresses = list(known_addresses - {self._methods.address, *omitted_addresses})
         count = INTERMEDIARY_COUNT if timeout < LONG_CALL_SECONDS else LONG_CALL_INTERMEDIARY_COUNT
         return random.sample(addresses, min(len(addresses), count))
 

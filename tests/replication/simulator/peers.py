@@ -22,8 +22,9 @@ class PeerDecommission:
 
     def poll_agents(self):
         agents = {agent.agent_id: agent for agent in self._cluster.list_peers()}
+        lacks_receiver = all(agent.is_leaving for agent in agents.values())
         driver_id = peer_decommission.select_driver_id(
-            list(map(self._build_report, agents.values()))
+            [self._build_report(agent, lacks_receiver) for agent in agents.values()]
         )
         if (driver := agents.get(driver_id)) is not self._driver:
             self.end_attempt()
@@ -53,7 +54,7 @@ class PeerDecommission:
             coordinator.peer_copies.request if coordinator and coordinator.agent is agent else None
         )
 
-    def _build_report(self, agent):
+    def _build_report(self, agent, lacks_receiver):
         coordinator, cluster = self._cluster.find_coordinator(agent), self._cluster
         is_holder = agent.is_leaving and agent.needs_release and not agent.is_disk_expendable
         is_overdue = coordinator is None and cluster.loop.now > cluster.peer_time
@@ -64,6 +65,7 @@ class PeerDecommission:
             is_attempt_due=bool(self._get_request(agent)) or (is_holder and is_overdue),
             attempt_phase=self._get_phase() if agent is self._driver else None,
             peer_count=0,
+            lacks_receiver=lacks_receiver,
         )
 
     def _request_copies(self, agents):

@@ -8,7 +8,7 @@ import contextlib
 import logging
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from msgspec import Struct
 
@@ -48,6 +48,7 @@ class PeerReport(Struct, frozen=True, kw_only=True):
     is_attempt_due: bool  # Whether it polls the other agents, and would request copies.
     attempt_phase: PeerCopyPhase | None  # None unless it requests copies.
     peer_count: int
+    lacks_receiver: bool = False  # Whether no receiver has answered its latest poll.
     peer_addresses: tuple[str, ...] = ()  # Some that the caller may not know.
 
 
@@ -55,17 +56,18 @@ def select_driver_id(reports: Sequence[PeerReport]) -> str | None:
     """Return the one agent that may request copies. A request cancels a receiver's previous one.
 
     There is none if one coordinator hears all holders and receivers. Otherwise a coordinator's
-    agent is preferred, since only it learns of a new head.
+    agent is preferred, since only it learns of a new head. An agent that reaches no receiver is
+    never selected, but waits for the running attempt of another.
     """
     holders = [report for report in reports if report.has_last_copies]
     receivers = [report for report in reports if not report.heartbeat.is_leaving]
     names = {report.coordinator_name for report in (*holders, *receivers)}
-    if not (holders and receivers) or (len(names) == 1 and None not in names):
+    if not holders or (len(names) == 1 and None not in names):
         return None
     ranks = (
         (bool(r.coordinator_name), bool(r.attempt_phase), r.peer_count, r.heartbeat.member.agent_id)
         for r in reports
-        if r.is_attempt_due
+        if r.is_attempt_due and not r.lacks_receiver and (receivers or r.attempt_phase)
     )
     return max(ranks, default=[None])[-1]
 
@@ -90,6 +92,8 @@ class PeerDecommission:
         self._ended_phase: PeerCopyPhase = "pending"  # Of the attempt that the latest repeats.
         # The latest reply with a new status. A coordinator whose control loop is stuck replies too.
         self._status_time, self._contact_time = 0.0, host.clock.get_time()
+        self._lacks_receiver = False
+        self._peer_contact_times: dict[str, float] = {}  # Of the latest call or reply, by address.
         self._has_reply = threading.Event()
         self._logged_message = ""
         host.control_rpc.register_method(REPORT_METHOD, str, self._handle_report)
@@ -108,6 +112,7 @@ class PeerDecommission:
             now, request = host.clock.get_time(), self._get_request()
             previous_phase = self._get_attempt_phase()
             self._apply_replies()
+            self._update_recent_peers()
             has_changed = request != polled_request or previous_phase != self._get_attempt_phase()
             if self._is_attempt_due() and (now >= poll_time or (request and has_changed)):
                 reports, polled_request = self._fetch_reports(), request
@@ -170,7 +175,7 @@ class PeerDecommission:
             self._status_time, self._contact_time = response.status.time, self._client.contact_time
         if not self._is_attempt_due():  # A coordinator is about to request copies.
             self._end_attempt()
-            self.phase = "pending"
+            self.phase, self._lacks_receiver = "pending", False
         elif replicator := self._replicator:
             replicator.advance(replicator.state.cluster, self._host.clock.get_time())
 
@@ -195,7 +200,16 @@ class PeerDecommission:
 
     def _handle_report(self, caller_address: str) -> PeerReport:
         self._addresses.record_call(caller_address, self._host.clock.get_time())
+        self._update_recent_peers([caller_address])
         return self._build_report()
+
+    def _update_recent_peers(self, addresses: Iterable[str] = ()) -> None:
+        """Route calls through `addresses` too. No coordinator may have named them to this agent."""
+        host, now = self._host, self._host.clock.get_time()
+        self._peer_contact_times.update(dict.fromkeys(addresses, now))
+        min_time = now - ELECTION_TIMEOUT_COUNT * host.timeouts.host_seconds
+        contacts = self._peer_contact_times.copy().items()
+        host.control_rpc.router.recent_peers = [a for a, seconds in contacts if seconds > min_time]
 
     def _build_report(self) -> PeerReport:
         host, response, now = self._host, self._get_recent_response(), self._host.clock.get_time()
@@ -214,6 +228,7 @@ class PeerDecommission:
             is_attempt_due=self._is_attempt_due(),
             attempt_phase=self._get_attempt_phase(),
             peer_count=len(self._addresses.list_addresses()),
+            lacks_receiver=self._lacks_receiver,
             peer_addresses=(*sample_addresses(callers), *spare_addresses),
         )
 
@@ -238,6 +253,9 @@ class PeerDecommission:
                 known.update(report.peer_addresses)
         self._addresses.add_addresses(each.heartbeat.member.address for each in reports.values())
         reports.pop(self._host.member.agent_id, None)
+        beats = [each.heartbeat for each in reports.values()]
+        self._update_recent_peers(beat.member.address for beat in beats)
+        self._lacks_receiver = self._client.is_leaving and all(beat.is_leaving for beat in beats)
         return [self._build_report(), *reports.values()]
 
     def _call_peers(self, addresses: set[str]) -> list[PeerReport]:
