@@ -20,6 +20,19 @@ replacements, stragglers and dedicated coordinators all pass through it. A runni
 
 **Cost.** One preload and one stop when such a spare arrives. A slow host stays if its domain is needed.
 
+## One broken link kept all members in one zone
+
+**Symptom.** The only spare of zone b had a broken link to one of three members of zone a. It never joined, although it reached the other two.
+
+**Cause.** `protect_domains` chose the replaced member by name, and `find_excluded` ignored domains. Each retry probed the same set and excluded the spare.
+
+**Fix.** The coordinator keeps the latest probe result of each link. At the host limit, the spare replaces the members that it cannot reach.
+Below the limit and at a launch, those members are excluded instead of the spare, if as many hosts remain and they protect every domain.
+
+**Cost.** One more probe. Below the host limit, the exchange is a stop without a preload.
+
+**Limit.** The search tries one spare at a time. It can miss a set that needs several spares whose links to different members are broken.
+
 ## One full disk stopped all commits
 
 **Symptom.** Three hosts of one rack and one of another need all four disks. With one full, nothing was committed, although the other three span both racks.

@@ -14,6 +14,7 @@ from shardembed.cluster.coordinator.rules.action import decide_action
 from shardembed.cluster.coordinator.rules.members import select_members
 from shardembed.telemetry.resource_usage import Straggler
 from tests.cluster.test_decisions import POLICY, observe
+from tests.cluster.test_member_choice import build_probe, build_registry
 from tests.support.clusters import wait_until
 
 FULL = {"disk_error": "No space left on device"}
@@ -82,6 +83,49 @@ def test_later_spare_of_another_domain_replaces_a_running_member():
     assert decide_action(replace(observation, generation=None), policy).agent_ids == tuple("abe")
     for unchanged in (replace(policy, has_shared_storage=True), replace(policy, max_host_count=1)):
         assert decide_action(observation, unchanged) == decisions.Continue()
+
+
+@pytest.mark.parametrize(
+    ("zones", "links", "expected_names"),
+    [
+        ("xxxy", ["ad"], "bcd"),
+        ("xxxy", ["db"], "acd"),
+        ("xxxy", ["cd"], "abd"),
+        ("xxxxy", ["be", "ce"], "ade"),
+        ("xxxyy", ["ad", "bd", "cd"], "abe"),
+        ("xxxy", ["bd", "cd"], "abd"),  # No connected set exists, so these links are probed again.
+    ],
+)
+def test_spare_of_another_domain_replaces_the_members_it_cannot_reach(zones, links, expected_names):
+    policy = replace(POLICY, max_host_count=3)
+    observation = observe_zones(zones, "abc", broken_links=frozenset(map(tuple, links)))
+    for generation in (GenerationView(tuple("abc")), None):
+        decision = decide_action(replace(observation, generation=generation, probe=None), policy)
+        assert decision == decisions.Probe(tuple(expected_names))
+
+
+@pytest.mark.parametrize("blocked_name", "abc")
+def test_broken_link_below_the_host_limit_excludes_a_host_of_the_large_domain(blocked_name):
+    probe = build_probe("abcd", (blocked_name, "d"))
+    exclusion = decisions.Exclude((blocked_name,))
+    observation = replace(observe_zones("xxxy", "abc"), probe=probe)
+    assert decide_action(observation, POLICY) == exclusion
+    running = replace(observation, generation=GenerationView(tuple("abc")))
+    assert isinstance(decide_action(running, POLICY), decisions.Stop)
+    has_url = replace(POLICY, has_shared_storage=True)
+    assert decide_action(running, has_url) == decisions.Exclude(("d",))
+    names = "abcd".replace(blocked_name, "")
+    exchanged = observe_zones("xxxy", names, generation=GenerationView(tuple(names)))
+    assert decide_action(replace(exchanged, probe=probe), POLICY) == exclusion
+
+
+def test_link_counts_as_broken_until_a_probe_of_both_agents_succeeds():
+    registry, _ = build_registry("abcd")
+    registry.record_broken_pairs(build_probe("abd", "bd"))
+    registry.record_broken_pairs(build_probe("acd", "cd"))
+    assert registry.broken_links == {("b", "d"), ("c", "d")}
+    registry.record_broken_pairs(build_probe("abd"))
+    assert registry.broken_links == {("c", "d")}
 
 
 def mark_disks(disks, observation, now):

@@ -216,6 +216,8 @@ class Observation:
     # Whether a minority has elected it at the current head, which it cannot do again.
     is_elected_by_minority: bool = False
     probe: ProbeResult | None = None
+    # The pairs of agent IDs that failed the latest probe of both agents.
+    broken_links: frozenset[tuple[str, str]] = frozenset()
     # If the previous coordinator was a member: the cost of replacing it, and `is_port_open`.
     predecessor: tuple[float, bool | None] | None = None
     # See `ClusterObserved`.

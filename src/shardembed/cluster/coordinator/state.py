@@ -216,6 +216,7 @@ class CoordinatorState:
             uncommitted_ids=self._list_uncommitted_ids(),
             holder_ids=self._list_members_with_steps(),
             probe=self.probe_result,
+            broken_links=self.registry.broken_links,
             proposed_head=self.proposed_head,
             candidate_ids=snapshot.candidate_ids,
             deferral_seconds=now - self.deferral_time,

@@ -50,6 +50,8 @@ class AgentRegistry:
         self.suspected_addresses: defaultdict[str, frozenset[str]] = defaultdict(frozenset)
         # The pairs of addresses for which a probe has failed.
         self.broken_pairs: frozenset[tuple[str, ...]] = frozenset()
+        # See `Observation`.
+        self.broken_links: frozenset[tuple[str, str]] = frozenset()
         # Agents that many others could not reach in a probe, and that have not been members since.
         self.unreachable_ids: set[str] = set()
         # By agent ID, the broken link for which it is left out, until it is a member again.
@@ -264,6 +266,9 @@ class AgentRegistry:
         for pair in probe.broken_pairs:
             self._suspect_pair(*self._get_addresses(pair))
         self.broken_pairs |= set(map(self._get_addresses, probe.broken_pairs))
+        probed_ids = probe.agent_ids - probe.failed_ids
+        unprobed_links = {pair for pair in self.broken_links if not probed_ids.issuperset(pair)}
+        self.broken_links = probe.broken_pairs | unprobed_links
 
     def _get_addresses(self, agent_ids: Iterable[str]) -> tuple[str, ...]:
         return tuple(beat.member.address for beat in self.get_heartbeats(agent_ids))

@@ -188,7 +188,7 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
         agent.delays_commits for agent in ready if agent.agent_id == observation.coordinator_id
     ):
         return Resign("its link or disk is degraded")
-    check = verify_connectivity(observation, agent_ids, [observation.coordinator_id])
+    check = verify_connectivity(observation, policy, agent_ids)
     if isinstance(check, Exclude) and is_mostly_cut_off(observation, policy, check):
         return Resign("most of its links are broken")
     return check or Start(agent_ids, is_restart)

@@ -3,18 +3,23 @@
 from dataclasses import replace
 
 from shardembed.cluster.coordinator.decisions import Exclude, Probe, Stop
-from shardembed.cluster.coordinator.observation import Observation, format_names
-from shardembed.cluster.coordinator.rules.members import find_excluded
+from shardembed.cluster.coordinator.observation import Observation, Policy, format_names
+from shardembed.cluster.coordinator.rules.members import (
+    are_domains_protected,
+    find_excluded,
+    find_excluded_with_domains,
+)
 
 # The removal of a member moves its shards without a preload, which one more host does not repay.
 MIN_GAINED_HOST_COUNT = 2
 
 
 def verify_join_links(
-    observation: Observation, agent_ids: tuple[str, ...], member_ids: set[str]
+    observation: Observation, policy: Policy, agent_ids: tuple[str, ...], member_ids: set[str]
 ) -> Probe | Exclude | Stop | None:
     """A joining host yields to a member, unless that member keeps out several more hosts.
 
+    A member also yields if as many hosts then protect every failure domain.
     Two members can have a broken link that no step uses.
     """
     probe = observation.probe
@@ -28,11 +33,24 @@ def verify_join_links(
         replace(probe, failed_ids=failed_ids, broken_pairs=other_pairs), member_ids
     ):
         # The next generation is chosen in the same way.
-        removed_ids = find_excluded(probe, [observation.coordinator_id])
+        removed_ids = find_excluded_with_domains(observation, policy, probe)
         removed = [a for a in observation.agents if a.agent_id in member_ids & set(removed_ids)]
         is_gain = len(excluded) - len(removed_ids) >= MIN_GAINED_HOST_COUNT
         if removed and is_gain and not probe.failed_ids:
             return Stop(f"more hosts can train without {format_names(removed)}, whose links fail")
+        remaining_ids = set(agent_ids) - set(removed_ids)
+        protects_domain = (
+            not policy.has_shared_storage
+            and len(remaining_ids) >= len(member_ids)
+            and are_domains_protected(observation, remaining_ids)
+            and not are_domains_protected(
+                observation, (member_ids | set(agent_ids)) - set(excluded)
+            )
+            and not are_domains_protected(observation, member_ids)
+        )
+        if removed and protects_domain and not probe.failed_ids:
+            names = format_names(removed)
+            return Stop(f"another failure domain can join without {names}, whose links fail")
         return Exclude(excluded)
     if not member_pairs:
         return None

@@ -43,7 +43,7 @@ def resume_live_members(observation: Observation, policy: Policy) -> Start | Pro
     agent_ids = observation.live_ids
     if not agent_ids or not usable_ids.issuperset((*agent_ids, coordinator_id)):
         return None
-    return verify_connectivity(observation, agent_ids, [coordinator_id]) or Start(agent_ids, False)
+    return verify_connectivity(observation, policy, agent_ids) or Start(agent_ids, False)
 
 
 def keep_step_holders(observation: Observation, agent_ids: tuple[str, ...]) -> tuple[str, ...]:

@@ -4,6 +4,7 @@ import itertools
 import math
 from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
+from dataclasses import replace
 
 from shardembed.checkpoint.redundancy.locations import REDUNDANT_HOST_COUNT
 from shardembed.cluster.coordinator.decisions import (
@@ -89,13 +90,44 @@ def find_connected_group(probe: ProbeResult, preferred_ids: set[str]) -> set[str
     return set()
 
 
+def find_blocked_peer_ids(pairs: Iterable[tuple[str, str]], agent_id: str) -> set[str]:
+    return {key for pair in pairs if agent_id in pair for key in pair} - {agent_id}
+
+
+def are_domains_protected(observation: Observation, agent_ids: Collection[str]) -> bool:
+    return not find_unprotected_domain([a for a in observation.agents if a.agent_id in agent_ids])
+
+
+def find_excluded_with_domains(
+    observation: Observation, policy: Policy, probe: ProbeResult
+) -> tuple[str, ...]:
+    """Like `find_excluded`, but prefer as many agents whose exclusion protects every domain."""
+    preferred_ids = [observation.coordinator_id]
+    excluded = find_excluded(probe, preferred_ids)
+    remaining_ids = probe.agent_ids - set(excluded)
+    domain = find_unprotected_domain([a for a in observation.agents if a.agent_id in remaining_ids])
+    if domain is None or policy.has_shared_storage:
+        return excluded
+    for agent in observation.agents:
+        if agent.agent_id in excluded and agent.failure_domain != domain:
+            failed_ids = probe.failed_ids | find_blocked_peer_ids(
+                probe.broken_pairs, agent.agent_id
+            )
+            alternative = find_excluded(replace(probe, failed_ids=failed_ids), preferred_ids)
+            if len(alternative) <= len(excluded) and are_domains_protected(
+                observation, probe.agent_ids - set(alternative)
+            ):
+                return alternative
+    return excluded
+
+
 def verify_connectivity(
-    observation: Observation, agent_ids: tuple[str, ...], preferred_ids: Iterable[str]
+    observation: Observation, policy: Policy, agent_ids: tuple[str, ...]
 ) -> Probe | Exclude | None:
     probe = observation.probe
     if probe is None or not probe.agent_ids.issuperset(agent_ids):
         return Probe(agent_ids)
-    excluded = find_excluded(probe, preferred_ids)
+    excluded = find_excluded_with_domains(observation, policy, probe)
     return Exclude(excluded) if excluded else None
 
 
@@ -158,6 +190,36 @@ def protect_domains(
     return members
 
 
+def protect_domains_with_links(
+    members: list[AgentView], spares: Sequence[AgentView], policy: Policy, observation: Observation
+) -> list[AgentView]:
+    """Like `protect_domains`, but a spare replaces the members to which its links are broken.
+
+    If no such choice exists, the links are ignored, so that the next probe tests them again.
+    """
+    links, coordinator_id = observation.broken_links, observation.coordinator_id
+    member_ids = {agent.agent_id for agent in members}
+
+    def has_blocked_spare(agents: Sequence[AgentView]) -> bool:
+        agent_ids = {agent.agent_id for agent in agents}
+        return any(agent_ids.issuperset(pair) and not member_ids.issuperset(pair) for pair in links)
+
+    selected = protect_domains(members, spares, policy, coordinator_id)
+    if not has_blocked_spare(selected):
+        return selected
+    domain = find_unprotected_domain(members)
+    for spare in (agent for agent in spares if agent.failure_domain != domain):
+        blocked_ids = find_blocked_peer_ids(links, spare.agent_id)
+        ranked = [*members, spare, *(agent for agent in spares if agent is not spare)]
+        ranked = [agent for agent in ranked if agent.agent_id not in blocked_ids]
+        count = len(members)
+        alternative = protect_domains(ranked[:count], ranked[count:], policy, coordinator_id)
+        is_protected = len(alternative) >= count and not find_unprotected_domain(alternative)
+        if is_protected and not has_blocked_spare(alternative):
+            return alternative
+    return selected
+
+
 def select_members(
     observation: Observation, policy: Policy, ready: Sequence[AgentView]
 ) -> tuple[str, ...]:
@@ -197,7 +259,7 @@ def select_members(
     members = ranked[:host_count][: policy.max_host_count]
     if not policy.has_shared_storage:
         spares = working[len(members) :]
-        members = protect_domains(members, spares, policy, observation.coordinator_id)
+        members = protect_domains_with_links(members, spares, policy, observation)
     selected_ids = {agent.agent_id for agent in members}
     selected = [agent for agent in candidates if agent.agent_id in selected_ids]
     if len(selected) == observation.committed_host_count:

@@ -146,7 +146,7 @@ def decide_during_generation(
     if generation.preloading_ids == agent_ids and not is_preloaded:
         return Preload(agent_ids)
     # The rounds of a preload slow down training, so a probe precedes them too.
-    if check := verify_join_links(observation, agent_ids, member_ids):
+    if check := verify_join_links(observation, policy, agent_ids, member_ids):
         return check
     joining = [agent for agent in ready if agent.agent_id in joining_ids]
     return Stop(f"{format_names(joining)} can join") if is_preloaded else Preload(agent_ids)
