@@ -106,6 +106,7 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [`export` published another job, or settings that had been corrected](export-of-another-job-or-setting.md)
 - [`torch.set_flush_denormal` corrupted moved rows](flushed-subnormals.md)
 - [A frozen night expired the keys of a dynamic table](frozen-steps-expire-keys.md)
+- [Leaving hosts waited for an agent that reached no receiver](hand-over-driver-without-receiver.md)
 - [Leaving hosts handed over only under one coordinator, or under none](hand-over-needs-one-coordinator.md)
 - [A run's identity and outcome were inferred](inferred-run-identity.md)
 - [`predict --keep` changed distant INT96 timestamps](kept-int96-timestamp-overflows.md)

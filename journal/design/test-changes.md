@@ -340,3 +340,17 @@ These 26 remain weaker, by design:
 With exports written by 0.4.1, each of 18 changed constants was restored or refused, and a retry replaced no model. But a retry that
 gains a `training.run_name` during the upgrade is a new run: it is published despite a rollback, and with `data.allow_repeated_files` it trains
 its files again. No other review has read these repairs.
+
+## Changes for 0.5.1
+
+A model that wrote none of them reviewed the changed tests up to `98c8977c`. No seed changed. These are less strict:
+
+- Resumes of the fixtures' PyTorch models use `portable_arithmetic` on another CPU than the writer's. Without it, 0.5.0 also refuses them on an Intel CPU.
+- `test_unreported_head_of_a_fenced_run_does_not_replace_its_successor` covers only a head with `commit_url`. Without one, the disk is now refused.
+- The test of a forked server keeps a thread alive, which avoids a hang in MKL that the README lists.
+- The simulator credits less notice while there are two coordinators.
+
+It found these as strict as before: the heap limit of `test_exact_sums.py` (24 to 35 MiB, since the budget covers more), status 3 after a rollback, and the size of a ping.
+
+Not reviewed: the null rate in `test_transformed_input.py`, and the independent test of a blocked deletion. That one delays `unlink` with strace, which keeps even
+a program that only calls `os._exit` from being reaped. It passes if strace ends once the agent's main thread has exited.
