@@ -31,7 +31,7 @@ Below the limit and at a launch, those members are excluded instead of the spare
 
 **Cost.** One more probe. Below the host limit, the exchange is a stop without a preload.
 
-**Limit.** The search tries one spare at a time. It can miss a set that needs several spares whose links to different members are broken.
+**Limit.** The search tries one spare at a time. It can miss a set that needs several spares whose links to different members are broken. `tests/cluster/test_safe_members.py` has that case as an expected failure.
 
 ## One full disk stopped all commits
 

@@ -104,6 +104,14 @@ def test_spare_of_another_domain_replaces_the_members_it_cannot_reach(zones, lin
         assert decision == decisions.Probe(tuple(expected_names))
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md")
+def test_two_spares_of_another_domain_replace_the_members_they_cannot_reach():
+    links, generation = frozenset({("a", "f"), ("b", "g")}), GenerationView(tuple("abcde"))
+    observation = observe_zones("xxxxxyy", "abcde", broken_links=links, generation=generation)
+    decision = decide_action(replace(observation, probe=None), replace(POLICY, max_host_count=5))
+    assert decision == decisions.Probe(tuple("cdefg"))
+
+
 @pytest.mark.parametrize("blocked_name", "abc")
 def test_broken_link_below_the_host_limit_excludes_a_host_of_the_large_domain(blocked_name):
     probe = build_probe("abcd", (blocked_name, "d"))
