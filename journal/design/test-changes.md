@@ -352,5 +352,8 @@ A model that wrote none of them reviewed the changed tests up to `98c8977c`. No 
 
 It found these as strict as before: the heap limit of `test_exact_sums.py` (24 to 35 MiB, since the budget covers more), status 3 after a rollback, and the size of a ping.
 
-Not reviewed: the null rate in `test_transformed_input.py`, and the independent test of a blocked deletion. That one delays `unlink` with strace, which keeps even
-a program that only calls `os._exit` from being reaped. It passes if strace ends once the agent's main thread has exited.
+Another model reviewed the later changes, up to `1233fad7`, and found no weaker assertion. `test_launcher_waits.py` no longer covers a registered agent in the
+scenario that changed, and neither simulator has the new failures of links.
+
+The independent test of a blocked deletion delays `unlink` with strace, which keeps even a program that only calls `os._exit` from being reaped. A variant ends strace
+once the agent's main thread has exited, and allows 180 s instead of 120. The reviewer saw it fail on 0.5.0, and pass after 30 s with the fix.
