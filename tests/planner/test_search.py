@@ -241,6 +241,12 @@ def test_rows_are_relocated_only_where_the_link_is_the_limit():
     assert list_relocated_tables(force_settings(job, relocation=False), tables) == []
 
 
+def test_frequent_commits_do_not_hide_that_the_link_is_the_limit():
+    tables = tuple(SyntheticTable(f"item_{index}", 2_000_000) for index in range(24))
+    job = replace(build_job(tables), commit=CommitConfig(interval_steps=5))
+    assert list_relocated_tables(job, tables) == list(range(24))
+
+
 def test_forced_relocation_skips_the_tables_that_do_not_support_it():
     job = force_settings(JOB, relocation=True, scheme="dedup", hot_rows=0)
     assert list_relocated_tables(job) == [0, 1, 2, 3]

@@ -62,7 +62,8 @@ def add_relocation(
     if not (relocated := build_relocated_plan(profile, stationary, tables, link_weight)):
         return stationary
     old, new = stationary.estimate, relocated.estimate
-    tolerance = BUSY_LINK_TOLERANCE * (old.link_seconds / old.step_seconds - MIN_LINK_UTILIZATION)
+    excess_utilization = max(old.link_seconds / old.step_seconds - MIN_LINK_UTILIZATION, 0)
+    tolerance = BUSY_LINK_TOLERANCE * excess_utilization
     is_preferred = profile.job.plan.relocation is True or (
         old.link_seconds > MIN_RELOCATION_LINK_SPEEDUP * new.link_seconds
         and new.step_seconds < (MAX_RELOCATION_SLOWDOWN + tolerance) * old.step_seconds

@@ -57,7 +57,9 @@ def is_relocation_promising(profile: AccessProfile, result: PlanResult) -> bool:
     segment_bytes = SEGMENT_RECORD_BYTES * profile.host_count + INDEX_ENTRY_BYTES * shard_count
     metadata_bytes = SEGMENTS_PER_HOST * profile.host_count * segment_bytes
     max_metadata_bytes = MAX_RECOVERY_METADATA_SECONDS * profile.cluster.link.bytes_per_second
-    is_link_busy = estimate.link_seconds > MIN_LINK_UTILIZATION * estimate.step_seconds
+    # `link_seconds` excludes commits, whose traffic would otherwise count as idle time of the link.
+    exchange_seconds = estimate.step_seconds - estimate.commit_seconds
+    is_link_busy = estimate.link_seconds > MIN_LINK_UTILIZATION * exchange_seconds
     return is_link_busy and metadata_bytes <= max_metadata_bytes
 
 
