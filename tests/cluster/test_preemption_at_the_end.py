@@ -11,7 +11,7 @@ from shardembed.checkpoint.format.names import get_job_tag
 from shardembed.checkpoint.inspection import verify_commit
 from shardembed.checkpoint.reader import open_commit
 from shardembed.cluster.agent.state_directory import LOCAL_JOB_ID
-from tests.cluster.test_preemption import OPTIONS, send_notice, start_job
+from tests.cluster.test_preemption import OPTIONS, list_others, send_notice, start_job
 from tests.support.clusters import HOST_TIMEOUT_SECONDS, JOB_ID, wait_until
 
 
@@ -127,3 +127,24 @@ def test_last_commit_before_an_exit_avoids_a_full_disk(harness, method):
     assert command.get_summary(75)["committed_step"] >= 3
     assert harness.faults.has_fired("full")
     harness.check_history()
+
+
+def test_hand_over_after_the_export_is_not_logged_as_a_fault(harness, etcd):
+    harness.write_job(8)
+    harness.faults.add_rule("end", "metadata.before_write", "block", operation="outcome")
+    harness.faults.add_rule("heard", "cluster.signal_announced", "delay")
+    harness.faults.add_rule("hand-over", "cluster.decommission", "block")
+    agents = {name: harness.start_agent(name, etcd, 3) for name in "abc"}
+    harness.wait_for_fault("end")
+    leaving_name, remaining_name = list_others(harness, agents)
+    agents[leaving_name].process.terminate()
+    harness.wait_for_fault("heard")
+    harness.faults.release("end")
+    # The heartbeat response with this status also ends the member's generation.
+    path = harness.state_directory / remaining_name / "status.json"
+    wait_until(lambda: "hand-over" in json.loads(path.read_text())["waiting_for"], "the hand-over")
+    harness.faults.release("hand-over")
+    for agent in agents.values():
+        assert harness.check_result(agent)["recovery_count"] == 0
+    assert harness.read_events("files_handed_over")
+    assert not harness.read_events("training_paused")

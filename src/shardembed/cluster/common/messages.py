@@ -158,7 +158,7 @@ class HeartbeatResponse(Struct, frozen=True, kw_only=True):
     has_lease: bool = True
     # Generations up to this number have ended.
     ended_generation_number: int = 0
-    pause_reason: str = ""
+    pause_reason: str | None = ""  # None if that generation has finished the job.
     # The generation that must commit and stop.
     stopping_generation_id: str | None = None
     is_commit_suspended: bool = False  # See `ReplicationState`.

@@ -87,6 +87,7 @@ class ResponsePublisher:
             self._term.stragglers.list_stragglers(),
             state.exclusion_reasons,
         )
+        is_finished = state.last_monitor and state.last_monitor.state.phase == "finished"
         is_stopping = monitor and monitor.is_stopping
         relay_addresses = assign_relays(connected, member.agent_id)
         agent_count = max(len(observation.agents), len(snapshot.registered_ids))
@@ -99,7 +100,7 @@ class ResponsePublisher:
             run=self._term.known_run,
             has_lease=self._has_lease(policy),
             ended_generation_number=generation.number - bool(monitor) if generation else 0,
-            pause_reason=state.pause_reason,
+            pause_reason=None if is_finished else state.pause_reason,
             stopping_generation_id=generation.generation_id if generation and is_stopping else None,
             silent_addresses=tuple(
                 beat.member.address for beat in state.registry.get_heartbeats(silent_ids)
