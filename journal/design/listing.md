@@ -17,7 +17,7 @@ In 0.2.0 the coordinator opened every file. After 120 s every other host began t
 A group has up to 256 files. Its key is a hash of the job's settings and of the names, sizes and change
 times of its files, so a result is valid wherever and whenever the key matches. That one rule gives
 sharing, the saved results and the failover: every host stores every result, and a host with other
-files has other keys. There are no leases. An idle host takes a group again after the host timeout,
+files has other keys. An idle host takes a group again after a host timeout without progress,
 which doubles with each assignment, so a hung host is handled like a dead one.
 
 300,000 Parquet files of 8 rows, `train --hosts 3`, 20 steps:
@@ -33,6 +33,18 @@ group, and an insertion also the later ones.
 
 One mistake: a fault point in the per-file code hung a test whose handler blocks at every point. The
 point is now per group, in the cluster package.
+
+## A saturated server
+
+At full size, 0.5.0 [fetched the input up to 3.3 times](../bugs/listing-repeats-slow-reads.md).
+
+| Option | Result |
+|---|---|
+| Never repeat a group that advances | Rejected on paper: one host with a bad link would set the duration |
+| Repeat a group that is slower than the finished ones | Rejected on paper: the first host has the server to itself, so all later groups look slow |
+| **The same, once most groups have finished** | Chosen, with a factor of 3 |
+| Groups that depend on the host count | Rejected: a restart with other hosts would find no saved result |
+| **Groups of 256 MiB, of which a host runs up to its share and 8 files at once** | Chosen. A group had at least 8 files, so 100 files of 1 GB occupied only 13 of 64 hosts |
 
 ## A short listing
 

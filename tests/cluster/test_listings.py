@@ -1,21 +1,25 @@
 """The hosts of a job share the listing, save it, and refuse changed files."""
 
+import itertools
 import os
 import shutil
 import signal
+import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from unittest.mock import Mock
 
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
-import pytest
 
 from shardembed.cluster.common.listing_cache import ListingCache
 from shardembed.cluster.common.listing_queue import GroupReply, GroupRequest, ListingQueue
 from shardembed.cluster.common.listings import ListingProvider, is_small_input
 from shardembed.cluster.common.settings import Timeouts
 from shardembed.data.description import MAX_GROUP_FILE_COUNT, FileDescriber, FileEntry
+from shardembed.data.listing import list_dataset
+from shardembed.errors import AbortedError
+from shardembed.system.threads import start_thread
 from tests.support.clusters import wait_until
 from tests.support.jobs import create_job
 
@@ -28,45 +32,106 @@ def write_job_with_groups(harness, group_count):
 
 
 def test_group_is_assigned_again_after_a_doubling_timeout():
-    queue, request = ListingQueue(["a", "b"], {}, timeout=4), GroupRequest(["a", "b"], is_idle=True)
+    queue = ListingQueue({"a": 1, "b": 1}, {}, timeout=4)
+    request = GroupRequest(["a", "b"], is_idle=True)
     assert [queue.handle_request(request, 0).assigned_key for _ in range(3)] == ["a", "b", None]
     assert queue.handle_request(GroupRequest(["a"], True, {"b": b"files"}), 3) == GroupReply()
     assert queue.handle_request(request, 4) == GroupReply({"b": b"files"}, "a")
     assert [queue.handle_request(request, now).assigned_key for now in (11, 12)] == [None, "a"]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md")
-def test_group_is_not_assigned_again_while_its_host_reads(tmp_path, monkeypatch):
-    job, timeouts = create_job(tmp_path), Timeouts(host_seconds=0.2)
-    describe_files, read_paths = FileDescriber.describe_files, []
+def test_advancing_group_is_assigned_again_only_if_it_is_far_slower_than_most():
+    byte_counts = {"a": 1, "b": 1, "c": 1, "large": 4, "slow": 1}
+    queue = ListingQueue(byte_counts, {}, timeout=4)
+    request = GroupRequest(list(byte_counts), is_idle=True, active_keys=["large", "slow"])
+    for key in byte_counts:
+        assert queue.handle_request(GroupRequest([key], is_idle=True), 0).assigned_key == key
+    queue.handle_request(GroupRequest([], False, {"a": b""}, active_keys=["b", "c"]), 1)
+    queue.handle_request(GroupRequest([], False, active_keys=["b", "c"]), 9)
+    assert queue.handle_request(request, 9).assigned_key is None
+    queue.handle_request(GroupRequest([], False, {"b": b"", "c": b""}), 10)
+    keys = [queue.handle_request(request, now).assigned_key for now in (30, 31, 91, 92, 120, 121)]
+    assert keys == [None, "slow", None, "slow", None, "large"]
 
-    def describe_slowly(describer, entries):
-        """Read the files, which reports progress, for 10 host timeouts."""
-        read_paths.extend(entry.real_path for entry in entries)
-        deadline = time.monotonic() + 10 * timeouts.host_seconds
-        while time.monotonic() < deadline:
-            describe_files(describer, entries)
-            time.sleep(0.01)
-        return describe_files(describer, entries)
 
-    monkeypatch.setattr(FileDescriber, "describe_files", describe_slowly)
+def test_new_coordinator_does_not_assign_a_running_group():
+    queue = ListingQueue({"a": 1}, {}, timeout=4)
+    queue.handle_request(GroupRequest(["a"], False, active_keys=["a"], running_keys=["a"]), 0)
+    assert queue.handle_request(GroupRequest(["a"], True), 3).assigned_key is None
+    assert queue.handle_request(GroupRequest(["a"], True, running_keys=["a"]), 4) == GroupReply()
+    assert queue.handle_request(GroupRequest(["a"], True), 4).assigned_key == "a"
+
+
+def load_shared_listings(job, directory, monkeypatch, host_count, timeouts):
+    """Return the listings of `host_count` providers in this process, with one file per group."""
     monkeypatch.setattr("shardembed.cluster.common.listings.MAX_SMALL_FILE_COUNT", 0)
-    rpc, members = Mock(), [Mock() for _ in range(3)]
+    monkeypatch.setattr("shardembed.data.description.MAX_GROUP_BYTES", 1)
+    rpc, members = Mock(), [Mock() for _ in range(host_count)]
     providers = [
-        ListingProvider(job, member, rpc, tmp_path / f"host-{index}", Mock(), Mock())
+        ListingProvider(job, member, rpc, directory / f"host-{index}", Mock(), Mock())
         for index, member in enumerate(members)
     ]
     _, _, handle_request = rpc.register_method.call_args_list[0].args
     rpc.call = lambda address, method, request, *_: handle_request(request)
     for provider in providers:
         provider.coordinator = members[0]
-    with ThreadPoolExecutor(len(providers)) as executor:
-        list(executor.map(lambda each: each.load_listings(timeouts, len(providers)), providers))
-    assert sorted(read_paths) == sorted(set(read_paths))
+    with ThreadPoolExecutor(host_count) as executor:
+        return list(executor.map(lambda each: each.load_listings(timeouts, host_count), providers))
+
+
+def test_group_is_not_assigned_again_while_its_host_reads(tmp_path, monkeypatch):
+    job, timeouts = create_job(tmp_path), Timeouts(host_seconds=2)
+    describe_files, read_paths = FileDescriber.describe_files, []
+
+    def describe_slowly(describer, entries):
+        """Read the files, which reports progress, for 2.5 host timeouts."""
+        read_paths.extend(entry.real_path for entry in entries)
+        deadline = time.monotonic() + 2.5 * timeouts.host_seconds
+        while time.monotonic() < deadline:
+            describe_files(describer, entries)
+            time.sleep(0.1)
+        return describe_files(describer, entries)
+
+    monkeypatch.setattr(FileDescriber, "describe_files", describe_slowly)
+    load_shared_listings(job, tmp_path, monkeypatch, 8, timeouts)
+    assert 0 < len(read_paths) < 8 and sorted(read_paths) == sorted(set(read_paths))
+
+
+def test_stalled_host_stops_reading_a_group_that_another_has_finished(tmp_path, monkeypatch):
+    job, describe_files = create_job(tmp_path), FileDescriber.describe_files
+    expected = list_dataset(job, "train", hashes_content=True)
+    call_numbers, is_listed, late_result = itertools.count(), threading.Event(), Future()
+
+    def stall_first_call(describer, entries):
+        if next(call_numbers):
+            return describe_files(describer, entries)
+        is_listed.wait()
+        late_result.set_result(start_thread("late", describe_files, describer, entries).exception())
+        return ()
+
+    monkeypatch.setattr(FileDescriber, "describe_files", stall_first_call)
+    listings = load_shared_listings(job, tmp_path, monkeypatch, 2, Timeouts(host_seconds=0.2))
+    is_listed.set()
+    assert [each.train for each in listings] == [expected] * 2
+    assert isinstance(late_result.result(), AbortedError)
+
+
+def test_single_host_reads_groups_of_one_file_in_parallel(tmp_path, monkeypatch):
+    job, describe_files = create_job(tmp_path), FileDescriber.describe_files
+    call_numbers, barrier = itertools.count(), threading.Barrier(2, timeout=60)
+
+    def describe_together(describer, entries):
+        if next(call_numbers) < barrier.parties:
+            barrier.wait()
+        return describe_files(describer, entries)
+
+    expected = list_dataset(job, "train", hashes_content=True)
+    monkeypatch.setattr(FileDescriber, "describe_files", describe_together)
+    assert load_shared_listings(job, tmp_path, monkeypatch, 1, Timeouts())[0].train == expected
 
 
 def test_invalid_and_unknown_groups_are_assigned_to_every_host():
-    queue = ListingQueue(["invalid"], {}, timeout=4)
+    queue = ListingQueue({"invalid": 1}, {}, timeout=4)
     queue.handle_request(GroupRequest([], is_idle=False, invalid_key="invalid"), 0)
     for key in ["invalid", "unknown"] * 2:
         assert queue.handle_request(GroupRequest([key], is_idle=True), 0).assigned_key == key

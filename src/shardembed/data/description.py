@@ -26,10 +26,11 @@ from shardembed.data.input_files.handles import InputHandle
 from shardembed.data.input_files.input_storage import create_handle
 from shardembed.data.sources import locate_file
 from shardembed.errors import InvalidInputError
+from shardembed.system.threads import map_bounded
 
 LISTING_THREAD_COUNT = 8
 MAX_GROUP_FILE_COUNT = 256
-MAX_GROUP_BYTES = 1 << 30
+MAX_GROUP_BYTES = 1 << 28
 
 
 class FileEntry(NamedTuple):
@@ -64,9 +65,8 @@ def group_entries(entries: Sequence[FileEntry]) -> Iterator[Sequence[FileEntry]]
     start = byte_count = 0
     for stop, entry in enumerate(entries, 1):
         byte_count += entry.size
-        file_count = stop - start
-        is_large = byte_count >= MAX_GROUP_BYTES and file_count >= LISTING_THREAD_COUNT
-        if is_large or file_count == MAX_GROUP_FILE_COUNT or stop == len(entries):
+        is_full = byte_count >= MAX_GROUP_BYTES or stop - start == MAX_GROUP_FILE_COUNT
+        if is_full or stop == len(entries):
             yield entries[start:stop]
             start, byte_count = stop, 0
 
@@ -89,9 +89,7 @@ class FileDescriber:
 
     def describe_files(self, entries: Sequence[FileEntry]) -> tuple[InputFile, ...]:
         with ThreadPoolExecutor(LISTING_THREAD_COUNT, "listing") as executor:
-            # `map` allocates a future for each of its items at once.
-            groups = (executor.map(self._describe_file, group) for group in group_entries(entries))
-            return tuple(itertools.chain.from_iterable(groups))
+            return tuple(map_bounded(executor, self._describe_file, entries, MAX_GROUP_FILE_COUNT))
 
     def _describe_file(self, entry: FileEntry) -> InputFile:
         self._on_progress()

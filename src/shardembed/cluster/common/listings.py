@@ -3,11 +3,14 @@
 See journal/design/listing.md.
 """
 
+import contextlib
+import functools
 import itertools
+import math
 import os
+import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
-from concurrent.futures import Future, wait
 from importlib.metadata import version
 from pathlib import Path
 
@@ -24,6 +27,7 @@ from shardembed.cluster.common.listing_queue import (
     GroupRequest,
     ListingQueue,
 )
+from shardembed.cluster.common.listing_tasks import GroupTasks
 from shardembed.cluster.common.rpc import ControlRpcClient
 from shardembed.cluster.common.settings import Timeouts
 from shardembed.config.identity import describe_arithmetic
@@ -40,13 +44,13 @@ from shardembed.data.listing import (
 )
 from shardembed.errors import InvalidInputError, PeerError
 from shardembed.faults import reach_fault_point
-from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import EventLog, InputListedEvent
 
 SPLITS: tuple[Split, ...] = ("train", "eval")
 MIN_POLL_SECONDS = 0.02
 MAX_POLL_SECONDS = 2.0
 MAX_POLLS_PER_SECOND = 400  # Of all hosts together.
+POLL_FRACTION = 0.01  # Of the listing's duration so far, which a late poll lengthens.
 PROGRESS_INTERVAL_SECONDS = 2.0
 # Each host lists such an input by itself, sooner than a coordinator could assign it.
 MAX_SMALL_FILE_COUNT = 16
@@ -90,7 +94,7 @@ class ListingProvider:
         self.set_job(job)
         self._queue: ListingQueue | None = None
         self._opened_file_count = 0
-        self._min_poll_seconds = MIN_POLL_SECONDS
+        self._count_lock = threading.Lock()
         self.coordinator: MemberRecord | None = None
         self.listings: Listings | None = None
         # Increases while this host lists, even within a large file.
@@ -100,18 +104,15 @@ class ListingProvider:
 
     def set_job(self, job: Job) -> None:
         self._job = job
-        self._describer = FileDescriber(job, hashes_content=True, on_progress=self.record_activity)
 
     def load_listings(self, timeouts: Timeouts, host_count: int = 1) -> Listings:
         job, start_time = self._job, time.monotonic()
         self._attempt_start_counter = self.activity_counter
-        self._min_poll_seconds = max(MIN_POLL_SECONDS, host_count / MAX_POLLS_PER_SECOND)
         self._on_progress("finding input files")
         source_keys = dict.fromkeys(get_source_key(job, split) for split in SPLITS)
         groups = {source_key: self._find_groups(source_key) for source_key in source_keys}
         all_groups = {key: group for source in groups.values() for key, group in source.items()}
-        is_alone = is_small_input([*itertools.chain(*all_groups.values())], host_count)
-        results = self._collect_results(all_groups, timeouts, is_alone)
+        results = self._collect_results(all_groups, timeouts, host_count)
         decoder = msgspec.msgpack.Decoder(tuple[InputFile, ...])
         files = {
             source_key: tuple(file for key in keys for file in decoder.decode(results[key]))
@@ -155,70 +156,90 @@ class ListingProvider:
         }
 
     def _collect_results(
-        self, groups: Mapping[str, Sequence[FileEntry]], timeouts: Timeouts, is_alone: bool
+        self, groups: Mapping[str, Sequence[FileEntry]], timeouts: Timeouts, host_count: int
     ) -> dict[str, bytes]:
         """Describe the groups that the coordinator assigns, and fetch the results of the others."""
         results = self._cache.load_results(groups)
         # Every host keeps a queue with all results, so a new coordinator repeats no finished group.
-        self._queue = queue = ListingQueue(groups, results, timeouts.host_seconds)
+        byte_counts = {key: sum(each.size for each in group) for key, group in groups.items()}
+        self._queue = queue = ListingQueue(byte_counts, results, timeouts.host_seconds)
         missing = {key: group for key, group in groups.items() if key not in results}
         file_count = sum(map(len, groups.values()))
         self._listed_file_count = sum(len(groups[key]) for key in results)
         unreported: dict[str, bytes] = {}
-        task: Future[dict[str, bytes]] | None = None
         start_time = reply_time = report_time = time.monotonic()
 
         def add_results(new_results: Mapping[str, bytes]) -> None:
             queue.add_results(new_results)
             for key in new_results.keys() & missing.keys():
+                tasks.cancel_task(key)
                 results[key] = new_results[key]
                 self._cache.save_result(key, results[key])
                 self._listed_file_count += len(missing.pop(key))
 
-        for item in list(missing.items()) if is_alone else ():
-            add_results(self._describe_group(*item, timeouts))
-        while missing:
-            if time.monotonic() >= report_time:
-                report_time = time.monotonic() + PROGRESS_INTERVAL_SECONDS
-                self._on_progress(
-                    f"listed {self._listed_file_count:,} of {file_count:,} input files"
+        describe = functools.partial(self._describe_group, timeouts)
+        # The first hosts to start leave groups to the others, whose links are idle.
+        tasks = GroupTasks(describe, max_task_count=math.ceil(len(missing) / host_count))
+        if is_small_input([*itertools.chain(*groups.values())], host_count):
+            for key, group in list(missing.items()):
+                add_results({key: describe(key, group, lambda: None)})
+        with contextlib.closing(tasks):
+            while missing:
+                if time.monotonic() >= report_time:
+                    report_time = time.monotonic() + PROGRESS_INTERVAL_SECONDS
+                    self._on_progress(
+                        f"listed {self._listed_file_count:,} of {file_count:,} input files"
+                    )
+                add_results(own_results := tasks.take_results())
+                unreported |= own_results
+                request = GroupRequest(
+                    list(itertools.islice(missing, MAX_REQUESTED_GROUP_COUNT)),
+                    tasks.has_capacity(),
+                    unreported,
+                    active_keys=tasks.take_active_keys(),
+                    running_keys=tasks.list_keys(),
                 )
-            if task and task.done():
-                add_results(task.result())
-                unreported |= task.result()
-                task = None
-            keys = list(itertools.islice(missing, MAX_REQUESTED_GROUP_COUNT))
-            reply = self._call_coordinator(GroupRequest(keys, task is None, unreported), timeouts)
-            now = time.monotonic()
-            if reply:
-                reply_time, unreported = now, {}
-            else:  # The last group is the least likely to be assigned to another host.
-                works_alone = keys and task is None and now - reply_time > timeouts.restart_seconds
-                reply = GroupReply(assigned_key=keys[-1] if works_alone else None)
-            add_results(reply.results)
-            if key := reply.assigned_key:
-                task = start_thread("listing", self._describe_group, key, groups[key], timeouts)
-            if missing and len(reply.results) < MAX_RETURNED_GROUP_COUNT:
-                poll_seconds = min(
-                    self._min_poll_seconds + (now - start_time) / 20, MAX_POLL_SECONDS
-                )
-                if task:
-                    wait([task], poll_seconds)
-                else:
-                    time.sleep(poll_seconds)
+                reply, now = self._call_coordinator(request, timeouts), time.monotonic()
+                if reply:
+                    reply_time, unreported = now, {}
+                else:  # The last group is the least likely to be assigned to another host.
+                    keys = [key for key in request.missing_keys if key not in request.running_keys]
+                    is_overdue = now - reply_time > timeouts.restart_seconds
+                    works_alone = keys and request.is_idle and is_overdue
+                    reply = GroupReply(assigned_key=keys[-1] if works_alone else None)
+                add_results(reply.results)
+                if assigned_key := reply.assigned_key:
+                    tasks.start_task(assigned_key, groups[assigned_key])
+                has_more = len(reply.results) == MAX_RETURNED_GROUP_COUNT
+                if missing and not (has_more or (assigned_key and tasks.has_capacity())):
+                    seconds = max(MIN_POLL_SECONDS, host_count / MAX_POLLS_PER_SECOND)
+                    seconds += POLL_FRACTION * (now - start_time)
+                    # A host with a group must report its progress within the host timeout.
+                    max_seconds = timeouts.host_seconds / 4 if tasks.list_keys() else math.inf
+                    tasks.wait_for_task(min(seconds, max_seconds, MAX_POLL_SECONDS))
         return results
 
     def _describe_group(
-        self, key: str, entries: Sequence[FileEntry], timeouts: Timeouts
-    ) -> dict[str, bytes]:
+        self,
+        timeouts: Timeouts,
+        key: str,
+        entries: Sequence[FileEntry],
+        on_progress: Callable[[], None],
+    ) -> bytes:
+        def record_read() -> None:
+            self.record_activity()
+            on_progress()
+
         reach_fault_point("cluster.listing", file_name=entries[0].name)
+        describer = FileDescriber(self._job, hashes_content=True, on_progress=record_read)
         try:
-            files = self._describer.describe_files(entries)
+            files = describer.describe_files(entries)
         except InvalidInputError:
             self._call_coordinator(GroupRequest([], is_idle=False, invalid_key=key), timeouts)
             raise
-        self._opened_file_count += len(files)
-        return {key: msgspec.msgpack.encode(files)}
+        with self._count_lock:
+            self._opened_file_count += len(files)
+        return msgspec.msgpack.encode(files)
 
     def _call_coordinator(self, request: GroupRequest, timeouts: Timeouts) -> GroupReply | None:
         """Return None if there is no reachable coordinator, or it is still searching for files."""
