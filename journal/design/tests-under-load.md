@@ -35,3 +35,8 @@ resumed from it and then blocked there. The test now waits for the barrier befor
 In the same run, `test_generation_waits_for_a_suspended_member_while_a_spare_preloads[True]` timed out: the spare never logged `shards_preloaded`.
 **The cause is unknown**, because the run's state directories were deleted before they were read. Sixteen more runs, 14 of them at once on 8 cores,
 all had the preload. Without a preload a recovery is slower, but restores the same commit. The test is unchanged.
+
+## A reused process ID
+
+One job of the fault suite failed from a reused ID. The harness took any process of a host for a worker if an earlier `worker_started` event had its ID, however old.
+It now also requires that the process began before that event. The failed job was not repeated.

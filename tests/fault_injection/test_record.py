@@ -1,10 +1,13 @@
 """The fault injection's checks report each kind of wrong record."""
 
 import json
+import time
 
+import psutil
 import pytest
 
 from tests.fault_injection.record import SUMMARY_KEYS, Record, check_progress_timeouts, check_record
+from tests.fault_injection.testbed import select_reported_processes
 from tests.fault_injection.workload import Reference
 
 SUMMARY = dict.fromkeys(SUMMARY_KEYS, 1)
@@ -152,3 +155,11 @@ def test_status_must_report_a_commit_that_is_never_undone(
     events[2:2] = status_events
     host_names = f"aa{'c' * len(status_events)}ab"
     assert list_violated_promises(tmp_path, host_names, events) == expected_promises
+
+
+def test_process_with_the_reused_pid_of_a_worker_is_no_worker():
+    process = psutil.Process()
+    earlier = {"pid": process.pid, "time": process.create_time() - 60}
+    assert select_reported_processes([process], [earlier]) == []
+    later = {"pid": process.pid, "time": time.time()}
+    assert select_reported_processes([process], [earlier, later]) == [process]

@@ -22,6 +22,7 @@ ETCD_MEMBER_COUNT = 3
 POLL_SECONDS = 0.05
 # The limit on every wait for the job. It includes the start of agents on a loaded machine.
 LIVENESS_TIMEOUT_SECONDS = 150
+START_TIME_ERROR_SECONDS = 1  # The kernel gives the boot time in whole seconds.
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 
 
@@ -41,6 +42,17 @@ def is_stopped(process):
         return process.status() == psutil.STATUS_STOPPED
     except psutil.NoSuchProcess:
         return False
+
+
+def select_reported_processes(processes, events):
+    """A process that began after an event has only reused its `pid`."""
+    report_times = {event["pid"]: event["time"] for event in events}  # The latest ones.
+    selected = []
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if process.create_time() < report_times.get(process.pid, 0) + START_TIME_ERROR_SECONDS:
+                selected.append(process)
+    return selected
 
 
 def send_signal(processes, signal_number):
@@ -264,8 +276,8 @@ class Testbed:
 
     def list_workers(self, host):
         """Return the worker processes that `host` has reported and that are alive."""
-        pids = {event["pid"] for event in self.record.list_events("worker_started", host=host.name)}
-        return [process for process in host.list_processes() if process.pid in pids]
+        events = self.record.list_events("worker_started", host=host.name)
+        return select_reported_processes(host.list_processes(), events)
 
     def poll_until(self, get_value, timeout):
         """Return the first true value, or None after `timeout` seconds."""
