@@ -6,7 +6,8 @@ import httpx
 import pytest
 
 from shardembed.errors import InvalidJobError
-from shardembed.metadata.etcd import EtcdStore, EtcdTls, encode_prefix_range
+from shardembed.metadata import etcd
+from shardembed.metadata.etcd import EtcdStore, EtcdTls, decode_entries, encode_prefix_range
 from shardembed.metadata.store import MetadataUnavailableError
 from tests.support.etcd import EtcdCluster, start_etcd
 
@@ -187,3 +188,29 @@ def test_learner_is_skipped(tmp_path, monkeypatch, status_code, grpc_code):
         ):
             with open_store(["http://learner.invalid:2379", *cluster.urls]) as store:
                 assert call(store)
+
+
+@pytest.fixture
+def frequent_compactions(monkeypatch):
+    """They run in the calling thread, so that a test can check their result."""
+    monkeypatch.setattr(etcd, "COMPACTION_INTERVAL_REVISIONS", 5, raising=False)
+    monkeypatch.setattr(etcd, "RETAINED_REVISION_COUNT", 5, raising=False)
+    monkeypatch.setattr(etcd, "start_thread", lambda _, call, *args: call(*args), raising=False)
+
+
+def test_writes_of_several_times_the_space_quota_succeed(tmp_path, frequent_compactions):
+    options = [f"--quota-backend-bytes={16 * 2**20}", "--backend-batch-limit=1"]
+    with start_etcd(tmp_path, options=options) as cluster, open_store(cluster.urls) as store:
+        store.transact({}, {"/shardembed/earlier-job/state/head": b"head"})
+        for _ in range(400):
+            assert store.transact({}, {"/shardembed/job/state/head": bytes(100_000)})
+        assert store.get("/shardembed/earlier-job/state/head").value == b"head"
+
+
+def test_history_is_kept_if_another_application_has_a_key(tmp_path, frequent_compactions):
+    with start_etcd(tmp_path) as cluster, open_store(cluster.urls) as store:
+        store.transact({}, {"/other": b"first"})
+        request = {**encode_prefix_range("/other"), "revision": store.get_revision()}
+        for _ in range(30):
+            store.transact({}, {"/other": b"later", "/shardembed/job/state/head": b"head"})
+        assert decode_entries(cluster.post_request("kv/range", request))["/other"].value == b"first"

@@ -9,13 +9,18 @@ import math
 from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
+from shardembed.errors import ShardembedError
 from shardembed.metadata.etcd_gateway import EtcdGateway
 from shardembed.metadata.etcd_tls import EtcdTls
-from shardembed.metadata.store import Entry, LeaseExpiredError, check_transaction
+from shardembed.metadata.store import ROOT_PREFIX, Entry, LeaseExpiredError, check_transaction
+from shardembed.system.threads import start_thread
 
 __all__ = ["EtcdStore", "EtcdTls"]
 
 PAGE_ENTRY_COUNT = 500
+COMPACTION_INTERVAL_REVISIONS = 1000
+# A paged listing needs its first revision, while thousands of agents may register.
+RETAINED_REVISION_COUNT = 10_000
 
 
 def encode_bytes(value: bytes) -> str:
@@ -101,7 +106,26 @@ class EtcdStore:
             # etcd evaluates a transaction without any operation on possibly stale local state.
             operations = [{"request_range": {"key": encode_key(key)}} for key in comparisons]
         request = {"compare": compare, "success": operations}
-        return self._gateway.send_request("kv/txn", request, is_read_only).get("succeeded", False)
+        reply = self._gateway.send_request("kv/txn", request, is_read_only)
+        is_applied, revision = reply.get("succeeded", False), int(reply["header"]["revision"])
+        # Each put has its own revision, so one of all clients compacts per interval.
+        if is_applied and puts and revision % COMPACTION_INTERVAL_REVISIONS == 0:
+            start_thread("compaction", self._compact_history, revision - RETAINED_REVISION_COUNT)
+        return is_applied
+
+    def _compact_history(self, revision: int) -> None:
+        """Free the revisions before `revision`, unless etcd has keys of another application.
+
+        etcd keeps all revisions by default, and refuses writes once they fill its space quota.
+        """
+        # The user may lack the permission, or etcd may have compacted a later revision itself.
+        with contextlib.suppress(ShardembedError):
+            request = {**encode_prefix_range(""), "count_only": True}
+            total = self._gateway.send_request("kv/range", request)
+            request |= {**encode_prefix_range(ROOT_PREFIX), "revision": total["header"]["revision"]}
+            own = self._gateway.send_request("kv/range", request)
+            if revision > 0 and own.get("count") == total.get("count"):
+                self._gateway.send_request("kv/compaction", {"revision": revision}, False)
 
     def grant_lease(self, seconds: float) -> int:
         # A repeated request can leave a second lease without keys, which expires.

@@ -5,6 +5,7 @@ from typing import NamedTuple, Protocol
 
 from shardembed.errors import RecoverableError, ShardembedError
 
+ROOT_PREFIX = "/shardembed/"
 # The defaults of etcd are 128 operations and 1.5 MiB. Both stores enforce the same limits.
 MAX_OPERATION_COUNT = 128
 MAX_TRANSACTION_BYTES = 1_400_000

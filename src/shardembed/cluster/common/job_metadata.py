@@ -23,10 +23,9 @@ from shardembed.checkpoint.format.records import CommitHead
 from shardembed.config.run_record import RunRecord
 from shardembed.errors import AbortedError, InvalidJobError, RecoverableError, ShardembedError
 from shardembed.faults import reach_fault_point
-from shardembed.metadata.store import MetadataStore, MetadataUnavailableError
+from shardembed.metadata.store import ROOT_PREFIX, MetadataStore, MetadataUnavailableError
 from shardembed.telemetry.outcome import Outcome
 
-ROOT_PREFIX = "/shardembed/"
 RETRY_SECONDS = 0.2
 # A failed write that is not repeated in this time no longer blocks anything.
 WRITE_FAILURE_EXPIRY_SECONDS = 10.0
