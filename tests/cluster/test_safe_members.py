@@ -104,12 +104,33 @@ def test_spare_of_another_domain_replaces_the_members_it_cannot_reach(zones, lin
         assert decision == decisions.Probe(tuple(expected_names))
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md")
 def test_two_spares_of_another_domain_replace_the_members_they_cannot_reach():
     links, generation = frozenset({("a", "f"), ("b", "g")}), GenerationView(tuple("abcde"))
     observation = observe_zones("xxxxxyy", "abcde", broken_links=links, generation=generation)
     decision = decide_action(replace(observation, probe=None), replace(POLICY, max_host_count=5))
     assert decision == decisions.Probe(tuple("cdefg"))
+
+
+def test_members_survive_each_domain_whenever_that_many_connected_agents_can():
+    rng = random.Random(0)
+    for _ in range(1000):
+        member_count = rng.randint(3, 6)
+        zones = ["x"] * member_count + rng.choices("xyz", [1, 3, 1], k=rng.randint(1, 4))
+        zones_by_name = dict(zip("abcdefghij", zones, strict=False))
+        old_names = "abcdef"[:member_count]
+        pairs = [
+            pair for pair in itertools.combinations(zones_by_name, 2) if pair[1] > old_names[-1]
+        ]
+        links = frozenset(pair for pair in pairs if rng.random() < 0.2)
+        safe_sets = [
+            set(names)
+            for names in itertools.combinations(zones_by_name, member_count)
+            if is_protected([zones_by_name[name] for name in names])
+            if not any(map(set(names).issuperset, links))
+        ]
+        observation = observe_zones(zones, old_names, broken_links=links)
+        selected = select_names(observation, max_host_count=member_count)
+        assert not safe_sets or set(selected) in safe_sets, (zones, links)
 
 
 @pytest.mark.parametrize("blocked_name", "abc")

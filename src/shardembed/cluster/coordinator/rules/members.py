@@ -2,8 +2,8 @@
 
 import itertools
 import math
-from collections import Counter
-from collections.abc import Collection, Iterable, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import replace
 
 from shardembed.checkpoint.redundancy.locations import REDUNDANT_HOST_COUNT
@@ -26,6 +26,8 @@ from shardembed.redundancy.groups import is_domain_protected
 # One more than this many per host costs less than a standby saves.
 # See journal/design/stragglers.md.
 MAX_EVEN_MICRO_BATCH_COUNT = 8
+# All subsets of 6 spares with broken links. Each pass repeats the search.
+MAX_SPARE_SET_COUNT = 64
 
 
 def defines_job(agent: AgentView, observation: Observation) -> bool:
@@ -190,10 +192,19 @@ def protect_domains(
     return members
 
 
+def iterate_spare_sets(spares: Sequence[AgentView]) -> Iterator[Sequence[AgentView]]:
+    """Yield the smallest subsets, and then prefixes. The exact search is NP-hard."""
+    sizes = range(len(spares) + 1)
+    subsets = (each for size in sizes for each in itertools.combinations(spares, size))
+    yield from itertools.islice(subsets, MAX_SPARE_SET_COUNT)
+    if 2 ** len(spares) > MAX_SPARE_SET_COUNT:
+        yield from (spares[:size] for size in sizes)
+
+
 def protect_domains_with_links(
     members: list[AgentView], spares: Sequence[AgentView], policy: Policy, observation: Observation
 ) -> list[AgentView]:
-    """Like `protect_domains`, but a spare replaces the members to which its links are broken.
+    """Like `protect_domains`, but spares replace the members to which their links are broken.
 
     If no such choice exists, the links are ignored, so that the next probe tests them again.
     """
@@ -207,15 +218,20 @@ def protect_domains_with_links(
     selected = protect_domains(members, spares, policy, coordinator_id)
     if not has_blocked_spare(selected):
         return selected
-    domain = find_unprotected_domain(members)
-    for spare in (agent for agent in spares if agent.failure_domain != domain):
-        blocked_ids = find_blocked_peer_ids(links, spare.agent_id)
-        ranked = [*members, spare, *(agent for agent in spares if agent is not spare)]
-        ranked = [agent for agent in ranked if agent.agent_id not in blocked_ids]
-        count = len(members)
+    blocked_ids: defaultdict[str, set[str]] = defaultdict(set)
+    for source, target in itertools.filterfalse(member_ids.issuperset, links):
+        blocked_ids[source].add(target)
+        blocked_ids[target].add(source)
+    domain, count = find_unprotected_domain(members), len(members)
+    candidates = sorted(spares, key=lambda agent: agent.failure_domain == domain)
+    for preferred in iterate_spare_sets([a for a in candidates if a.agent_id in blocked_ids]):
+        kept_ids: set[str] = set()
+        for agent in (*preferred, *members, *candidates):
+            if kept_ids.isdisjoint(blocked_ids.get(agent.agent_id, ())):
+                kept_ids.add(agent.agent_id)
+        ranked = [agent for agent in (*members, *candidates) if agent.agent_id in kept_ids]
         alternative = protect_domains(ranked[:count], ranked[count:], policy, coordinator_id)
-        is_protected = len(alternative) >= count and not find_unprotected_domain(alternative)
-        if is_protected and not has_blocked_spare(alternative):
+        if len(alternative) >= count and not find_unprotected_domain(alternative):
             return alternative
     return selected
 
