@@ -10,5 +10,11 @@
 
 **Test.** `test_agent_of_another_job_is_no_member_of_a_crashed_run` in `tests/cluster/test_stop_with_stale_records.py`.
 
-**Still open.** A program that accepts a connection and sends nothing looks exactly like a paused agent, which may resume and train. One that answers
-in another protocol could be recognized, but only by sending bytes to an unknown service. That was not built.
+## Other programs
+
+A program that was no agent delayed `stop` in the same way. An agent greets each connection at once. So `stop` now sends the first line of the protocol, which is
+invalid in others, and counts the port as closed if the reply is not an agent's greeting. A paused agent lengthens each poll by 0.5 s.
+The test is `test_program_that_answers_on_the_port_of_a_member_does_not_delay_a_stop`.
+
+**Not fixable.** A program that accepts a connection and sends nothing looks exactly like a paused agent, which may resume and train. A proxy that closes the connection
+may have lost only its link to the agent.

@@ -1,7 +1,9 @@
 """`stop` and summaries if etcd has a backup's records, no records, or a finished job."""
 
 import contextlib
+import http.server
 import socket
+import socketserver
 import threading
 
 import msgspec
@@ -101,6 +103,22 @@ def test_agent_of_another_job_is_no_member_of_a_crashed_run(metadata):
         other, lease = JobMetadata(metadata.store, "other"), metadata.store.grant_lease(600)
         other.register_member(MemberRecord("b", address, "b", "b"), lease)
         assert stop_job(metadata.store, JOB_ID, 0, requires_agents=False) is None
+
+
+class GreetingHandler(socketserver.BaseRequestHandler):
+    def handle(self):
+        self.request.sendall(b"SSH-2.0-OpenSSH_9.2\r\n")
+
+
+@pytest.mark.parametrize("handler", [http.server.BaseHTTPRequestHandler, GreetingHandler])
+def test_program_that_answers_on_the_port_of_a_member_does_not_delay_a_stop(metadata, handler):
+    with socketserver.TCPServer(("127.0.0.1", 0), handler) as server:
+        raise_generation(metadata, f"127.0.0.1:{server.server_address[1]}")
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            assert stop_job(metadata.store, JOB_ID, 60, requires_agents=False) is None
+        finally:
+            server.shutdown()
 
 
 @pytest.mark.xfail(raises=RecoverableError, strict=True, reason="README.md")
