@@ -1,5 +1,6 @@
 """Leaving hosts hand over their files to an agent that their coordinator, if any, does not hear."""
 
+import contextlib
 import socketserver
 import threading
 from types import SimpleNamespace
@@ -7,9 +8,12 @@ from urllib.parse import urlsplit
 
 import pytest
 
+from shardembed.checkpoint.format.names import get_job_tag
+from shardembed.cluster.common.job_metadata import JobMetadata
+from shardembed.metadata.etcd import EtcdStore
 from tests.cluster.test_hand_over_without_coordinator import wait_for_copies
 from tests.cluster.test_preemption import OPTIONS, destroy_host, finish_job, send_notice
-from tests.support.clusters import wait_until
+from tests.support.clusters import JOB_ID, wait_until
 from tests.support.s3_outage import ProxyHandler
 
 AGENT_OPTIONS = (*OPTIONS, "--max-hosts", 3)
@@ -87,6 +91,23 @@ def test_members_hand_over_while_the_control_loop_is_stuck(harness, etcd):
     members = start_members(harness, etcd)
     start_spare(harness, etcd)
     wait_for_copies(harness, send_notice(members, "abc"), ["spare"])
+
+
+def test_driver_reads_the_manifest_from_a_peer_if_its_own_disk_blocks(harness, etcd):
+    for name in "abc":
+        path = f"state/{name}/commits/{get_job_tag(JOB_ID)}-c000001-g1-manifest"
+        options = {"is_repeated": True, "after_rule": name}
+        harness.faults.add_rule(f"{name}-read", "commit.read", "block", path=path, **options)
+        options = {"path": f"state/{name}", "after_rule": f"{name}-read"}
+        harness.faults.add_rule(f"{name}-status", "cluster.status_write", "block", **options)
+    members = start_members(harness, etcd)
+    start_spare(harness, etcd)
+    with contextlib.closing(EtcdStore(etcd.urls)) as store:
+        agent_ids = {m.name: m.agent_id for m in JobMetadata(store, JOB_ID).list_members()}
+    etcd.kill_member(0)
+    destroy_host(harness, members, harness.get_coordinator_name())
+    harness.faults.mark_fired(max(members, key=agent_ids.get))  # The first driver.
+    wait_for_copies(harness, send_notice(members, list(members)), ["spare"])
 
 
 def test_members_that_restart_without_etcd_at_new_addresses_hand_over(harness, etcd):

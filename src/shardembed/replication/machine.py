@@ -158,8 +158,11 @@ def record_cluster(state: ReplicationState, cluster: ClusterObserved) -> None:
             reset_record(record)
             discard_manifest_errors(state)
     # A receiver that has failed may have recovered, and can then replace one whose disk blocks.
-    if state.failure_count or any(h.is_disk_blocked for h in {*cluster.hosts} - {*previous.hosts}):
+    has_blocked = any(h.is_disk_blocked for h in {*cluster.hosts} - {*previous.hosts})
+    if state.failure_count or has_blocked:
         reset_findings(state)
+    if has_blocked:  # A running read may wait for that disk, so it is repeated.
+        state.manifests = {head: reply for head, reply in state.manifests.items() if reply}
 
 
 def reset_record(record: HostRecord) -> None:

@@ -12,7 +12,8 @@ from shardembed.checkpoint.format.records import (
     StoredFile,
     collect_reported_steps,
 )
-from shardembed.checkpoint.intact_pieces import list_piece_keys
+from shardembed.checkpoint.intact_pieces import list_piece_keys, locate_intact_pieces
+from shardembed.checkpoint.redundancy.tolerance import is_readable
 from shardembed.config.run_record import RunRecord
 from shardembed.replication.commands import (
     CopyPieces,
@@ -85,6 +86,16 @@ def find_exclusive_run(state: ReplicationState) -> RunRecord | None:
     return None if not run or run.base_commit_id or state.cluster.has_shared_storage else run
 
 
+def locate_manifest(state: ReplicationState, goal: Goal, file: StoredFile) -> StoredFile:
+    """Omit the blocked disks if the others suffice. A read of the reader's own has no timeout."""
+    listings = PieceLocations(state, goal).listings
+    blocked = {host.address for host in state.cluster.hosts if host.is_disk_blocked}
+    (located,) = locate_intact_pieces(
+        [file], {a: listings[a] for a in listings if a not in blocked}
+    )
+    return located if is_readable(located) else locate_intact_pieces([file], listings)[0]
+
+
 def load_files(state: ReplicationState, goal: Goal) -> tuple[StoredFile, ...] | str | None:
     """Return the files of `goal`, an error message, or None while the manifest is being read."""
     if goal.repair:
@@ -92,7 +103,7 @@ def load_files(state: ReplicationState, goal: Goal) -> tuple[StoredFile, ...] | 
     if goal.head is None or goal.kind == "all_pieces":
         return ()
     if goal.head not in state.manifests:
-        (file,) = PieceLocations(state, goal).locate_files([goal.head.manifest])
+        file = locate_manifest(state, goal, goal.head.manifest)
         state.manifests[goal.head] = None
         state.commands.append(ReadManifest(goal.head, file))
     reply = state.manifests[goal.head]
