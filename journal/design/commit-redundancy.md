@@ -103,14 +103,15 @@ That table omits the repairs, which put each lost piece on another host and so c
 |---|---|---|
 | Whole groups kept, as in 0.5.0 | 20% | 35% |
 | Each host stays in its group, and a new one takes the vacancy | 5.8% | |
-| **The same, and lost pieces go to that new host** | 4.1% | 4.6% |
+| The same, and lost pieces go to that new host | 4.1% | 4.6% |
 
 A group then drifts from the order of the addresses, so it gets up to 3 more parity stripes to survive every contiguous third. Beyond that, or if the number
 of groups changes, hosts are regrouped as before. In a simulation of 3 seeds, stripes sent 1.64 bytes per byte after 8 replacements and 1.70 after 24, instead of 1.49.
 
-The rest comes from files that still satisfy the policy without one piece, and so are not repaired. Repairing all of them gave 2.5% in the prototype. It was not built:
-a file would count as degraded, which blocks deletions, for as long as that one host cannot take its piece. Copies that are made while a silent or leaving host
-is awaited know no groups, so the third row is the best case and the second is closer to those faults.
+The rest came from files that still satisfy the policy without one piece, and so were not repaired. Counting them as degraded would block deletions for as long as that one host
+cannot take its piece. So the first commit of a generation requests these copies with the others, but does not fail without them. That gives **2.4% after 8 replacements and 2.6% after 16**.
+The new host then receives a full share, as in small clusters, and that commit waits for it. Copies that are made while a silent or leaving host
+is awaited know no groups, so these figures are the best case, and the second row is closer to those faults.
 
 ## Many small pieces
 

@@ -7,6 +7,7 @@ import threading
 import pytest
 
 from shardembed.checkpoint import coordinator, host_files
+from shardembed.checkpoint.degraded_files import DegradedFiles
 from shardembed.checkpoint.errors import CommitWriteError
 from shardembed.checkpoint.inspection import describe_commit
 from shardembed.checkpoint.reader import open_commit
@@ -112,6 +113,28 @@ def test_files_of_a_smaller_cluster_gain_the_tolerance(cluster):
     assert get_status_tolerance(cluster, range(10)) == LossTolerance(4)
     cluster.destroy_hosts(*range(4))
     cluster.begin_generation(range(4, 10), is_full=True)
+
+
+def test_new_host_takes_the_lost_pieces_of_files_that_still_have_their_tolerance(cluster):
+    cluster.domains = {number: f"{number:02}" for number in range(25)} | {25: "08"}  # The order.
+    cluster.begin_generation(range(25))
+    cluster.train(fraction=1.0)
+    cluster.destroy_hosts(8)
+    cluster.begin_generation([*range(8), 25, *range(9, 25)])
+    coordinator, checkpointer = cluster.coordinator, cluster.members[0].checkpointer
+    domains = {host.server.address: cluster.domains[n] for n, host in cluster.hosts.items()}
+    arguments = (checkpointer, list(domains), domains, set(), lambda *_: (), coordinator.groups)
+    failing_repair = DegradedFiles(*arguments)
+    tolerant = [
+        segment
+        for segment in coordinator.manifest.segments
+        if any(piece.is_missing for piece in segment.file.pieces)
+        if not failing_repair.is_degraded(segment.file)
+    ]
+    assert tolerant and failing_repair.repair_segments(tolerant, cluster.head) == tolerant
+    cluster.commit()
+    stored_names = {path.name for path in cluster.list_files()}
+    assert all(piece.name in stored_names for each in tolerant for piece in each.file.pieces)
 
 
 def test_failed_disk_does_not_lower_the_tolerance(cluster):

@@ -11,7 +11,7 @@ import pytest
 from shardembed.redundancy.groups import assign_groups, build_groups, rank_hosts
 from shardembed.redundancy.policy import build_loss_policy, measure_tolerance
 from shardembed.redundancy.regrouping import update_groups
-from shardembed.redundancy.repair import plan_repair
+from shardembed.redundancy.repair import list_group_additions, plan_repair
 from shardembed.redundancy.tolerance import count_tolerated_losses
 
 
@@ -182,7 +182,8 @@ def measure_fatal_fraction(seed, replacement_count):
         groups, policy = update_groups(members, {}, groups), build_loss_policy(members, {})
         for count, holders in files:
             holders[:] = [addresses.intersection(members) for addresses in holders]
-            if not policy.is_satisfied(count, holders):
+            has_vacancy = list_group_additions(count, holders, members, groups)
+            if has_vacancy or not policy.is_satisfied(count, holders):
                 for index, receiver in plan_repair(count, holders, members, policy, {}, groups):
                     holders[index].add(receiver)
         files += map(build_file, assign_groups(groups).values())
@@ -194,15 +195,11 @@ def measure_fatal_fraction(seed, replacement_count):
     return is_fatal.mean()
 
 
-REMAINING_EROSION = pytest.mark.xfail(strict=True, reason="a file with slack is not repaired")
-
-
-@pytest.mark.parametrize("max_factor", [3, pytest.param(1.25, marks=REMAINING_EROSION)])
-def test_replacements_do_not_erode_the_tolerance(max_factor):
+def test_replacements_do_not_erode_the_tolerance():
     initial, replaced = (
         np.mean([measure_fatal_fraction(seed, count) for seed in range(2)]) for count in (0, 8)
     )
-    assert replaced < max_factor * initial
+    assert replaced < 1.25 * initial
 
 
 def test_repair_covers_domains_that_are_declared_later():

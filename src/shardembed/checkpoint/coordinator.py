@@ -229,7 +229,8 @@ class CommitCoordinator:
         previous = self.manifest
         segments, assignments = merge_segments(previous.segments if previous else (), commits)
         self._corrupt_files.update(*(commit.corrupt_files for commit in commits))
-        if self.head and (self._corrupt_files or not self.is_redundant):
+        is_first = self.head and self.head.generation != self._generation
+        if self.head and (self._corrupt_files or not self.is_redundant or is_first):
             repaired = self._repair.repair_segments(segments, self.head)
             segments, assignments = merge_segments(repaired, commits)
         plans = (previous.plans if previous else {}) | {self._generation: self._plan}
@@ -302,6 +303,7 @@ class CommitCoordinator:
             self._domains,
             self._corrupt_files,
             self._repair_files,
+            self.groups,
         )
 
     def _check_readable(self, head: CommitHead, written_url: str | None) -> None:

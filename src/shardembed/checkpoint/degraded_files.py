@@ -26,8 +26,9 @@ from shardembed.checkpoint.redundancy.tolerance import (
     drop_surplus_copies,
     get_layout,
     has_full_redundancy,
+    has_vacancy,
 )
-from shardembed.redundancy.groups import Domains, get_traffic_factor
+from shardembed.redundancy.groups import Domains, RedundancyGroup, get_traffic_factor
 from shardembed.redundancy.policy import build_loss_policy
 
 # See `RepairRequested` and `CompleteRepair`. The arguments are the head, files and corrupt names.
@@ -46,6 +47,7 @@ class DegradedFiles:
         domains: Domains,
         corrupt_names: set[str],
         repair_files: RepairFunction,
+        groups: Sequence[RedundancyGroup] = (),
     ) -> None:
         self._checkpointer = checkpointer
         self._members, self._member_set = member_addresses, set(member_addresses)
@@ -53,6 +55,9 @@ class DegradedFiles:
         self.policy = policy = build_loss_policy(member_addresses, domains)
         self._has_full_redundancy = functools.cache(
             functools.partial(has_full_redundancy, member_addresses=self._member_set, policy=policy)
+        )
+        self._has_vacancy = functools.cache(
+            functools.partial(has_vacancy, member_addresses=self._member_set, groups=groups)
         )
         self._corrupt_names = corrupt_names
         self._repair_files = repair_files
@@ -111,8 +116,13 @@ class DegradedFiles:
         """Copy pieces of the degraded `segments`, which `head` has. Return all of them, located.
 
         Raise CommitWriteError if one lacks its tolerance. The next generation rewrites its rows.
+        A segment that has it despite a lost piece also gets that piece, if its copy succeeds.
         """
-        files = tuple(segment.file for segment in segments if self.is_degraded(segment.file))
+        files = tuple(
+            segment.file
+            for segment in segments
+            if self.is_degraded(segment.file) or self._has_vacancy(get_layout(segment.file))
+        )
         if self._is_shared or not files:
             return list(segments)
         repaired = {
@@ -120,7 +130,7 @@ class DegradedFiles:
             for file in self._repair_files(head, files, frozenset(self._corrupt_names))
             if self._has_tolerance(file)
         }
-        if names := [file.name for file in files if file.name not in repaired]:
+        if names := [f.name for f in files if f.name not in repaired and self.is_degraded(f)]:
             self._checkpointer.unrepairable_head = head
             raise CommitWriteError(
                 f"cannot restore the loss tolerance of {len(names)} commit files, such as "

@@ -56,11 +56,11 @@ def plan_repair(
 def list_group_additions(
     data_stripe_count: int,
     holders: Holders,
-    receivers: Sequence[str],
+    receivers: Iterable[str],
     groups: Sequence[RedundancyGroup],
 ) -> list[PieceAddition]:
     """Each further set of hosts that shares a file is a further way to lose the commit."""
-    if len(groups) <= 1 or data_stripe_count <= 1:
+    if len(groups) <= 1 or data_stripe_count <= 1 or all(holders):
         return []
     addresses = set[str]().union(*holders)
     group = max(groups, key=lambda each: len(addresses.intersection(each.addresses)))

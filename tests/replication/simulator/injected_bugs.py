@@ -31,7 +31,7 @@ class Bug(NamedTuple):
 
 
 UNREPAIRED_COMMIT = Bug(
-    "tolerance", 22582, DegradedFiles.repair_segments, "if file.name not in repaired]", "if False]"
+    "tolerance", 22582, DegradedFiles.repair_segments, "and self.is_degraded(f)]", "and False]"
 )
 NO_SOURCE_RETRY = Bug(
     "notice", 0, planning.allow_suspension, "names & planner.replaceable_names", "False"

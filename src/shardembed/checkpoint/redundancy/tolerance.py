@@ -2,15 +2,16 @@
 
 import itertools
 from collections import Counter
-from collections.abc import Collection, Set
+from collections.abc import Collection, Sequence, Set
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from shardembed.checkpoint.format.records import StoredFile
 from shardembed.redundancy import tolerance
-from shardembed.redundancy.groups import MIN_LOSS_COUNT
+from shardembed.redundancy.groups import MIN_LOSS_COUNT, RedundancyGroup
 from shardembed.redundancy.policy import LossPolicy
+from shardembed.redundancy.repair import list_group_additions
 
 
 class FileLayout(NamedTuple):
@@ -61,6 +62,14 @@ def has_full_redundancy(layout: FileLayout, member_addresses: Set[str], policy: 
     if policy.loss_count < MIN_LOSS_COUNT and not (all(holders) or is_repaired):
         return False
     return policy.is_satisfied(layout.data_stripe_count, holders)
+
+
+def has_vacancy(
+    layout: FileLayout, member_addresses: Set[str], groups: Sequence[RedundancyGroup]
+) -> bool:
+    """Return whether a file has lost a piece, and its group has a new host that can take it."""
+    holders = layout.list_holders(member_addresses)
+    return bool(list_group_additions(layout.data_stripe_count, holders, member_addresses, groups))
 
 
 def drop_surplus_copies(
