@@ -1,7 +1,6 @@
 """The fault injection's checks report each kind of wrong record."""
 
 import json
-import time
 
 import psutil
 import pytest
@@ -161,5 +160,5 @@ def test_process_with_the_reused_pid_of_a_worker_is_no_worker():
     process = psutil.Process()
     earlier = {"pid": process.pid, "time": process.create_time() - 60}
     assert select_reported_processes([process], [earlier]) == []
-    later = {"pid": process.pid, "time": time.time()}
+    later = {"pid": process.pid, "time": process.create_time() + 1}
     assert select_reported_processes([process], [earlier, later]) == [process]
