@@ -12,7 +12,7 @@ from shardembed.checkpoint import host_files
 from shardembed.checkpoint.errors import CommitUnavailableError, CommitWriteError
 from shardembed.checkpoint.inspection import verify_commit
 from shardembed.checkpoint.reader import open_commit
-from shardembed.checkpoint.redundancy import byte_queue, locations, writer
+from shardembed.checkpoint.redundancy import byte_queue, locations, piece_sender, writer
 from shardembed.checkpoint.redundancy.locations import Locations
 from shardembed.errors import PeerError
 from tests.support.checkpoints import (
@@ -267,7 +267,7 @@ class BrokenLinkClient:
 
 @pytest.mark.parametrize("is_refused", [False, True])
 def test_stripe_behind_a_broken_link_is_placed_elsewhere(cluster, monkeypatch, is_refused):
-    monkeypatch.setattr(writer, "LINK_CHECK_SECONDS", 0.05)
+    monkeypatch.setattr(piece_sender, "LINK_CHECK_SECONDS", 0.05)
     monkeypatch.setattr(locations, "PING_TIMEOUT_SECONDS", 1)
     cluster.begin_generation(range(5))
     sender, address = cluster.members[1].checkpointer.locations, cluster.members[3].server.address
@@ -283,7 +283,7 @@ def test_stripe_behind_a_broken_link_is_placed_elsewhere(cluster, monkeypatch, i
 
 @pytest.mark.parametrize("is_refused", [False, True])
 def test_copy_that_three_hosts_need_avoids_a_broken_link(cluster, monkeypatch, is_refused):
-    monkeypatch.setattr(writer, "LINK_CHECK_SECONDS", 0.05)
+    monkeypatch.setattr(piece_sender, "LINK_CHECK_SECONDS", 0.05)
     monkeypatch.setattr(locations, "PING_TIMEOUT_SECONDS", 1)
     cluster.begin_generation(range(3))
     sender, address = cluster.members[1].checkpointer.locations, cluster.members[2].server.address

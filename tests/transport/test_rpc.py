@@ -12,7 +12,7 @@ from shardembed.transport import rpc as rpc_module
 from shardembed.transport import server as server_module
 from shardembed.transport.event_loop import ACCEPT_LOOP, BULK_LOOP, get_event_loop, start_coroutine
 from shardembed.transport.frames import MAX_MESSAGE_BYTES, compute_stream_id, encode_header
-from shardembed.transport.handlers import MAX_THREAD_COUNT
+from shardembed.transport.handlers import MAX_BULK_THREAD_COUNT, MAX_THREAD_COUNT
 from shardembed.transport.handshake import MAGIC, NONCE_BYTES, Hello
 from shardembed.transport.rpc import RpcClient
 from shardembed.transport.send_counters import read_send_counters
@@ -243,3 +243,25 @@ def test_one_connection_serves_control_and_bulk_calls(client):
         for method in ("read", "echo", "echo", "read", "read", "echo"):
             assert call_in_event_loop(client, server.address, method, b"header")[0] == b"header"
         assert len(server._tasks) == 1
+
+
+def test_consecutive_bulk_calls_need_no_event_loop(client, monkeypatch):
+    monkeypatch.setattr(server_module, "BULK_IDLE_SECONDS", 3600)
+    is_released = threading.Event()
+    with start_servers(1) as (server,):
+        server.register_method("read", echo_request, is_bulk=True)
+        client.call(server.address, "read", b"")
+        get_event_loop(BULK_LOOP).call_soon_threadsafe(is_released.wait)
+        try:
+            assert client.call(server.address, "read", b"rows")[0] == b"rows"
+        finally:
+            is_released.set()
+
+
+def test_idle_bulk_connections_leave_threads_for_others(monkeypatch):
+    monkeypatch.setattr(server_module, "BULK_IDLE_SECONDS", 3600)
+    with start_servers(1) as (server,), contextlib.ExitStack() as stack:
+        server.register_method("read", echo_request, is_bulk=True)
+        for _ in range(MAX_BULK_THREAD_COUNT + 1):
+            client = stack.enter_context(contextlib.closing(RpcClient(JOB_ID, TOKEN)))
+            assert client.call(server.address, "read", b"rows")[0] == b"rows"

@@ -33,8 +33,9 @@ from shardembed.checkpoint.format.records import (
     get_next_sequence,
 )
 from shardembed.checkpoint.redundancy.blocks import BlockStream
+from shardembed.checkpoint.redundancy.piece_sender import PieceSender
 from shardembed.checkpoint.redundancy.retention import select_job_files
-from shardembed.checkpoint.redundancy.writer import PieceSender, get_block_bytes
+from shardembed.checkpoint.redundancy.writer import get_block_bytes
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.reading.invalid_rows import SkippedSample
 from shardembed.data.statistics.counts import EncodedCounts

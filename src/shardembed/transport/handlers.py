@@ -33,7 +33,7 @@ class ThreadPool:
         self._name, self._max_thread_count = name, max_thread_count
         self._calls: queue.SimpleQueue[tuple[Future, Callable, tuple]] = queue.SimpleQueue()
         self._lock = threading.Lock()
-        self._thread_count = self._unfinished_count = 0
+        self._thread_count = self.unfinished_count = 0
 
     async def run_function(self, function: Callable[..., Result], *arguments: object) -> Result:
         return await asyncio.wrap_future(self.submit_call(function, *arguments))
@@ -42,10 +42,10 @@ class ThreadPool:
         future: Future[Result] = Future()
         future.set_running_or_notify_cancel()
         with self._lock:
-            if self._thread_count < min(self._unfinished_count + 1, self._max_thread_count):
+            if self._thread_count < min(self.unfinished_count + 1, self._max_thread_count):
                 threading.Thread(target=self._run_calls, name=self._name, daemon=True).start()
                 self._thread_count += 1
-            self._unfinished_count += 1
+            self.unfinished_count += 1
         self._calls.put((future, function, arguments))
         return future
 
@@ -55,7 +55,7 @@ class ThreadPool:
                 self._run_call(*self._calls.get(timeout=IDLE_THREAD_SECONDS))
             except queue.Empty:
                 with self._lock:
-                    if self._thread_count > self._unfinished_count:
+                    if self._thread_count > self.unfinished_count:
                         self._thread_count -= 1
                         return
 
@@ -65,7 +65,7 @@ class ThreadPool:
         except BaseException as error:
             future.set_exception(error)
         with self._lock:
-            self._unfinished_count -= 1
+            self.unfinished_count -= 1
 
 
 class Method(NamedTuple):

@@ -1,6 +1,5 @@
 """The client of the methods that a Server registers."""
 
-import select
 import socket
 import threading
 from collections.abc import Callable
@@ -11,17 +10,16 @@ from shardembed.transport.calls import CallChannel, Envelope, decode_error
 from shardembed.transport.event_loop import run_blocking
 from shardembed.transport.frames import Buffer
 from shardembed.transport.handshake import Handshake, Hello
-from shardembed.transport.sockets import interrupt_socket, resolve_address, resolve_in_event_loop
+from shardembed.transport.sockets import (
+    interrupt_socket,
+    is_readable,
+    resolve_address,
+    resolve_in_event_loop,
+)
 from shardembed.transport.streams import Stream
 from shardembed.transport.tuning import limit_send_buffer
 
 MAX_IDLE_CONNECTIONS_PER_ADDRESS = 4
-
-
-def is_readable(connection: socket.socket) -> bool:
-    poller = select.poll()
-    poller.register(connection, select.POLLIN)
-    return bool(poller.poll(0))
 
 
 class UnreachableError(PeerError):

@@ -19,7 +19,7 @@ from shardembed.transport.event_loop import (
     run_blocking,
     start_coroutine,
 )
-from shardembed.transport.handlers import Handler, MethodTable
+from shardembed.transport.handlers import Handler, MethodTable, ThreadPool
 from shardembed.transport.handshake import (
     HANDSHAKE_TIMEOUT_SECONDS,
     Handshake,
@@ -31,6 +31,7 @@ from shardembed.transport.sockets import (
     format_address,
     interrupt_socket,
     is_machine_name,
+    is_readable,
     parse_address,
     resolve_address,
 )
@@ -44,6 +45,8 @@ GENERATION_WAIT_SECONDS = 1.0
 ACCEPT_RETRY_SECONDS = 0.05
 # A bulk call whose peer moves no byte for this long loses its thread and its connection.
 BULK_TIMEOUT_SECONDS = 120.0
+# A thread waits this long for the next bulk call of its connection, unless more threads are in use.
+BULK_IDLE_SECONDS, MAX_WAITING_THREAD_COUNT = 1.0, 32
 
 logger = logging.getLogger(__name__)
 
@@ -88,7 +91,7 @@ def create_listener(address: str, token: str | None) -> tuple[socket.socket, str
 
 
 class Server:
-    """The event loops serve all connections. A thread takes one only during a bulk call."""
+    """The event loops serve all connections. A thread takes one only for its bulk calls."""
 
     def __init__(self, address: str, job_id: str, token: str | None) -> None:
         self._descriptor_limit = raise_open_file_limit()
@@ -206,16 +209,34 @@ class Server:
         stream = channel.stream
         try:
             while bool(pool := self.methods.get_bulk_pool(request.method)) == is_bulk:
+                next_request = None
                 if pool:
                     stream.set_mode(is_blocking=True, timeout=BULK_TIMEOUT_SECONDS)
-                    await pool.run_function(run_blocking, self._answer_call(channel, request, True))
+                    calls = self._answer_bulk_calls(channel, request, pool)
+                    next_request = await pool.run_function(run_blocking, calls)
                     stream.set_mode(is_blocking=False, timeout=None)
                 else:
                     await self._answer_call(channel, request, False)
-                request = await channel.receive_envelope()
+                request = next_request or await channel.receive_envelope()
             return request
         finally:
             stream.unregister()
+
+    async def _answer_bulk_calls(
+        self, channel: CallChannel, request: Envelope, pool: ThreadPool
+    ) -> Envelope | None:
+        """Answer consecutive calls of one method without switching to the event loop and back.
+
+        Return the first request of another method, or None if the connection has become idle.
+        """
+        method = request.method
+        while request.method == method:
+            await self._answer_call(channel, request, True)
+            may_wait = pool.unfinished_count <= MAX_WAITING_THREAD_COUNT
+            if not (may_wait and is_readable(channel.stream.connection, BULK_IDLE_SECONDS)):
+                return None
+            request = await channel.receive_envelope()
+        return request
 
     async def _answer_call(self, channel: CallChannel, request: Envelope, may_block: bool) -> None:
         payload = await channel.receive_payload()

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import select
 import socket
 from typing import Any
 
@@ -74,6 +75,12 @@ def build_ping_payload() -> bytes:
     """A ping fills a frame, since a wrong MTU drops only large packets."""
     mtus = [each.mtu for name, each in psutil.net_if_stats().items() if name != "lo"]
     return bytes(min(max([MIN_PING_BYTES, *mtus]), MAX_PING_BYTES))
+
+
+def is_readable(connection: socket.socket, timeout: float = 0.0) -> bool:
+    poller = select.poll()
+    poller.register(connection, select.POLLIN)
+    return bool(poller.poll(1000 * timeout))
 
 
 def interrupt_socket(connection: socket.socket) -> None:

@@ -27,6 +27,8 @@ WRITE_TIMEOUT_SECONDS = 120
 READ_TIMEOUT_SECONDS = 20
 # For the first attempt of a restore, which can use other pieces instead.
 FAST_READ_TIMEOUT_SECONDS = 2
+# With more incoming files, the others use the link while one is written, without a second thread.
+MAX_WRITE_BEHIND_FILE_COUNT = 7
 
 
 class FileRequest(Struct, frozen=True, array_like=True):
@@ -60,9 +62,9 @@ class IncomingFile:
         if self._write:
             self._write.result()
 
-    def append(self, content: memoryview) -> None:
+    def append(self, content: memoryview, may_return_early: bool) -> None:
         self.wait_for_write()
-        if len(content) < BLOCK_BYTES:
+        if len(content) < BLOCK_BYTES or not may_return_early:
             self._file.append(content)
         else:
             self._write = start_thread("commit-receive", self._file.append, content)
@@ -153,7 +155,7 @@ class FileService:
                     raise PeerError(f"{request.name} was discarded")
                 if request.offset != incoming.byte_count:
                     raise PeerError(f"{request.name} has {incoming.byte_count} bytes: {request}")
-                incoming.append(payload)
+                incoming.append(payload, len(self._incoming) <= MAX_WRITE_BEHIND_FILE_COUNT)
                 if request.operation == "finish":
                     incoming.finish()
                     with self._lock:

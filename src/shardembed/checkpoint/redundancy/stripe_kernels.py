@@ -35,28 +35,27 @@ def encode_rows(
     unit_bytes: int,
     data_stripe_count: int,
     terms: NDArray[np.int64],
-    stripes: NDArray[np.uint8],
-    start: int,
+    targets: NDArray[np.int64],
 ) -> None:
-    """Encode the rows at the address `source` into the columns of `stripes` from `start`."""
-    lanes, stride = simd.get_wide_lanes(), stripes.strides[0]
+    """Encode the rows at the address `source` into the stripes at the addresses `targets`."""
+    lanes = simd.get_wide_lanes()
     # The units are 4 KiB apart, so they would compete for one set of the cache.
     vectors = np.empty(data_stripe_count * WIDE_LANE_COUNT, np.uint8)
     for row in range(row_count):
         for column in range(0, unit_bytes, WIDE_LANE_COUNT):
             count, cached = unit_bytes - column, simd.get_address(vectors)
-            target = simd.get_address(stripes) + start + row * unit_bytes + column
+            offset = row * unit_bytes + column
             for index in range(data_stripe_count):
                 address = source + (row * data_stripe_count + index) * unit_bytes + column
                 simd.prefetch(address + data_stripe_count * unit_bytes)
                 simd.prefetch(address + data_stripe_count * unit_bytes + simd.CACHE_LINE_BYTES)
                 values = simd.load_block(lanes, address, np.int8, count)
                 simd.store(cached + index * WIDE_LANE_COUNT, values)
-                simd.store_prefix(target + index * stride, values, count)
+                simd.store_prefix(targets[index] + offset, values, count)
             position = np.int64(0)
-            for index in range(data_stripe_count, len(stripes)):
+            for index in range(data_stripe_count, len(targets)):
                 total, position = sum_terms(cached, terms, position)
-                simd.store_prefix(target + index * stride, total, count)
+                simd.store_prefix(targets[index] + offset, total, count)
 
 
 @kernel

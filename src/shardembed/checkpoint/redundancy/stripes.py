@@ -4,7 +4,7 @@ A file is cut into rows of `data_stripe_count` units. Data stripe i has unit i o
 row has smaller, zero-padded units.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -47,18 +47,27 @@ def encode_block(block: ByteArray, data_stripe_count: int, stripe_count: int) ->
     """Return each stripe's part of consecutive rows. Only a file's last row may be short."""
     if data_stripe_count == 1:
         return [block] * stripe_count
+    stripe_bytes = -(-len(block) // data_stripe_count)
+    parts = list(acquire_buffer(stripe_count * stripe_bytes).reshape(stripe_count, stripe_bytes))
+    encode_parts(block, data_stripe_count, parts)
+    return parts
+
+
+def encode_parts(block: ByteArray, data_stripe_count: int, parts: Sequence[ByteArray]) -> None:
+    """Like `encode_block`, into the beginning of each of `parts`."""
     unit_bytes, stripe_bytes = UNIT_BYTES["cauchy"], -(-len(block) // data_stripe_count)
-    stripes = acquire_buffer(stripe_count * stripe_bytes).reshape(stripe_count, stripe_bytes)
+    if (part_bytes := min(map(len, parts))) < stripe_bytes:
+        raise ValueError(f"a part has {part_bytes} bytes for a stripe of {stripe_bytes} bytes")
+    targets = np.array([part.ctypes.data for part in parts], np.int64)
     row_count = len(block) // (data_stripe_count * unit_bytes)
     split, code = (
         row_count * unit_bytes,
-        (data_stripe_count, list_encoding_terms(data_stripe_count, stripe_count)),
+        (data_stripe_count, list_encoding_terms(data_stripe_count, len(parts))),
     )
-    encode_rows(block.ctypes.data, row_count, unit_bytes, *code, stripes, 0)
+    encode_rows(block.ctypes.data, row_count, unit_bytes, *code, targets)
     if len(last_row := block[data_stripe_count * split :]):
         last_row = np.pad(last_row, (0, -len(last_row) % data_stripe_count))
-        encode_rows(last_row.ctypes.data, 1, stripe_bytes - split, *code, stripes, split)
-    return list(stripes)
+        encode_rows(last_row.ctypes.data, 1, stripe_bytes - split, *code, targets + split)
 
 
 def locate_range(file: StoredFile, offset: int, byte_count: int) -> StripeRange:

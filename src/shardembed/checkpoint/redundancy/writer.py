@@ -6,17 +6,14 @@ While training is not running, the bytes pass between the two in memory instead.
 """
 
 import contextlib
-from collections import deque
-from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
-from typing import Self
+from collections.abc import Callable, Iterator
 
 import numpy as np
 import xxhash
 from msgspec.structs import replace
 
 from shardembed.checkpoint.errors import CommitWriteError, CorruptFileError
-from shardembed.checkpoint.files import BLOCK_BYTES, ByteArray, Bytes, FileStore, PieceWriter
+from shardembed.checkpoint.files import BLOCK_BYTES, ByteArray, Bytes, PieceWriter
 from shardembed.checkpoint.format.names import LISTING_LABEL, MANIFEST_LABEL, FileName
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, Piece, StoredFile
 from shardembed.checkpoint.pacing import CommitPacer
@@ -24,19 +21,21 @@ from shardembed.checkpoint.redundancy.blocks import BlockStream
 from shardembed.checkpoint.redundancy.byte_queue import BoundedByteQueue
 from shardembed.checkpoint.redundancy.cached_copy import CachedCopy
 from shardembed.checkpoint.redundancy.locations import Locations, PiecePlacement
-from shardembed.checkpoint.redundancy.stripes import MAX_TRANSFER_BYTES, encode_block
+from shardembed.checkpoint.redundancy.piece_sender import (
+    DiskError,
+    LinkError,
+    PieceSender,
+    attribute_disk_errors,
+)
+from shardembed.checkpoint.redundancy.stripe_sender import StripeSender
+from shardembed.checkpoint.redundancy.stripes import MAX_TRANSFER_BYTES
 from shardembed.checkpoint.redundancy.suspension import CommitSuspension
-from shardembed.errors import PeerError
 from shardembed.redundancy.groups import RedundancyGroup
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
-from shardembed.transport.rpc import UnreachableError
 
-# Per piece, so that producing, sending and writing overlap.
-MAX_PENDING_BLOCK_COUNT = 2
 # Each call costs thread switches and competes with the step driver for the GIL, so calls are large.
 TARGET_BLOCK_BYTES = 2**23
-LINK_CHECK_SECONDS = 2.0
 
 Producer = Callable[[BlockStream], None]
 
@@ -47,101 +46,6 @@ def get_block_bytes(data_stripe_count: int) -> int:
     if min_bytes > TARGET_BLOCK_BYTES:
         return min_bytes
     return min_bytes * max(2, TARGET_BLOCK_BYTES // min_bytes)
-
-
-class DiskError(CommitWriteError):
-    def __init__(self, address: str, name: str, error: Exception) -> None:
-        super().__init__(f"cannot write the commit file {name} at {address}: {error}")
-        self.address: str = address
-
-
-class LinkError(PeerError):
-    """A call to `address` has failed. Unless `is_link_broken`, a new connection may work."""
-
-    def __init__(self, message: str, address: str, is_link_broken: bool) -> None:
-        super().__init__(message)
-        self.address, self.is_link_broken = address, is_link_broken
-
-
-@contextlib.contextmanager
-def attribute_disk_errors(piece: Piece) -> Iterator[None]:
-    try:
-        yield
-    except (OSError, CorruptFileError) as error:
-        raise DiskError(piece.address, piece.name, error) from error
-
-
-class PieceSender:
-    """Writes one piece in its own thread. As a context manager, it discards the piece on error."""
-
-    def __init__(
-        self,
-        store: FileStore,
-        piece: Piece,
-        cancellation: Cancellation,
-        locations: Locations | None = None,
-        on_failure: Callable[[], None] = lambda: None,
-    ) -> None:
-        self._piece, self.address = piece, piece.address
-        self._locations = locations  # Those of a `store` that may be another host's.
-        self._on_failure = on_failure
-        self._cancellation = cancellation
-        self._executor = ThreadPoolExecutor(1, "commit-send")
-        self._pending: deque[Future[None]] = deque()
-        self._has_stopped = False
-        with attribute_disk_errors(piece):
-            self.writer = PieceWriter(store, piece.name)
-
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, error_type: type | None, *details: object) -> None:
-        if error_type or self._has_stopped:
-            self._has_stopped = True
-            self._executor.submit(self.writer.discard)
-        self._executor.shutdown(wait=False)
-
-    def append(self, content: Bytes) -> None:
-        self._submit_operation(self.writer.append, content)
-        self.wait(MAX_PENDING_BLOCK_COUNT)
-
-    def begin_finish(self) -> None:
-        self._submit_operation(self.writer.finish)
-
-    def wait(self, max_pending_count: int = 0) -> None:
-        while len(self._pending) > max_pending_count:
-            self._wait_for_operation(self._pending.popleft())
-
-    def _wait_for_operation(self, operation: Future[None]) -> None:
-        """No step may use this link, and then nothing else would notice that it is broken."""
-        operation.add_done_callback(lambda _: self._cancellation.notify())
-        if self._locations is None:
-            return self._cancellation.get_result(operation)
-        with self._locations.track_write(self.address):
-            while True:
-                self._cancellation.wait_until(operation.done, LINK_CHECK_SECONDS)
-                error = operation.exception() if (is_done := operation.done()) else None
-                is_suspect = not is_done or isinstance(error, PeerError)
-                if is_suspect and self._locations.is_link_broken(self.address):
-                    raise LinkError(f"the link to {self.address} is broken", self.address, True)
-                if isinstance(error, UnreachableError):
-                    raise LinkError(str(error), self.address, False) from error
-                if is_done:
-                    return operation.result()
-
-    def _submit_operation(self, function: Callable[..., None], *arguments: Bytes) -> None:
-        def run() -> None:
-            if not self._has_stopped:
-                try:
-                    with attribute_disk_errors(self._piece):
-                        function(*arguments)
-                except BaseException:
-                    self._has_stopped = True
-                    self._on_failure()
-                    raise
-                self._cancellation.notify()
-
-        self._pending.append(self._executor.submit(run))
 
 
 class RedundantWriter:
@@ -293,28 +197,11 @@ class RedundantWriter:
             return []
         with contextlib.ExitStack() as stack:
             senders = [stack.enter_context(self._create_sender(piece)) for piece in pieces]
+            stripes = StripeSender(senders, stripe_count, self._pacer, self._count_bytes)
             for block in self._read_blocks(get_block_bytes(stripe_count)):
-                self._send_parts(
-                    encode_block(block, stripe_count, len(pieces)), senders, len(block)
-                )
-            for sender in senders:
-                sender.begin_finish()
-            for sender in senders:
-                sender.wait()
+                stripes.append_block(block)
+            stripes.finish_stripes()
         return pieces
-
-    def _send_parts(
-        self, parts: Sequence[ByteArray], senders: Sequence[PieceSender], file_bytes: int
-    ) -> None:
-        """`parts` are the stripes of `file_bytes` bytes."""
-        offset, part_bytes = 0, len(parts[0])
-        while offset < part_bytes:
-            stop = min(offset + self._pacer.get_burst_bytes(part_bytes), part_bytes)
-            for sender, part in zip(senders, parts, strict=True):
-                sender.append(part[offset:stop].data)
-                self._count_bytes(sender.address, stop - offset)
-                self._pacer.wait_for_link(file_bytes * (stop - offset) / (part_bytes * len(parts)))
-            offset = stop
 
     def _read_blocks(self, block_bytes: int) -> Iterator[ByteArray]:
         """Yield the full copy as it is written, and finally check that it was read intact."""
