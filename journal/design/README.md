@@ -83,6 +83,7 @@ Each note has the problem, the options with their measurements, and what failed.
 - [commit-pacing](commit-pacing.md): Spreading a commit over steps, which was removed and later restored.
 - [commit-interval](commit-interval.md): Choosing the interval from the cost of commits and the rate of faults.
 - [commit-redundancy](commit-redundancy.md): Erasure codes for the loss of racks, with repair and compaction.
+- [stripe-transfer](stripe-transfer.md): Sending stripes so that no slow receiver delays a commit.
 - [relocated-commits](relocated-commits.md): Committing relocated rows on the hosts that hold them.
 - [local-snapshots](local-snapshots.md): Frequent snapshots to a host's own disk, which shorten the replay after a restart.
 - [stored-schema](stored-schema.md): Migrating stored jobs, so that new settings refuse no earlier commit.

@@ -165,17 +165,26 @@ def observe_usages(usages, get_step, route="host"):
 
 
 def run_monitor(
-    usages, get_step, route="host", restore_seconds=0, step_count=10**6, spares=(), changed_bytes=0
+    usages,
+    get_step,
+    route="host",
+    restore_seconds=0,
+    step_count=10**6,
+    spares=(),
+    changed_bytes=0,
+    disk_bytes=None,
 ):
     plan = SimpleNamespace(embedding_tables=[SimpleNamespace(route=route)], excluded_relays=())
     tracker = StragglerTracker()
     straggler_monitor = StragglerMonitor(tracker, SimpleNamespace(append=lambda event: None))
     estimate = SimpleNamespace(embedding_seconds=1.0, dense_seconds=1.0, lookup_count=0.0)
+    estimate.disk_bytes = 10**9
     for second in range(-restore_seconds, 60):
         heartbeats = [
             structs.replace(
                 HEARTBEAT,
-                member=structs.replace(HEARTBEAT.member, agent_id=name, name=name),
+                member=structs.replace(HEARTBEAT.member, agent_id=name, name=name, address=name),
+                description=HostDescription(1, disk_bytes=disk_bytes),
                 progress=TrainingProgress(step=get_step(second)),
                 usage=usage,
                 times=StepTimes(step_seconds=1.0),
@@ -202,6 +211,20 @@ def run_monitor(
         )
         straggler_monitor.check_generation(generation_monitor, spares, float(second))
     return tracker
+
+
+@pytest.mark.parametrize(
+    ("changed_bytes", "disk_bytes", "expected"),
+    [(10**8, 2 * 10**9, {"b": 3.0}), (10**6, None, {}), (10**8, 12 * 10**8, {})],
+)
+def test_slow_receivers_are_published_for_large_commits_and_disks_with_free_space(
+    changed_bytes, disk_bytes, expected
+):
+    usages = dict.fromkeys("abcdef", HEALTHY_USAGE)
+    usages["b"] = structs.replace(HEALTHY_USAGE, steal_slowdown=3.0)
+    usages["c"] = structs.replace(HEALTHY_USAGE, steal_slowdown=1.3)
+    tracker = run_monitor(usages, int, changed_bytes=changed_bytes, disk_bytes=disk_bytes)
+    assert tracker.receiver_slowdowns == expected
 
 
 @pytest.mark.parametrize(

@@ -38,6 +38,7 @@ from shardembed.checkpoint.redundancy.retention import (
 from shardembed.checkpoint.redundancy.suspension import CommitSuspension
 from shardembed.checkpoint.redundancy.writer import RedundantWriter
 from shardembed.redundancy.groups import RedundancyGroup
+from shardembed.redundancy.slow_receivers import Slowdowns
 from shardembed.system.cancellation import Cancellation
 
 # A reader pings a host that has failed a read this often, to choose between its routes.
@@ -61,6 +62,7 @@ class HostFiles:
         self.activity = ActivityCounter()
         self.suspension = CommitSuspension()
         self.non_member_addresses: Collection[str] = ()  # Of the current `HostView`.
+        self.receiver_slowdowns: Slowdowns = {}  # Of the latest `HeartbeatResponse`.
 
     def replace_shared_store(self, store: ManagedFileStore) -> "HostFiles":
         """Return a copy for reads of commits, which reads `commit.url` through `store`."""
@@ -136,4 +138,5 @@ class HostFiles:
             self.activity.count_block,
             self.suspension,
             pacer or CommitPacer(cancellation),
+            self.receiver_slowdowns,
         )

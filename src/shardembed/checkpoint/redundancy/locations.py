@@ -17,6 +17,7 @@ from shardembed.checkpoint.redundancy.remote import (
 )
 from shardembed.errors import PeerError
 from shardembed.redundancy.groups import MIN_LOSS_COUNT, RedundancyGroup
+from shardembed.redundancy.slow_receivers import Slowdowns, select_slow_receivers
 from shardembed.transport.rpc import Caller
 from shardembed.transport.sockets import build_ping_payload, parse_address
 
@@ -114,7 +115,11 @@ class Locations:
         self._failure_times[address] = time.monotonic()
 
     def choose_placement(
-        self, group: RedundancyGroup, is_striped: bool, copy_address: str | None = None
+        self,
+        group: RedundancyGroup,
+        is_striped: bool,
+        copy_address: str | None = None,
+        slowdowns: Slowdowns | None = None,
     ) -> PiecePlacement:
         """Place the full copy, at `copy_address` if it is already written, and the stripes."""
         candidates = group.addresses
@@ -128,10 +133,13 @@ class Locations:
         usable_count = sum(
             address == copy_address or failure_times[address] == oldest_time for address in ordered
         )
+        usable_group = group._replace(addresses=tuple(ordered[:usable_count]))
+        if ordered[0] not in (slow := select_slow_receivers(usable_group, slowdowns or {})):
+            ordered, usable_count = sorted(ordered, key=slow.__contains__), usable_count - len(slow)
         piece_count = usable_count if is_striped else min(usable_count, group.loss_count + 1)
         addresses = tuple(ordered[: max(required_count, piece_count)])
         if self.shared_store:
             return PiecePlacement((addresses[0], SHARED_ADDRESS), 1)
-        # A failed disk costs a data stripe, not tolerance.
+        # A failed disk or a slow host costs a data stripe, not tolerance.
         data_stripe_count = max(1, len(addresses) - group.loss_count)
         return PiecePlacement(addresses, min(len(addresses) - 1, data_stripe_count))

@@ -31,6 +31,7 @@ from shardembed.checkpoint.redundancy.stripe_sender import StripeSender
 from shardembed.checkpoint.redundancy.stripes import MAX_TRANSFER_BYTES
 from shardembed.checkpoint.redundancy.suspension import CommitSuspension
 from shardembed.redundancy.groups import RedundancyGroup
+from shardembed.redundancy.slow_receivers import Slowdowns
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
 
@@ -64,8 +65,9 @@ class RedundantWriter:
         report_sent_bytes: Callable[[int], object],
         suspension: CommitSuspension,
         pacer: CommitPacer,
+        slowdowns: Slowdowns,
     ) -> None:
-        self._suspension, self._pacer = suspension, pacer
+        self._suspension, self._pacer, self._slowdowns = suspension, pacer, slowdowns
         # The coordinator writes these, and may have no direct link to a member.
         is_routed = name.label in (MANIFEST_LABEL, LISTING_LABEL)
         self._locations = locations.route_calls() if is_routed else locations
@@ -74,7 +76,7 @@ class RedundantWriter:
         self._name = name
         self._cancellation = cancellation
         self._report_sent_bytes = report_sent_bytes
-        placement = locations.choose_placement(group, is_striped)
+        placement = locations.choose_placement(group, is_striped, None, slowdowns)
         self._block_bytes = get_block_bytes(placement.data_stripe_count)
         self._copy = Piece(name.extend_uniquely("full"), placement.addresses[0])
         self._copy_writer: PieceWriter | None = None
@@ -126,7 +128,7 @@ class RedundantWriter:
         failure: DiskError | None = None
         while True:
             placement = self._locations.choose_placement(
-                self._group, self._is_striped, self._copy.address
+                self._group, self._is_striped, self._copy.address, self._slowdowns
             )
             if failure and failed_addresses.intersection(placement.addresses):
                 raise CommitWriteError(

@@ -310,6 +310,7 @@ class HeartbeatClient:
         self._record_peers(heartbeat_response)
         seconds = heartbeat_response.is_commit_suspended * self._host.timeouts.host_seconds
         self._host.checkpointer.files.suspension.set_duration(seconds)
+        self._host.checkpointer.files.receiver_slowdowns = heartbeat_response.receiver_slowdowns
         checkpointer, step = self._host.checkpointer, heartbeat_response.status.committed_step
         if known := heartbeat_response.run:
             run_step = max(known.reported_step, step or 0)

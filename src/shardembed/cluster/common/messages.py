@@ -162,6 +162,7 @@ class HeartbeatResponse(Struct, frozen=True, kw_only=True):
     # The generation that must commit and stop.
     stopping_generation_id: str | None = None
     is_commit_suspended: bool = False  # See `ReplicationState`.
+    receiver_slowdowns: dict[str, float] = {}  # See `StragglerTracker`.
     # The members that are or just were silent. The coordinator decides whether they are lost.
     silent_addresses: tuple[str, ...] = ()
     # For a successor, if the coordinator is a member: its address and the cost of replacing it.

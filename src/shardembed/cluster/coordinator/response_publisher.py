@@ -118,6 +118,7 @@ class ResponsePublisher:
             standby_ids=select_standby_ids(observation, policy),
             defers_to_minority=is_deferring,
             is_commit_suspended=self._term.replicator.state.is_commit_suspended,
+            receiver_slowdowns=self._term.stragglers.receiver_slowdowns,
             requests_storage_checks=self._needs_storage_checks(connected),
             fence_name=state.fence_name,
             failed_export_generation=state.failed_export_generation,

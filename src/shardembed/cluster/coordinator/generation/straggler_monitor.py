@@ -20,6 +20,7 @@ from shardembed.cluster.coordinator.stragglers.straggler_tracker import (
 from shardembed.config.host_grid import HostGrid
 from shardembed.planner.cluster import HostDescription
 from shardembed.planner.cost.estimate import HostEstimate
+from shardembed.redundancy.slow_receivers import MAX_RECEIVED_FACTOR
 from shardembed.telemetry.events import EventLog, StragglerFoundEvent
 from shardembed.telemetry.resource_usage import Straggler
 
@@ -32,6 +33,8 @@ CHANGE_SECONDS, CHANGE_STEP_COUNT = 5.0, 4
 # The changed rows are committed, loaded by the new member, and copied to restore their redundancy.
 CHANGED_ROW_TRANSFER_COUNT = 3
 MIN_SAMPLE_FACTOR = 0.5  # A step never passes more of a host's micro-batches to others.
+# The stripes of fewer changed bytes per host delay no step.
+MIN_REBALANCED_COMMIT_BYTES = 2**25
 
 
 def build_host_loads(
@@ -69,6 +72,17 @@ def build_host_loads(
     return loads
 
 
+def may_omit_receivers(heartbeats: Sequence[Heartbeat], estimates: Sequence[HostEstimate]) -> bool:
+    """Return whether the next commit is large, and each disk has space for additional stripes."""
+    if median_low(beat.unconfirmed_bytes for beat in heartbeats) < MIN_REBALANCED_COMMIT_BYTES:
+        return False
+    limits = [beat.description.disk_bytes if beat.description else None for beat in heartbeats]
+    return all(
+        limit is None or MAX_RECEIVED_FACTOR * estimate.disk_bytes <= limit
+        for limit, estimate in zip(limits, estimates, strict=True)
+    )
+
+
 class StragglerMonitor:
     def __init__(self, tracker: StragglerTracker, events: EventLog) -> None:
         self._tracker, self._events = tracker, events
@@ -91,6 +105,7 @@ class StragglerMonitor:
                 self._restore_time = None
             elif self._restore_time is None:
                 self._restore_time = now
+                self._tracker.update_receiver_slowdowns(())  # The plan may need more disk space.
             return
         if now - self._check_time < CHECK_INTERVAL_SECONDS:
             return
@@ -123,6 +138,8 @@ class StragglerMonitor:
         members = [beat.member for beat in heartbeats]
         seconds = self._measure_evidence_seconds(now)
         self._report_stragglers(self._tracker.record_measurements(members, measurements, seconds))
+        is_allowed = may_omit_receivers(heartbeats, estimate.hosts)
+        self._tracker.update_receiver_slowdowns(members if is_allowed else ())
         step_seconds = max(beat.times.step_seconds for beat in heartbeats)
         conditions = ChangeConditions(
             spares,

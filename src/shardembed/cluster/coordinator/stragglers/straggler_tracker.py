@@ -42,6 +42,9 @@ STALL_PENALTY_FRACTION = 0.1
 CHANGE_MEMORY_SECONDS = 600.0
 # A slow reader is only reported: its successor would usually read from the same storage.
 ACTION_RESOURCES: tuple[Resource, ...] = ("disk", "link", "cpu")
+# From this mean slowdown, a host may get no stripes. See journal/design/stripe-transfer.md.
+MIN_RECEIVER_SLOWDOWNS: dict[Resource, float] = {"cpu": 1.45, "link": 2.0, "disk": 2.0}
+MAX_SLOW_RECEIVER_COUNT = 64  # Every heartbeat's response has them.
 
 
 class Evidence(NamedTuple):
@@ -123,6 +126,8 @@ class StragglerTracker:
         self._recent_cpu_slowdowns: deque[dict[str, float]] = deque(maxlen=RECENT_CHECK_COUNT)
         self._penalty_counts = Counter(self.penalized.keys())
         self._change_times: list[float] = []
+        # By address, for `select_slow_receivers`. It is replaced and never mutated.
+        self.receiver_slowdowns: dict[str, float] = {}
 
     def list_stragglers(self) -> tuple[Straggler, ...]:
         """Return one entry per host, slowest first."""
@@ -135,6 +140,18 @@ class StragglerTracker:
     def get_mean_speed(self, agent_id: str) -> float:
         """Return the recent speed of a member's CPU, relative to the median. It is at most 1."""
         return math.exp(-self._evidence.get((agent_id, "cpu"), Evidence()).log_slowdown)
+
+    def update_receiver_slowdowns(self, members: Sequence[MemberRecord]) -> None:
+        """Keep the slowest of `members`, each with its slowest resource that a stripe uses."""
+        addresses = {member.agent_id: member.address for member in members}
+        ascending = sorted(
+            (slowdown, addresses[agent_id])
+            for (agent_id, resource), evidence in self._evidence.items()
+            for slowdown in [round(math.exp(evidence.log_slowdown), 1)]
+            if agent_id in addresses and slowdown >= MIN_RECEIVER_SLOWDOWNS.get(resource, math.inf)
+        )
+        slowest = ascending[-MAX_SLOW_RECEIVER_COUNT:]
+        self.receiver_slowdowns = {address: slowdown for slowdown, address in slowest}
 
     def estimate_slowdowns(self, heartbeats: Sequence[Heartbeat]) -> dict[str, float]:
         """Return how suitable each agent's CPU is for a new member. Most have exactly 1."""
