@@ -32,6 +32,7 @@ from shardembed.planner.options import (
     compute_link_weight,
     divide_range,
 )
+from shardembed.planner.swaps import NO_SHARD, HostArrays, ShardArrays, find_best_swap
 from shardembed.storage.plan import TablePlan
 
 BALANCE_TOLERANCE = 0.001
@@ -41,7 +42,6 @@ RELOCATION_WEIGHT = 0.05
 SECONDARY_TOLERANCE_FACTOR = 20
 COLOCATION_PENALTY = 1e6
 PARTNER_HOST_COUNT = 24
-MIN_GAIN = 1e-9
 MIN_SWAP_COUNT = 200
 SWAPS_PER_HOST = 4
 # A swap is searched among this many shards of each side, so that its cost has a bound.
@@ -255,56 +255,33 @@ class Placement:
         incoming = self.sample_shards(is_partner[self.hosts] & is_movable & allows_swaps)
         if len(outgoing) == 0 or len(partners) == 0:
             return None
-        # A move is a swap with an empty shard. Those follow the incoming shards.
-        hosts = np.concatenate([self.hosts[incoming], partners])
-        empty_sizes = np.zeros((len(partners), self.sizes.shape[1]))
-        incoming_sizes = np.concatenate([self.sizes[incoming], empty_sizes])
-        outgoing_sizes, outgoing_bytes = self.sizes[outgoing], self.shard_bytes[outgoing, None]
-
-        # Sending d = outgoing - incoming to a host adds slope * d + curvature * d**2.
-        marginals = self.weights * self.totals
-        slopes = 2 * (marginals[hosts] - marginals[source])
-        curvatures = self.curvatures[hosts] + self.curvatures[source]
-        changes = (
-            outgoing_sizes @ (slopes - 2 * curvatures * incoming_sizes).T
-            + outgoing_sizes**2 @ curvatures.T
-            + ((curvatures * incoming_sizes - slopes) * incoming_sizes).sum(axis=1)
+        shards = ShardArrays(
+            self.sizes,
+            self.shard_bytes,
+            self.committed_bytes,
+            self.hosts,
+            self.table_indices,
+            self.is_grouped,
+            self.is_divisible,
         )
-        is_allowed = np.ones(changes.shape, bool)
-        for sizes, free_bytes in (
-            (self.shard_bytes, self.free_bytes),
-            (self.committed_bytes, self.free_disk_bytes),
-        ):
-            net_bytes = sizes[outgoing, None] - np.concatenate([sizes[incoming], empty_sizes[:, 0]])
-            is_allowed &= (net_bytes <= free_bytes[hosts]) & (-net_bytes <= free_bytes[source])
-        is_other_row = hosts // self.grid_width != source // self.grid_width
-        is_allowed &= ~(self.is_grouped[outgoing, None] & is_other_row)
-        is_allowed[:, : len(incoming)] &= ~(
-            self.is_grouped[incoming] & is_other_row[: len(incoming)]
+        hosts = HostArrays(
+            self.weights * self.totals,
+            self.curvatures,
+            self.free_bytes,
+            self.free_disk_bytes,
+            self.table_shard_counts,
+            self.grid_width,
         )
-        # The shards of any other table stay on as many hosts as possible.
-        counts = self.table_shard_counts
-        outgoing_tables, incoming_tables = (
-            self.table_indices[outgoing],
-            self.table_indices[incoming],
+        added_bytes = self.shard_bytes.mean() if minimizes_movement else 0.0
+        sent, received, partner = find_best_swap(
+            shards, hosts, outgoing, incoming, partners, minimizes_movement, added_bytes
         )
-        is_spread = counts[outgoing_tables[:, None], hosts] < counts[outgoing_tables, source, None]
-        is_spread |= self.is_divisible[outgoing, None]
-        swap_columns = is_spread[:, : len(incoming)]
-        swap_columns &= self.is_divisible[incoming] | (
-            counts[incoming_tables, source] < counts[incoming_tables, self.hosts[incoming]]
-        )
-        swap_columns |= outgoing_tables[:, None] == incoming_tables
-        changes[~(is_allowed & is_spread) | (changes > -MIN_GAIN)] = 0
-        if minimizes_movement:
-            changes /= outgoing_bytes + self.shard_bytes.mean()
-        row, column = divmod(int(changes.argmin()), len(hosts))
-        if changes[row, column] == 0:
+        if sent == NO_SHARD:
             return None
-        self.move_shard(outgoing[row], hosts[column])
-        if column < len(incoming):
-            self.move_shard(incoming[column], source)
-        return int(hosts[column])
+        self.move_shard(sent, partner)
+        if received != NO_SHARD:
+            self.move_shard(received, source)
+        return partner
 
     def select_shards_to_divide(self, tolerance: float) -> BoolArray:
         """Select the largest divisible shard of each host with too much traffic."""
