@@ -207,7 +207,10 @@ def merge_ranges(ranges: Iterable[ByteRange]) -> list[ByteRange]:
 
 def parse_footer(url: str, footer: bytes) -> pq.FileMetaData:
     try:
-        return pq.read_metadata(pa.BufferReader(footer))
+        # `pq.read_metadata` also indexes the columns in Python, which takes twice as long again.
+        reader = pq.ParquetReader()
+        reader.open(pa.BufferReader(footer), arrow_extensions_enabled=True)
+        return reader.metadata
     except (OSError, pa.ArrowException) as error:
         if (name := find_unsupported_column(footer)) is None:
             raise
