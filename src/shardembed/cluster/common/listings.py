@@ -42,7 +42,8 @@ from shardembed.data.listing import (
     get_patterns,
     get_source_key,
 )
-from shardembed.errors import InvalidInputError, PeerError
+from shardembed.data.sources import locate_file
+from shardembed.errors import AbortedError, InvalidInputError, PeerError
 from shardembed.faults import reach_fault_point
 from shardembed.telemetry.events import EventLog, InputListedEvent
 
@@ -55,6 +56,8 @@ PROGRESS_INTERVAL_SECONDS = 2.0
 # Each host lists such an input by itself, sooner than a coordinator could assign it.
 MAX_SMALL_FILE_COUNT = 16
 MAX_SMALL_INPUT_BYTES = 2**28
+# The footers of smaller files take about as long to read as their content.
+MIN_SLOWLY_HASHED_FILE_BYTES = 2**24
 
 
 class Listings(Struct, frozen=True):
@@ -74,6 +77,21 @@ def is_small_input(entries: Sequence[FileEntry], host_count: int) -> bool:
     """The bytes of a file that the hosts may share count once per host."""
     sizes = (each.size * (1 if is_on_block_device(each) else host_count) for each in entries)
     return len(entries) <= MAX_SMALL_FILE_COUNT and sum(sizes) <= MAX_SMALL_INPUT_BYTES
+
+
+def is_hashed_slowly(job: Job, entries: Sequence[FileEntry]) -> bool:
+    """Return whether the row counts of `entries` are known much sooner than their checksums."""
+    byte_count = sum(each.size for each in entries)
+    return (
+        byte_count > max(MAX_SMALL_INPUT_BYTES, MIN_SLOWLY_HASHED_FILE_BYTES * len(entries))
+        and not is_on_block_device(entries[0])
+        and all(locate_file(job, each.source, each.name).format == "parquet" for each in entries)
+    )
+
+
+def build_listings(job: Job, files: Mapping[Split, tuple[InputFile, ...]]) -> Listings:
+    """`files` are by source key."""
+    return Listings(*(build_listing(job, x, files[get_source_key(job, x)]) for x in SPLITS))
 
 
 class ListingProvider:
@@ -97,6 +115,8 @@ class ListingProvider:
         self._count_lock = threading.Lock()
         self.coordinator: MemberRecord | None = None
         self.listings: Listings | None = None
+        # The files by source key, while the hosts hash an input that `is_hashed_slowly`.
+        self._hashed_entries: dict[Split, list[FileEntry]] = {}
         # Increases while this host lists, even within a large file.
         self.activity_counter = 0
         self._attempt_start_counter = self._listed_file_count = 0
@@ -112,15 +132,16 @@ class ListingProvider:
         source_keys = dict.fromkeys(get_source_key(job, split) for split in SPLITS)
         groups = {source_key: self._find_groups(source_key) for source_key in source_keys}
         all_groups = {key: group for source in groups.values() for key, group in source.items()}
+        entries = {key: [*itertools.chain(*source.values())] for key, source in groups.items()}
+        if is_hashed_slowly(job, entries["train"]):
+            self._hashed_entries = entries
         results = self._collect_results(all_groups, timeouts, host_count)
         decoder = msgspec.msgpack.Decoder(tuple[InputFile, ...])
         files = {
             source_key: tuple(file for key in keys for file in decoder.decode(results[key]))
             for source_key, keys in groups.items()
         }
-        self.listings = Listings(
-            *(build_listing(job, split, files[get_source_key(job, split)]) for split in SPLITS)
-        )
+        self.listings, self._hashed_entries = build_listings(job, files), {}
         self._on_progress("")
         self._events.append(
             InputListedEvent(
@@ -129,6 +150,30 @@ class ListingProvider:
                 seconds=time.monotonic() - start_time,
             )
         )
+        return self.listings
+
+    def has_unhashed_listings(self) -> bool:
+        return bool(self._hashed_entries or self.listings)
+
+    def load_unhashed_listings(self) -> Listings:
+        """Return listings that may lack content checksums. Call it if `has_unhashed_listings`.
+
+        This host reads all footers, unless `load_listings` finishes first.
+        """
+
+        def check_unfinished() -> None:
+            if self.listings:
+                raise AbortedError("the hosts have finished the listing")
+
+        entries, describer = (
+            self._hashed_entries,
+            FileDescriber(self._job, on_progress=check_unfinished),
+        )
+        with contextlib.suppress(AbortedError):
+            files = {key: describer.describe_files(each) for key, each in entries.items()}
+            check_unfinished()
+            return build_listings(self._job, files)
+        assert self.listings
         return self.listings
 
     def get_progress(self) -> tuple[int, int]:

@@ -41,17 +41,18 @@ class PlacementChooser:
             arena = self._host.get_prepared_job().store.arena
             arena.release_free_memory(keeps_growing_buffers=True)
             release_heap_memory()
-        hardware = self._planning.measure_hardware(
-            members, previous_state, self._context.request.is_restart, self._context.run_command
-        )
-        try:
-            placement = self._planning.choose_placement(
-                members, hardware, manifest, previous_state, self._context.cancellation
+        with self._planning.start_search_process(len(members), previous_state is not None):
+            hardware = self._planning.measure_hardware(
+                members, previous_state, self._context.request.is_restart, self._context.run_command
             )
-        except InfeasiblePlanError as error:
-            self._check_host_sizes(error, hardware, previous_state)
-            error.add_reservation(self._planning.reserved_bytes)
-            raise
+            try:
+                placement = self._planning.choose_placement(
+                    members, hardware, manifest, previous_state, self._context.cancellation
+                )
+            except InfeasiblePlanError as error:
+                self._check_host_sizes(error, hardware, previous_state)
+                error.add_reservation(self._planning.reserved_bytes)
+                raise
         self._context.update_state(estimate=placement.result.estimate, link=hardware.link)
         self._host.events.append(PlanChosenEvent(), placement.describe_prediction())
         if manifest is None or manifest.plan != placement.result.plan:

@@ -1,10 +1,11 @@
 """Chooses the plan of each generation, and proposes a new one after a review."""
 
+import contextlib
 import dataclasses
 import functools
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass
 from typing import Any, NamedTuple
@@ -126,6 +127,7 @@ class Planning:
         self._reviewer: PlanReviewer | None = None
         self._placement: MemberPlacement | None = None
         self._pending: PendingSearch | None = None
+        self._idle_search: PlanSearch | None = None  # See `start_search_process`.
         # The placements before each loss of hosts that have not been replaced, by host count.
         self._larger_placements: dict[int, MemberPlacement] = {}
         self._history = ChangeHistory()
@@ -136,19 +138,34 @@ class Planning:
         self._lock = threading.Lock()
 
     def start_statistics(self) -> None:
-        """Begin to sample the input, which overlaps with the start of the workers."""
-        listings = self._host.listing_provider.listings
-        if self._initial_statistics is None and listings:
+        """Begin to sample the input, which overlaps with its hashing and the workers' start."""
+        provider = self._host.listing_provider
+
+        def sample_input() -> Statistics:
+            listings = provider.load_unhashed_listings()
+            return collect_statistics(job, listings.train, None, listings.eval.sample_count)
+
+        if self._initial_statistics is None and provider.has_unhashed_listings():
             job = self._host.job
             reach_fault_point("cluster.statistics")
-            self._initial_statistics = start_thread(
-                "statistics",
-                collect_statistics,
-                job,
-                listings.train,
-                None,
-                listings.eval.sample_count,
-            )
+            self._initial_statistics = start_thread("statistics", sample_input)
+
+    @contextlib.contextmanager
+    def start_search_process(self, host_count: int, has_commit: bool) -> Iterator[None]:
+        """Let the process of a job's first search import its modules during the measurements."""
+        if has_commit or self._placement or not needs_process(host_count):
+            yield
+            return
+        with self._lock:
+            self._idle_search = search = PlanSearch[PlanResult](None, uses_process=True)
+        try:
+            yield
+        finally:
+            with self._lock:
+                if self._idle_search is search:
+                    self._idle_search = None
+                if not (self._pending and self._pending.search is search):
+                    search.cancel()
 
     def measure_hardware(
         self,
@@ -389,7 +406,12 @@ class Planning:
         # A repair takes less time than the imports of a process.
         is_repair = previous_plan is not None and len(members) <= previous_plan.host_count
         uses_process = needs_process(len(members)) and not is_repair
-        self._pending = PendingSearch(keys, cluster, PlanSearch(search, uses_process))
+        if uses_process and (running := self._idle_search):
+            self._idle_search = None
+            running.set_search(search)
+        else:
+            running = PlanSearch(search, uses_process)
+        self._pending = PendingSearch(keys, cluster, running)
 
     def _get_statistics(self, cluster_state: ClusterState | None) -> Statistics:
         if self._placement:
