@@ -350,6 +350,7 @@ def test_commit_without_changed_rows_has_slot_maps(cluster):
     "change",
     [
         lambda stored: replace(stored, sources=stored.sources[1:]),
+        lambda stored: replace(stored, sources=memoryview(b"\1"), is_compressed=False),
         lambda stored: replace(stored, entries=stored.entries[4:]),
         lambda stored: replace(stored, segment_names=("unknown",) * 20),
         lambda stored: replace(stored, entries=memoryview(b"\x7f" * len(stored.entries))),

@@ -237,7 +237,7 @@ class CommitCoordinator:
         generations = {self._generation, *(segment.generation for segment in segments)}
         shared_sizes = self._check_shared_segments(segments)
         manifest = Manifest(
-            version=3,
+            version=4,
             generation=self._generation,
             job=redact_job(job),
             dense_layout=dense_layout.remove_large_graph(),

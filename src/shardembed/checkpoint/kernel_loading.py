@@ -11,6 +11,7 @@ from shardembed.checkpoint.redundancy.blocks import BlockStream
 from shardembed.checkpoint.redundancy.stripes import decode_rows, encode_block
 from shardembed.checkpoint.relocation.slot_assignment import SLOT, fill_slots
 from shardembed.checkpoint.relocation.slot_loader import copy_rows_to_slots
+from shardembed.checkpoint.relocation.slot_map import select_entries, write_sources
 from shardembed.checkpoint.relocation.slot_permutation import load_permutation_kernels
 from shardembed.checkpoint.snapshot.slot_contents import freeze_slots
 from shardembed.checkpoint.snapshot.tracker import RowTracker, hash_local_rows
@@ -42,6 +43,9 @@ def load_checkpoint_kernels() -> None:
     tracker.begin_snapshot([])
     no_slots = np.zeros(0, np.int32)
     freeze_slots(no_slots, no_slots, no_slots, 0, tracker.row_hashes, tracker.row_hashes)
+    no_sources = np.zeros(0, np.uint8)
+    write_sources(no_slots, no_sources, no_sources)
+    select_entries(no_slots, no_sources)
     stream = BlockStream(BLOCK_BYTES, lambda block: None)
     output = stream.get_free_space()
     for entry in tracker.sweep_snapshot(stream):

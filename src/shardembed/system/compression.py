@@ -5,7 +5,7 @@ import pyarrow as pa
 FRAME_MAGIC = b"\x28\xb5\x2f\xfd"
 
 
-def compress_bytes(content: bytes) -> bytes:
+def compress_bytes(content: bytes | memoryview) -> bytes:
     return pa.compress(content, "zstd", asbytes=True)
 
 

@@ -9,24 +9,38 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from shardembed.checkpoint.format.differences import decode_differences, get_difference_size
+from shardembed.checkpoint.format.positions import EXPONENT_OFFSET, has_header, read_positions
 from shardembed.config.tables import BLOCK16_HEADER
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.simd import LANE_COUNT
 from shardembed.jit.system_calls import call_mempcpy
 from shardembed.numerics import codec
+from shardembed.numerics.bit_groups import OVERRUN_BYTES
 from shardembed.numerics.row_format import write_columns
-from shardembed.numerics.rows import multiply_modulo
+from shardembed.numerics.rows import multiply_modulo, write_initial_rows
 from shardembed.system.addresses import Address
 
 NEGATIVE_ZERO_BITS = 0x80000000
 PREFETCH_DISTANCE = 12
+# The first byte of a packed row that is not stored as differences. CODEC_TAG precedes a header.
+CODEC_TAG, BLOCK16_TAG = 0xFE, 0xFF
 
 
 class ChunkRows(NamedTuple):
     positions: NDArray[np.int64]  # Strictly increasing.
     weights: NDArray[np.float32]
     state: NDArray[np.float32]
+
+
+class SeededValues(NamedTuple):
+    """The row at position `p` has the ID `p * inverse_multiplier % table_row_count`."""
+
+    inverse_multiplier: int
+    table_row_count: int
+    initializer: tuple[int, int, int, float, float]  # The last arguments of `write_initial_rows`.
+    scratch: NDArray[np.float32]
 
 
 @inline_kernel
@@ -40,12 +54,6 @@ def copy_words(target: int, source: int, count: int) -> None:
 
 
 @inline_kernel
-def get_position_bytes(span: int, row_count: int) -> int:
-    """Positions are a bitmap if that is smaller than one uint32 each."""
-    return 4 * min((span + 31) >> 5, row_count)
-
-
-@inline_kernel
 def has_negative_zero(address: Address, width: int) -> bool:
     other_lanes = 0xFFFF
     for column in range(0, width, LANE_COUNT):
@@ -55,61 +63,30 @@ def has_negative_zero(address: Address, width: int) -> bool:
 
 
 @inline_kernel
-def write_positions(positions: NDArray[np.int64], output: NDArray[np.uint8]) -> int:
-    """Write the first part of a chunk, and return its size."""
-    byte_count = get_position_bytes(positions[-1] + 1 - positions[0], len(positions))
-    output[:byte_count] = 0
-    for row in range(len(positions)):
-        position = positions[row] - positions[0]
-        if byte_count < 4 * len(positions):
-            output[position >> 3] |= 1 << (position & 7)
-        else:
-            simd.store(simd.get_address(output) + 4 * row, np.uint32(position))
-    return byte_count
-
-
-@inline_kernel
 def pack_weights(lanes: simd.Vector, source: int, target: int, width: int) -> int:
     is_packable = not has_negative_zero(source, width)  # The codec drops its sign.
     return codec.encode_float32(lanes, source, target, width, is_packable, is_stored=True)
 
 
 @inline_kernel
-def encode_weights(
-    source: int, width: int, is_packed: bool, header_address: Address, target: int
-) -> int:
-    """Write one row's weights, and its header if `is_packed`. Return the size of the weights."""
-    if not is_packed:
-        copy_words(target, source, width)
-        return 4 * width
+def encode_weights(source: int, width: int, target: int) -> int:
+    """Write one packed row's float32 weights with their tag and header. Return the size."""
     if width == simd.WIDE_LANE_COUNT:
-        header = pack_weights(simd.get_wide_lanes(), source, target, simd.WIDE_LANE_COUNT)
+        header = pack_weights(simd.get_wide_lanes(), source, target + 3, simd.WIDE_LANE_COUNT)
     else:
-        header = pack_weights(simd.get_narrow_lanes(), source, target, width)
-    simd.store(header_address, np.uint16(header))
-    return codec.get_encoded_size(header, width)
+        header = pack_weights(simd.get_narrow_lanes(), source, target + 3, width)
+    simd.store(target, np.uint8(CODEC_TAG))
+    simd.store(target + 1, np.uint16(header))
+    return 3 + codec.get_encoded_size(header, width)
 
 
 @inline_kernel
-def copy_block16(source: int, width: int, header_address: Address, target: int) -> int:
+def copy_block16(source: int, width: int, target: int) -> int:
     """Do as `encode_weights` for a block16 row, which is stored as it is."""
-    simd.store(header_address, np.uint16(BLOCK16_HEADER))
+    simd.store(target, np.uint8(BLOCK16_TAG))
     size = codec.get_encoded_size(np.int64(BLOCK16_HEADER), width)
-    call_mempcpy(target, source, size)
-    return size
-
-
-@inline_kernel
-def read_position(
-    encoded: NDArray[np.uint8], is_bitmap: bool, span: int, row: int, previous: int
-) -> int:
-    """Return the relative position of `row`. It is not below `span` if the bitmap lacks it."""
-    if not is_bitmap:
-        return simd.load_scalar(simd.get_address(encoded) + 4 * row, np.uint32) & 0xFFFFFFFF
-    position = previous + 1
-    while position < span and not encoded[position >> 3] >> (position & 7) & 1:
-        position += 1
-    return position
+    call_mempcpy(target + 1, source, size)
+    return 1 + size
 
 
 @inline_kernel
@@ -121,6 +98,23 @@ def unpack_weights(
         codec.write_float32(lanes, scratch, target, width)
 
 
+@inline_kernel
+def decode_difference_rows(
+    sources: NDArray[np.int64], exponent: int, seeded: SeededValues, rows: ChunkRows
+) -> None:
+    """Decode each of `rows` whose address in `sources` is not 0."""
+    indices, scratch, width = np.flatnonzero(sources), seeded.scratch, rows.weights.shape[1]
+    row_ids, weights = rows.positions[indices], simd.get_address(rows.weights)
+    for row in range(len(row_ids)):
+        position = row_ids[row]
+        row_ids[row] = multiply_modulo(position, seeded.inverse_multiplier, seeded.table_row_count)
+    for start in range(0, len(indices), len(scratch)):
+        write_initial_rows(scratch, row_ids[start : start + len(scratch)], *seeded.initializer)
+        for row in range(min(len(scratch), len(indices) - start)):
+            index, values = indices[start + row], simd.get_address(scratch) + 4 * row * width
+            decode_differences(sources[index], values, width, exponent, weights + 4 * index * width)
+
+
 @kernel
 def decode_rows(
     encoded: NDArray[np.uint8],
@@ -129,6 +123,7 @@ def decode_rows(
     row_count: int,
     is_packed: bool,
     scratch: NDArray[np.float64],
+    seeded: SeededValues,
     rows: ChunkRows,
 ) -> bool:
     """Fill `rows` from a chunk of `row_count` rows. Return whether it is valid and has them all.
@@ -138,36 +133,55 @@ def decode_rows(
     positions, weights, state = rows
     width, state_width, is_complete = weights.shape[1], state.shape[1], positions[0] < 0
     address, scratch_address = simd.get_address(encoded), simd.get_address(scratch)
-    state_offset = get_position_bytes(span, row_count)
-    header_offset = state_offset + 4 * row_count * state_width
-    if header_offset + row_count * (2 if is_packed else 4 * width) > len(encoded):
+    stored_positions = np.empty(row_count, np.int64)
+    state_offset = read_positions(encoded, span, stored_positions)
+    # Until commit format 3, the headers of all packed rows precede the rows, which have no tags.
+    has_tags = is_packed and has_header(encoded)
+    header_offset, stop = state_offset + 4 * row_count * state_width, len(encoded)
+    count, offset = 0, header_offset + 2 * row_count * (is_packed and not has_tags)
+    stop -= OVERRUN_BYTES * has_tags
+    if state_offset < 0 or offset > stop:
         return False
-    position, count, offset = -1, 0, header_offset + 2 * row_count * is_packed
+    difference_sources = np.zeros(len(positions), np.int64)
     for row in range(row_count):
-        previous, header, size = position, np.int64(0), 4 * width
-        position = read_position(encoded, state_offset < 4 * row_count, span, row, previous)
-        if is_packed:
+        header, tag = np.int64(codec.FLOAT32_HEADER), np.int64(CODEC_TAG)
+        if has_tags:
+            tag, header = np.int64(encoded[offset]), np.int64(BLOCK16_HEADER)
+            if tag == CODEC_TAG:
+                header = np.int64(simd.load_scalar(address + offset + 1, np.uint16))
+            offset += 3 if tag == CODEC_TAG else int(tag == BLOCK16_TAG)
+        elif is_packed:
             header = np.int64(simd.load_scalar(address + header_offset + 2 * row, np.uint16))
-            size = codec.get_encoded_size(header, width)
+        size = codec.get_encoded_size(header, width)
+        if tag < CODEC_TAG:
+            size = get_difference_size(address + offset, width, stop - offset)
         is_header_invalid = 0 < header & codec.BIT_COUNT_MASK < codec.MIN_BIT_COUNT
         is_header_invalid &= header != BLOCK16_HEADER
-        if not previous < position < span or is_header_invalid or offset + size > len(encoded):
+        if is_header_invalid or not 0 <= size <= stop - offset:
             return False
         source, offset = address + offset, offset + size
         if count == len(positions):
             continue
         if is_complete:
-            positions[count] = position_start + position
-        elif positions[count] != position_start + position:
+            positions[count] = position_start + stored_positions[row]
+        elif positions[count] != position_start + stored_positions[row]:
             continue
         target = simd.get_address(state) + 4 * count * state_width
         copy_words(target, address + state_offset + 4 * row * state_width, state_width)
-        target, count = simd.get_address(weights) + 4 * count * width, count + 1
-        if is_packed:
+        target = simd.get_address(weights) + 4 * count * width
+        if tag < CODEC_TAG:
+            difference_sources[count] = source
+        elif is_packed:
             unpack_weights(simd.get_narrow_lanes(), source, header, target, width, scratch_address)
         else:
             copy_words(target, source, width)
-    return offset == len(encoded) and count == len(positions)
+        count += 1
+    if has_tags:
+        exponent = np.int64(simd.load_scalar(address + EXPONENT_OFFSET, np.int16))
+        if abs(exponent) > codec.MAX_FLOAT32_EXPONENT:
+            return False
+        decode_difference_rows(difference_sources, exponent, seeded, rows)
+    return offset == stop and count == len(positions)
 
 
 class ShardTarget(NamedTuple):
@@ -202,16 +216,11 @@ def select_positions(
 
     `positions` has one element per row of the chunk. A stale row with a version has been loaded.
     """
-    position_bytes, position, count = get_position_bytes(span, len(positions)), -1, 0
-    if position_bytes > len(encoded):
+    if read_positions(encoded, span, positions) < 0:
         return -1
+    count = 0
     for index in range(len(positions)):
-        previous = position
-        position = read_position(
-            encoded, position_bytes < 4 * len(positions), span, index, previous
-        )
-        if not previous < position < span:
-            return -1
+        position = positions[index]
         row = multiply_modulo(position_start + position, target.multiplier, target.modulus)
         row -= target.position_start
         if 0 <= row < len(target.versions):

@@ -12,18 +12,21 @@ from shardembed.checkpoint.errors import CorruptFileError
 from shardembed.checkpoint.files import compute_checksum
 from shardembed.checkpoint.format.chunk_kernels import (
     ChunkRows,
+    SeededValues,
     ShardTarget,
     decode_rows,
     select_positions,
 )
 from shardembed.config.tables import TableLayout
 from shardembed.jit.simd import LANE_COUNT
+from shardembed.numerics import codec
+from shardembed.numerics.digest import create_row_hasher
 from shardembed.storage.plan import Shard
 
 # The unpacked size of a chunk's rows, and the number of positions that it spans, are at most this.
 MAX_CHUNK_BYTES = 2**21
 MAX_CHUNK_SPAN = 2**20
-# With 4 bytes of position and 2 of header for each row of at least 4 bytes.
+# With up to 4 bytes of position for each row of at least 4 bytes.
 MAX_ENCODED_BYTES = 3 * MAX_CHUNK_BYTES
 
 
@@ -43,6 +46,18 @@ ENTRY_FIELD_COUNT = REGION_FIELD_COUNT + len(ChunkEntry._fields) - 1
 
 def is_packed(layout: TableLayout, column_count: int) -> bool:
     return layout.weight_quantization_step > 0 and column_count >= LANE_COUNT
+
+
+def choose_difference_unit(layout: TableLayout, column_count: int) -> tuple[int, int]:
+    """Return the exponent of `format.differences`, and the size up to which a row uses them."""
+    step = layout.seeded_quantization_step
+    exponent = math.frexp(step)[1] - 1
+    if not is_packed(layout, column_count) or abs(exponent) > codec.MAX_FLOAT32_EXPONENT:
+        return 0, 0
+    # The codec needs a sign and the bits of the largest value, which is about a seeded one.
+    bit_count = max(math.frexp(layout.initializer_scale / step)[1] + 1, codec.MIN_BIT_COUNT)
+    codec_bytes = 2 * bit_count * -(-column_count // LANE_COUNT)
+    return exponent, min(codec_bytes, 4 * layout.get_weight_words(column_count) - 3)
 
 
 def build_entry(
@@ -75,7 +90,11 @@ def decode_chunk(
     )
     scratch = np.empty(width + LANE_COUNT, np.float64)
     shape = (region.position_start, region.row_count, entry.row_count, is_packed(layout, width))
-    if not decode_rows(encoded, *shape, scratch, rows):
+    hasher = create_row_hasher(layout, region.table_index, region.column_start, width)
+    inverse = pow(region.row_multiplier, -1, layout.row_count)
+    initializer = (region.column_start, *hasher.initializer)
+    seeded = SeededValues(inverse, layout.row_count, initializer, hasher.seeded_weights)
+    if not decode_rows(encoded, *shape, scratch, seeded, rows):
         raise CorruptFileError(f"the chunk at byte {entry.offset} of {file_name} is invalid")
     return rows
 

@@ -110,7 +110,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     """Everything needed to continue a job from one commit."""
 
     # Version 2 adds slot maps, and segments without a chunk. Version 3 adds `StoredFile.code`.
-    version: Literal[1, 2, 3]
+    # Version 4 adds chunks with a header, and compressed slot maps.
+    version: Literal[1, 2, 3, 4]
     generation: Count
     job: Job
     dense_layout: DenseLayout

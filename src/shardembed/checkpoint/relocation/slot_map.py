@@ -16,7 +16,9 @@ from shardembed.checkpoint.files import compute_checksum
 from shardembed.checkpoint.format.records import Segment, decode_record, encode_record
 from shardembed.checkpoint.redundancy.file_reader import FileReader
 from shardembed.checkpoint.snapshot.tracker import SEEDED_VERSION, RowTracker, number_segments
+from shardembed.jit.compilation import kernel
 from shardembed.storage.slots import NO_ROW, SlotLayout
+from shardembed.system.compression import compress_bytes, decompress_bytes
 from shardembed.system.threads import start_thread
 
 # The source of a slot's row. FIRST_NAMED_SOURCE + i is `StoredSlotMap.segment_names[i]`.
@@ -47,6 +49,7 @@ class StoredSlotMap(Struct, frozen=True):
     segment_names: tuple[str, ...]
     sources: memoryview  # A uint8 per local slot.
     entries: memoryview  # An int32 per slot whose source is a segment.
+    is_compressed: bool = False  # Whether `sources` is a Zstandard frame. Since commit format 4.
 
 
 def compute_layout_checksum(layout: SlotLayout) -> int:
@@ -58,6 +61,24 @@ def compute_layout_checksum(layout: SlotLayout) -> int:
 def list_blocks(count: int) -> list[slice]:
     starts = range(0, count, BLOCK_SLOT_COUNT)
     return [slice(start, min(start + BLOCK_SLOT_COUNT, count)) for start in starts]
+
+
+@kernel
+def write_sources(
+    versions: NDArray[np.int32], version_sources: NDArray[np.uint8], sources: NDArray[np.uint8]
+) -> None:
+    for slot in range(len(sources)):
+        sources[slot] = version_sources[np.uint32(versions[slot])]
+
+
+@kernel
+def select_entries(entries: NDArray[np.int32], sources: NDArray[np.uint8]) -> NDArray[np.int32]:
+    """Return the entries of the slots whose source is a segment."""
+    selected, count = np.empty(len(entries) + 1, np.int32), 0
+    for slot in range(len(entries)):
+        selected[count] = entries[slot]
+        count += sources[slot] >= OWN_SEGMENT_SOURCE
+    return selected[:count]
 
 
 class SlotSnapshot:
@@ -74,12 +95,12 @@ class SlotSnapshot:
         for source, name in enumerate(kept_segment_names, FIRST_NAMED_SOURCE):
             sources[tracker.segment_versions[name]] = source
         self._sources = np.empty(len(self._entries), np.uint8)
-        for block in list_blocks(len(self._sources)):
-            self._sources[block] = sources.take(tracker.arrays.versions[block])
+        write_sources(tracker.arrays.versions, sources, self._sources)
 
     def encode_map(self) -> bytes:
-        entries = self._entries[self._sources >= OWN_SEGMENT_SOURCE]
-        return encode_record(StoredSlotMap(self._segment_names, self._sources.data, entries.data))
+        entries = select_entries(self._entries, self._sources)
+        frame = memoryview(compress_bytes(self._sources.data))
+        return encode_record(StoredSlotMap(self._segment_names, frame, entries.data, True))
 
 
 def read_slot_map(
@@ -91,7 +112,11 @@ def read_slot_map(
     offset, checksum = segment.slot_map.offset, segment.slot_map.checksum
     content = reader.read_verified(segment.file, offset, segment.index_offset - offset, checksum)
     stored = decode_record(content, StoredSlotMap, f"the slot map of {segment.name}")
-    names, sources = (segment.name, *stored.segment_names), np.frombuffer(stored.sources, np.uint8)
+    try:
+        source_bytes = decompress_bytes(stored.sources) if stored.is_compressed else stored.sources
+    except OSError as error:
+        raise CorruptFileError(f"the slot map of {segment.name} is invalid: {error}") from error
+    names, sources = (segment.name, *stored.segment_names), np.frombuffer(source_bytes, np.uint8)
     is_stored = sources >= OWN_SEGMENT_SOURCE
     if (
         len(sources) != layout.local_slot_count

@@ -1,4 +1,7 @@
-"""The sweep of a snapshot, which reads each row once to hash and pack it."""
+"""The sweep of a snapshot, which reads each row once to hash and pack it.
+
+Only `collect_rows` needs the tracker's lock, so several threads can encode chunks.
+"""
 
 from typing import NamedTuple
 
@@ -10,16 +13,22 @@ from shardembed.checkpoint.format.chunk_kernels import (
     copy_block16,
     copy_words,
     encode_weights,
-    write_positions,
 )
+from shardembed.checkpoint.format.differences import encode_differences
+from shardembed.checkpoint.format.positions import write_positions
 from shardembed.checkpoint.snapshot.dirty_rows import SnapshotArrays, prefetch_row
 from shardembed.jit import simd
 from shardembed.jit.compilation import kernel
 from shardembed.jit.indexing import find_interval
+from shardembed.numerics.bit_groups import OVERRUN_BYTES
 from shardembed.numerics.codec import STREAM_PREFETCH_BYTES, prefetch_range
-from shardembed.numerics.digest import RowHasher, hash_values, write_seeded_hashes
+from shardembed.numerics.digest import RowHasher, hash_values
 from shardembed.numerics.row_format import read_row
-from shardembed.numerics.rows import multiply_modulo
+from shardembed.numerics.rows import multiply_modulo, write_initial_rows
+
+# Differences need the seeded values, which cost as much as the rest of a row's sweep. After a batch
+# of rows in which they have saved less than this part of the bytes, these many batches omit them.
+MIN_SAVED_FRACTION, SKIPPED_BATCH_COUNT = 0.03, 15
 
 
 class ShardSweep(NamedTuple):
@@ -28,6 +37,11 @@ class ShardSweep(NamedTuple):
     snapshot_version: int  # Of the dirty rows. Swept rows get the next version.
     is_packed: bool
     weight_header: int
+    weight_words: int
+    state_words: int
+    # The result of `choose_difference_unit`.
+    difference_exponent: int
+    max_difference_bytes: int
     # Local row r has the ID `(position_start + r) * inverse_multiplier % table_row_count`.
     position_start: int
     inverse_multiplier: int
@@ -53,62 +67,29 @@ def list_snapshot_rows(arrays: SnapshotArrays, start: int, stop: int) -> NDArray
 
 
 @kernel
-def fill_seeded_hashes(
-    sweep: ShardSweep, hasher: RowHasher, rows: NDArray[np.int64], indices: NDArray[np.int64]
-) -> NDArray[np.int64]:
-    """Return the IDs of `rows`, and compute their missing seeded hashes.
-
-    Each costs as much as the rest of a row's sweep, but needs neither the row nor the lock.
-    """
-    row_ids, seeded_hashes = np.empty(len(rows), np.int64), sweep.seeded_hashes
-    for index in range(len(rows)):
-        position = sweep.position_start + rows[index]
-        row_ids[index] = multiply_modulo(position, sweep.inverse_multiplier, sweep.table_row_count)
-    missing = np.flatnonzero(seeded_hashes[indices] == 0)
-    hashes = np.empty(len(missing), np.uint64)
-    write_seeded_hashes(hashes, hasher, row_ids[missing])
-    for index in range(len(missing)):
-        seeded_hashes[indices[missing[index]]] = hashes[index]
-    return row_ids
-
-
-@kernel
-def sweep_chunk(
+def collect_rows(
     arrays: SnapshotArrays,
     sweep: ShardSweep,
-    hasher: RowHasher,
-    rows: NDArray[np.int64],
     indices: NDArray[np.int64],
-    row_ids: NDArray[np.int64],
     output: NDArray[np.uint8],
-) -> tuple[int, np.uint64, int]:
-    """Encode increasing `rows`, at `indices` of `versions`, as a chunk, and free their slots.
+) -> NDArray[np.bool_]:
+    """Move the rows at `indices` of `versions` from the snapshot to `output`, weights before state.
 
-    `row_ids` are the result of `fill_seeded_hashes`. Return the byte count, the change of the
-    digest, and the ID of a row that has changed without an update, or -1.
+    Return whether each row has had no update since its hash was computed.
     """
     shards, pools, free_slots, versions, slots, _, live_bytes = arrays
-    hashes, seeded_hashes, count = sweep.hashes, sweep.seeded_hashes, len(rows)
-    shard_order, row_offsets = sweep.shard_order, sweep.row_offsets
-    shard_indices = np.empty(count, np.int64)
+    shard_order, row_offsets, count = sweep.shard_order, sweep.row_offsets, len(indices)
+    shard_indices, is_clean = np.empty(count, np.int64), np.empty(count, np.bool_)
     for index in range(count):
         rank = find_interval(row_offsets, 0, len(row_offsets), indices[index])
         shard_indices[index] = shard_order[rank]
-    shard = shards[shard_indices[0]]
-    pool = pools[shard["pool_index"]]
-    width, state_width = shard["weight_width"], shard["state_width"]
+    pool = pools[shards[shard_indices[0]]["pool_index"]]
+    width, state_width = sweep.weight_words, sweep.state_words
     row_bytes, snapshot_version = 4 * (width + state_width), sweep.snapshot_version
-    change, corrupt_row_id = np.uint64(0), -1
-    # `width` counts words. A block16 row is decoded to the hasher's scratch array, which is free.
-    decoded, column_count = simd.get_address(hasher.seeded_weights), hasher.seeded_weights.shape[1]
-    state_target = simd.get_address(output) + write_positions(rows, output)
-    headers = state_target + 4 * count * state_width
-    target = headers + 2 * count * sweep.is_packed
     for index in range(count):
         ahead = indices[min(index + 2 * PREFETCH_DISTANCE, count - 1)]
         simd.prefetch(simd.get_address(slots) + 4 * ahead)
         simd.prefetch(simd.get_address(versions) + 4 * ahead)
-        simd.prefetch(simd.get_address(hashes) + 8 * ahead)
         if index + PREFETCH_DISTANCE < count:
             row = indices[index + PREFETCH_DISTANCE]
             shard, slot = shards[shard_indices[index + PREFETCH_DISTANCE]], abs(slots[row])
@@ -116,7 +97,6 @@ def sweep_chunk(
                 prefetch_row(shard, row - shard["row_offset"])
             else:
                 prefetch_range(pool["address"] + (slot - 1) * row_bytes, min(row_bytes, 1024))
-        prefetch_range(target + STREAM_PREFETCH_BYTES, min(4 * width, 1024))
         row = indices[index]
         slot = slots[row]
         if slot == 0:
@@ -124,31 +104,96 @@ def sweep_chunk(
             local_row = row - shard["row_offset"]
             weights = shard["weight_address"] + 4 * local_row * width
             state = shard["state_address"] + 4 * local_row * state_width
-            is_clean = versions[row] != snapshot_version
+            is_clean[index] = versions[row] != snapshot_version
             live_bytes[versions[row]] -= row_bytes
             live_bytes[snapshot_version + 1] += row_bytes
             versions[row] = snapshot_version + 1
         else:
             weights = pool["address"] + (abs(slot) - 1) * row_bytes
             state = weights + 4 * width
-            is_clean = slot < 0
+            is_clean[index] = slot < 0
             slots[row] = 0
             free_slots[pool["stack_offset"] + pool["free_count"]] = abs(slot) - 1
             pool["free_count"] += 1
-        values = weights
-        if sweep.weight_header:
-            values = decoded
-            read_row(simd.get_narrow_lanes(), weights, sweep.weight_header, values, column_count)
-        row_hash = hash_values(hasher, row_ids[index], values, state) - seeded_hashes[row]
-        if is_clean and row_hash != hashes[row]:
-            corrupt_row_id = row_ids[index]
-        else:
-            change += row_hash - hashes[row]
-            hashes[row] = row_hash
-        copy_words(state_target + 4 * index * state_width, state, state_width)
-        header = headers + 2 * index
-        if sweep.weight_header and sweep.is_packed:
-            target += copy_block16(weights, column_count, header, target)
-        else:
-            target += encode_weights(values, column_count, sweep.is_packed, header, target)
-    return target - simd.get_address(output), change, corrupt_row_id
+        target = simd.get_address(output) + index * row_bytes
+        copy_words(target, weights, width)
+        copy_words(target + 4 * width, state, state_width)
+    return is_clean
+
+
+@kernel
+def encode_chunk(
+    sweep: ShardSweep,
+    hasher: RowHasher,
+    rows: NDArray[np.int64],
+    indices: NDArray[np.int64],
+    collected: NDArray[np.uint8],
+    is_clean: NDArray[np.bool_],
+    decoded: NDArray[np.float32],
+    output: NDArray[np.uint8],
+) -> tuple[int, np.uint64, int]:
+    """Hash and encode the result of `collect_rows` for increasing `rows`, which are at `indices`.
+
+    Return the byte count, the change of the digest, and the ID of a row that has changed without
+    an update, or -1. `decoded` is scratch space for the values of one row.
+    """
+    hashes, seeded_hashes, count = sweep.hashes, sweep.seeded_hashes, len(rows)
+    width, state_width, scratch = sweep.weight_words, sweep.state_words, hasher.seeded_weights
+    exponent, max_bytes = sweep.difference_exponent, sweep.max_difference_bytes
+    batch_size, column_count = scratch.shape
+    row_ids = np.empty(count, np.int64)
+    for index in range(count):
+        position = sweep.position_start + rows[index]
+        row_ids[index] = multiply_modulo(position, sweep.inverse_multiplier, sweep.table_row_count)
+    change, corrupt_row_id, skipped_count = np.uint64(0), -1, 0
+    state_target = simd.get_address(output) + write_positions(rows, exponent, output)
+    target = state_target + 4 * count * state_width
+    for start in range(0, count, batch_size):
+        stop, saved_bytes = min(start + batch_size, count), 0
+        has_seeded_values = uses_differences = max_bytes > 0 and skipped_count == 0
+        for index in range(start, stop):
+            has_seeded_values |= seeded_hashes[indices[index]] == 0
+        if has_seeded_values:
+            batch_ids = row_ids[start:stop]
+            write_initial_rows(scratch, batch_ids, hasher.column_start, *hasher.initializer)
+        for index in range(start, stop):
+            ahead = indices[min(index + batch_size, count - 1)]
+            simd.prefetch(simd.get_address(hashes) + 8 * ahead)
+            simd.prefetch(simd.get_address(seeded_hashes) + 8 * ahead)
+            prefetch_range(target + STREAM_PREFETCH_BYTES, min(4 * width, 1024))
+            row, row_id = indices[index], row_ids[index]
+            values = weights = simd.get_address(collected) + 4 * index * (width + state_width)
+            state = weights + 4 * width
+            seeded = simd.get_address(scratch) + 4 * (index - start) * column_count
+            if sweep.weight_header:
+                values = simd.get_address(decoded)
+                lanes = simd.get_narrow_lanes()
+                read_row(lanes, weights, sweep.weight_header, values, column_count)
+            if seeded_hashes[row] == 0:
+                seeded_hashes[row] = hash_values(hasher, row_id, seeded, np.int64(0))
+            row_hash = hash_values(hasher, row_id, values, state) - seeded_hashes[row]
+            if is_clean[index] and row_hash != hashes[row]:
+                corrupt_row_id = row_id
+            else:
+                change += row_hash - hashes[row]
+                hashes[row] = row_hash
+            copy_words(state_target + 4 * index * state_width, state, state_width)
+            size = -1
+            if uses_differences:
+                size = encode_differences(values, seeded, column_count, exponent, target)
+            if 0 <= size <= max_bytes:
+                target, saved_bytes = target + size, saved_bytes + max_bytes - size
+            elif not sweep.is_packed:
+                copy_words(target, values, column_count)
+                target += 4 * column_count
+            elif sweep.weight_header:
+                target += copy_block16(weights, column_count, target)
+            else:
+                target += encode_weights(values, column_count, target)
+        if not uses_differences:
+            skipped_count -= 1
+        elif saved_bytes < MIN_SAVED_FRACTION * max_bytes * batch_size:
+            skipped_count = SKIPPED_BATCH_COUNT
+    byte_count, padding_bytes = target - simd.get_address(output), OVERRUN_BYTES * sweep.is_packed
+    output[byte_count : byte_count + padding_bytes] = 0
+    return byte_count + padding_bytes, change, corrupt_row_id

@@ -1,6 +1,7 @@
 """Which rows of a host have changed, and the copy-on-write snapshot of those rows."""
 
 import copy
+import itertools
 import mmap
 import threading
 from collections.abc import Collection, Iterable, Iterator, Sequence
@@ -15,8 +16,10 @@ from shardembed.checkpoint.files import ByteArray
 from shardembed.checkpoint.format.chunks import (
     MAX_CHUNK_BYTES,
     MAX_CHUNK_SPAN,
+    MAX_ENCODED_BYTES,
     ChunkEntry,
     build_entry,
+    choose_difference_unit,
     is_packed,
 )
 from shardembed.checkpoint.redundancy.blocks import BlockStream
@@ -34,12 +37,12 @@ from shardembed.checkpoint.snapshot.dirty_rows import (
 from shardembed.checkpoint.snapshot.slot_contents import SlotContents, freeze_slots
 from shardembed.checkpoint.snapshot.sweep import (
     ShardSweep,
-    fill_seeded_hashes,
+    collect_rows,
+    encode_chunk,
     list_snapshot_rows,
-    sweep_chunk,
 )
 from shardembed.config.tables import ROW_KEY_BITS, TableLayout
-from shardembed.numerics.digest import DIGEST_MODULUS, RowHasher, create_row_hasher, hash_rows
+from shardembed.numerics.digest import DIGEST_MODULUS, create_row_hasher, hash_rows
 from shardembed.storage.plan import Shard
 from shardembed.storage.row_keys import RowKeys
 from shardembed.storage.shards import LocalShard
@@ -158,7 +161,7 @@ class RowTracker:
         self.buffer: ByteArray = np.empty(0, np.uint8)
         self._buffer_bytes = 0
         self._cancellation = cancellation
-        self._lock = threading.Lock()
+        self._lock, self._digest_lock = threading.Lock(), threading.Lock()
         self._snapshot_version = NO_SNAPSHOT
         self._sweep_count = 0
         self._is_update_waiting = False
@@ -337,18 +340,27 @@ class RowTracker:
     def sweep_snapshot(self, stream: BlockStream, helper_count: int = 0) -> Iterator[ChunkEntry]:
         """Append the snapshot's rows to `stream`, one chunk at a time, and update `digest`.
 
-        `helper_count` further threads hash the seeded values of the next chunks.
+        With `helper_count`, that many further threads encode the next chunks.
         """
-        with ThreadPoolExecutor(max(helper_count, 1), "commit-hash") as executor:
-            chunks = self._iterate_chunks()
-            for chunk, hasher, row_ids in (
-                map_bounded(executor, self._prepare_chunk, chunks, 4 * helper_count)
-                if helper_count
-                else map(self._prepare_chunk, chunks)
+        if not helper_count:
+            collected = np.empty(MAX_CHUNK_BYTES, np.uint8)
+            for chunk in self._iterate_chunks():
+                entry, _ = self._sweep_chunk(chunk, collected, stream.get_free_space())
+                entry = entry._replace(offset=stream.byte_count)
+                stream.advance(entry.byte_count)
+                yield entry
+            return
+        buffers = [
+            (np.empty(MAX_CHUNK_BYTES, np.uint8), np.empty(MAX_ENCODED_BYTES, np.uint8))
+            for _ in range(2 * helper_count)
+        ]
+        tasks = zip(self._iterate_chunks(), itertools.cycle(buffers))
+        with ThreadPoolExecutor(helper_count, "commit-encode") as executor:
+            for entry, content in map_bounded(
+                executor, lambda task: self._sweep_chunk(task[0], *task[1]), tasks, len(buffers)
             ):
-                content = self._sweep_chunk(chunk, hasher, row_ids, stream.get_free_space())
-                entry = build_entry(chunk.shard, chunk.rows, stream.byte_count, content.data)
-                stream.advance(len(content))
+                entry = entry._replace(offset=stream.byte_count)
+                stream.append(content)
                 yield entry
 
     def _iterate_chunks(self) -> Iterator[SnapshotChunk]:
@@ -392,10 +404,15 @@ class RowTracker:
     def _split_shard(
         self, shard: Shard, layout: TableLayout, row_lists: RowLists
     ) -> Iterator[SnapshotChunk]:
+        exponent, max_difference_bytes = choose_difference_unit(layout, shard.column_count)
         sweep = ShardSweep(
             snapshot_version=self._snapshot_version,
             is_packed=is_packed(layout, shard.column_count),
             weight_header=layout.get_weight_header(shard.column_count),
+            weight_words=layout.get_weight_words(shard.column_count),
+            state_words=layout.get_state_width(shard.column_count),
+            difference_exponent=exponent,
+            max_difference_bytes=max_difference_bytes,
             position_start=shard.position_start,
             inverse_multiplier=pow(shard.row_multiplier, -1, layout.row_count),
             table_row_count=layout.row_count,
@@ -413,32 +430,30 @@ class RowTracker:
                 yield SnapshotChunk(shard, layout, sweep, chunk_rows[:count], chunk_indices)
                 rows, indices = rows[count:], indices[count:]
 
-    def _prepare_chunk(
-        self, chunk: SnapshotChunk
-    ) -> tuple[SnapshotChunk, RowHasher, NDArray[np.int64]]:
-        """Return `chunk` with a hasher of its own and its row IDs."""
+    def _sweep_chunk(
+        self, chunk: SnapshotChunk, collected: ByteArray, output: ByteArray
+    ) -> tuple[ChunkEntry, memoryview]:
+        """Return the chunk's entry, for the offset 0, and its bytes in `output`."""
         shard, layout, sweep, rows, indices = chunk
         columns = shard.column_start, shard.column_count
         hasher = create_row_hasher(layout, shard.table_index, *columns)
+        decoded = np.empty(shard.column_count, np.float32)
         with self._cancellation.access_rows():
-            return chunk, hasher, fill_seeded_hashes(sweep, hasher, rows, indices)
-
-    def _sweep_chunk(
-        self, chunk: SnapshotChunk, hasher: RowHasher, row_ids: NDArray[np.int64], output: ByteArray
-    ) -> ByteArray:
-        shard, layout, sweep, rows, indices = chunk
-        with self._cancellation.access_rows(), self._lock:
-            byte_count, change, corrupt_row_id = sweep_chunk(
-                self.arrays, sweep, hasher, rows, indices, row_ids, output
+            with self._lock:
+                is_clean = collect_rows(self.arrays, sweep, indices, collected)
+                self._sweep_count += 1
+            self._cancellation.notify()
+            byte_count, change, corrupt_row_id = encode_chunk(
+                sweep, hasher, rows, indices, collected, is_clean, decoded, output
             )
-            self.digest = (self.digest + int(change)) % DIGEST_MODULUS
-            self._sweep_count += 1
-            self.swept_bytes += len(rows) * layout.get_row_bytes(shard.column_count)
-            self.has_corrupt_row |= corrupt_row_id >= 0
-        self._cancellation.notify()
+            with self._digest_lock:
+                self.digest = (self.digest + int(change)) % DIGEST_MODULUS
+                self.swept_bytes += len(rows) * layout.get_row_bytes(shard.column_count)
+                self.has_corrupt_row |= corrupt_row_id >= 0
         if corrupt_row_id >= 0:
             raise DigestMismatchError(
                 f"row {corrupt_row_id} of table {layout.name} has changed in memory "
                 "without an update"
             )
-        return output[:byte_count]
+        content = output[:byte_count].data
+        return build_entry(shard, rows, 0, content), content

@@ -58,8 +58,8 @@ DELAY_POLL_SECONDS = 0.01
 PACE_LEASE_STEP_COUNT = 10
 # Of a fixed interval, and of the time until the last step, for which a commit is paced at most.
 MAX_PACED_FRACTION = 1 / 2
-# Further threads for the sweep of an urgent commit. Two keep ahead of the one that packs the rows.
-MAX_HELPER_COUNT = 2
+# The threads that encode the chunks of an urgent commit, on a host with several workers.
+MAX_HELPER_COUNT = 4
 
 # Receives the index of the commit in this generation and a function that waits for its part.
 CommitSubmitter = Callable[[int, int, Callable[[], CommitPart]], None]
@@ -179,7 +179,10 @@ class CommitScheduler:
         reach_fault_point("cluster.snapshot", step=progress.step, host_index=self._host_index)
         elapsed_seconds = time.monotonic() - self._snapshot_time
         changed_bytes = self._rows.get_uncommitted_bytes()
-        helper_count = 0 if is_periodic else min(self._history.worker_count - 1, MAX_HELPER_COUNT)
+        worker_count = self._history.worker_count
+        helper_count = (
+            0 if is_periodic or worker_count == 1 else min(worker_count, MAX_HELPER_COUNT)
+        )
         future: Future[HostCommit] = self._rows.take_snapshot(progress, context, helper_count)
         traffic, start_time = self._traffic, self._get_unpaced_time()
         if self._is_periodic and self._host_index == 0:
