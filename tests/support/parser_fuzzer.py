@@ -20,7 +20,7 @@ from shardembed.data.loading.sample_messages import SampleCodec
 from shardembed.data.reader import iterate_batches
 from shardembed.engine.task import Ranges
 from shardembed.errors import PeerError
-from shardembed.exchange.block_sums import BlockSumLayout
+from shardembed.exchange.block_sums import BlockSumLayout, RowGroups
 from shardembed.exchange.owner import build_owner_index, check_message
 from shardembed.exchange.relay import build_relay_index
 from shardembed.exchange.relocation.location_table import RowLocationTable
@@ -259,16 +259,15 @@ class ParserFixture:
         return message[: write_differences(*rows, message.ctypes.data)], parse_differences
 
     def create_block_sums_case(self):
-        layout, row_counts = (
-            BlockSumLayout(self.receiver),
-            np.full(len(self.receiver.held_shards), 5),
-        )
-        output = np.zeros_like(layout.create_output(row_counts, self.scope)[0])
+        layout, shards = BlockSumLayout(self.receiver), self.receiver.owned_shards
+        groups = RowGroups(np.arange(10, dtype=np.int32), None, np.full(len(shards), 5))
+        block_counts = -(-shards["column_count"] // 32) * shards["needs_block_sums"]
+        output = np.zeros(5 * block_counts.sum(), np.float32)
 
         def parse_block_sums(message, scope):
             received = Ranges(*self.store_messages(b"", message))
             with np.errstate(all="ignore"):
-                assert len(layout.add_block_sums(output, received, row_counts, scope)) == 10
+                assert len(layout.add_block_sums(output, received, groups, scope)) == 10
 
         return output, parse_block_sums
 

@@ -11,6 +11,7 @@ from shardembed.data.loading.sample_loader import HostShare
 from shardembed.data.loading.sample_messages import SampleCodec
 from shardembed.engine.worker import load_engine_kernels
 from shardembed.exchange import replica_tasks, row_tasks, run_sums, vector_tasks
+from shardembed.exchange.block_sums import BlockSumLayout
 from shardembed.exchange.dense import frames
 from shardembed.exchange.dense.norm import sum_owned_squares
 from shardembed.exchange.late_updates import divide_updates, select_split_updates
@@ -102,6 +103,7 @@ def load_index_kernels() -> None:
     owner = build_owner_index(routing, starts, stops - starts, requester.local_gradients, scope)
     take_early_replies(routing, owner, owner.row_keys, scope)
     divide_updates(select_split_updates(owner), select_split_updates(owner), scope)
+    BlockSumLayout(routing).group_rows(select_split_updates(owner), owner.gradients, scope)
     list_all_copies(routing, scope)
     shards = [shard for _, shard in routing.plan.iterate_shards()]
     relay = RelayRouting(routing.plan, 0, shards, routing.routes.shards[: len(shards)], 0)

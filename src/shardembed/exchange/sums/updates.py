@@ -286,11 +286,16 @@ def write_block_squares(
     output: NDArray[np.float32],
     output_starts: NDArray[np.int64],
 ) -> None:
-    """Write each column block's sum of squared gradients, from `output_starts[sum - start]`."""
+    """Write each column block's sum of squared gradients, from `output_starts[sum - start]`.
+
+    A sum whose element of `output_starts` is negative is skipped.
+    """
     starts = sums.starts
     sources = open_sources(base, sums, references, stop)
     for index in range(start, stop):
         width, position = int(np.int64(sums.widths[index])), output_starts[index - start]
+        if position < 0:
+            continue
         addends = (sources, int(np.int64(starts[index])), int(np.int64(starts[index + 1])), width)
         write_summed_gradient(*addends, scratch, scale, scratch)
         for column in range(0, width, COLUMN_BLOCK_WIDTH):

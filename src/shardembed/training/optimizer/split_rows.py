@@ -15,7 +15,7 @@ from shardembed.config.job import Route
 from shardembed.engine.graph import Messages, Node
 from shardembed.engine.stripes import StripedMessages
 from shardembed.engine.task import Task
-from shardembed.exchange.block_sums import BlockSumLayout
+from shardembed.exchange.block_sums import BlockSumLayout, RowGroups
 from shardembed.exchange.graph import Dependencies, ExchangeGraph, Priorities
 from shardembed.exchange.late_updates import RowUpdates, divide_updates, select_split_updates
 from shardembed.exchange.routing import Routing
@@ -36,8 +36,8 @@ URGENT, LATE = range(2)
 
 class UpdatePart(NamedTuple):
     updates: RowUpdates
+    groups: RowGroups
     output: NDArray[np.float32]  # This host's block sums.
-    output_starts: NDArray[np.int64]
 
 
 class SplitIndex(NamedTuple):
@@ -101,7 +101,8 @@ class SplitRowNodes:
         task.set_flag(self._snapshot_flag * task.get_result(self._input).is_snapshot_scheduled)
 
     def _index_block_sums(self, task: Task) -> SplitIndex:
-        updates = select_split_updates(self._state.get_owner_index(task))
+        owner = self._state.get_owner_index(task)
+        updates = select_split_updates(owner)
         parts, copies = [updates], None
         if self.has_late_updates:
             next_updates = updates  # A snapshot needs all rows.
@@ -109,7 +110,7 @@ class SplitRowNodes:
                 next_updates = select_split_updates(task.get_later_result(self._state.indexed))
             urgent, late, copies = divide_updates(updates, next_updates, task.scope)
             parts = [urgent, late]
-        outputs = (self._layout.create_output(part.shard_row_counts, task.scope) for part in parts)
+        outputs = (self._layout.group_rows(part, owner.gradients, task.scope) for part in parts)
         return SplitIndex(
             [UpdatePart(part, *output) for part, output in zip(parts, outputs, strict=True)], copies
         )
@@ -177,17 +178,17 @@ class BlockSumNodes:
 
     def _write_block_sums(self, task: Task) -> None:
         (sums, first_row), part = self._select_rows(task), self._get_part(task)
-        output_starts = part.output_starts[first_row:]
+        output_starts = part.groups.output_starts[first_row:]
         write_block_squares(*sums, self._state.scales[0], part.output, output_starts)
 
     def _send_block_sums(self, task: Task) -> None:
-        updates, output, _ = self._get_part(task)
-        ranges = self._layout.write_messages(output, updates.shard_row_counts, task.scope)
+        _, groups, output = self._get_part(task)
+        ranges = self._layout.write_messages(output, groups, task.scope)
         self._messages.send_messages(task, ranges)
 
     def _add_block_sums(self, task: Task) -> NDArray[np.float32]:
-        (updates, output, _), received = self._get_part(task), self._messages.get_messages(task)
-        return self._layout.add_block_sums(output, received, updates.shard_row_counts, task.scope)
+        (_, groups, output), received = self._get_part(task), self._messages.get_messages(task)
+        return self._layout.add_block_sums(output, received, groups, task.scope)
 
     def _update_rows(self, task: Task) -> None:
         (sums, first_row), state = self._select_rows(task), self._state
