@@ -79,7 +79,7 @@ def test_a_slow_link_gets_fewer_bytes_after_one_change(relocation):
     quiet_seconds = job.run_seconds(60, HEALTHY_LINKS)
     assert job.change_times == []
     assert quiet_seconds / job.run_seconds(200, SLOW_LINKS) > 0.8
-    assert job.change_times == [85 if relocation else 80]
+    assert job.change_times == [80]
     assert job.history.unpaid_count == 0
     *others, slow = (host.sent_bytes for host in job.result.estimate.hosts)
     assert 0.48 < slow / np.mean(others) < 0.6

@@ -64,6 +64,28 @@ def clear_relocation(tables: Sequence[TablePlan]) -> list[TablePlan]:
     return [replace(table, is_relocated=False) for table in tables]
 
 
+def unassign_incomplete_row_blocks(table: TablePlan) -> TablePlan:
+    """Only a row block of which no column block has a host can be cut by rows."""
+    hosts = np.reshape(table.hosts, (-1, table.column_block_count))
+    hosts[(hosts == UNASSIGNED).any(axis=1)] = UNASSIGNED
+    return replace(table, hosts=tuple(hosts.ravel().tolist()))
+
+
+def merge_column_blocks(plan: Plan, max_block_count: int) -> Plan:
+    """Return `plan` without hosts or column splits for the tables that have more column blocks."""
+    tables = tuple(
+        replace(
+            table,
+            column_boundaries=(0, table.column_boundaries[-1]),
+            hosts=(UNASSIGNED,) * (len(table.position_boundaries) - 1),
+        )
+        if table.column_block_count > max_block_count
+        else table
+        for table in plan.tables
+    )
+    return replace(plan, tables=tables)
+
+
 def select_lost_row_blocks(placement: Placement) -> BoolArray:
     """Select the shards of row blocks of which no column block has a host."""
     widths = placement.shapes.column_block_counts
@@ -181,11 +203,19 @@ def repair_plan(
     if not match_plan_settings(profile, tables):
         return None
 
+    unassigned = [
+        unassign_incomplete_row_blocks(table) if UNASSIGNED in table.hosts else table
+        for table in tables
+    ]
+    variants = [tables] if unassigned == tables else [tables, unassigned]
+
     def list_placements(disk_capacities: FloatArray | float) -> list[Placement]:
-        pool_row_count = previous.relocation_pool_row_count
-        placements = spread_lost_shards(profile, tables, pool_row_count, disk_capacities)
-        if not placements and pool_row_count:
-            placements = spread_lost_shards(profile, tables, 0, disk_capacities)
+        placements = list[Placement]()
+        for pool_row_count in dict.fromkeys([previous.relocation_pool_row_count, 0]):
+            for variant in variants:
+                placements += spread_lost_shards(profile, variant, pool_row_count, disk_capacities)
+            if placements:
+                break
         joining = np.flatnonzero([index is None for index in indices])
         for placement in placements if len(joining) else ():
             placement.balance_loads(

@@ -21,6 +21,7 @@ from shardembed.planner.cost.access_profile import (
     IntArray,
     get_plan_setting,
 )
+from shardembed.planner.cost.commits import compute_commit_rates
 from shardembed.planner.cost.loads import ShardLoads, ShardShapes, compute_shard_loads
 from shardembed.planner.cost.memory import compute_shard_capacities
 from shardembed.planner.cost.step_time import compute_dense_seconds
@@ -49,6 +50,10 @@ LIMIT_WEIGHT = 1e3
 MIN_STEP_SECONDS = 1e-3
 # Memory affects the step time only through commits, which take about this share of it.
 MEMORY_WEIGHT = 0.03
+# Column shards repeat each row's state and bookkeeping, which lengthens every start and leaves
+# less room for the shards of lost hosts. 1% more memory must save this many percent of a step. With
+# 0, 64 hosts send 7% fewer bytes in 13% more memory. See journal/design/link-bytes.md.
+MEMORY_PRICE = 1.0
 # The lowest weight of the link or of the workers, so that the idle resource is not wasted.
 MIN_RESOURCE_WEIGHT = 0.1
 
@@ -62,6 +67,9 @@ class Strategy(NamedTuple):
     # If set, the limit for pooled bags, whose cuts add partial sums. Such a shard may also take
     # most of a host's memory, since the grid's placement begins with them.
     max_pooled_fraction: float | None = None
+    # If set, commits and memory have a price, and this is the limit for the commits of a pooled
+    # shard, relative to a host's share of all pooled tables. Relocated tables cannot balance them.
+    max_commit_fraction: float | None = None
 
 
 class Options(NamedTuple):
@@ -127,7 +135,7 @@ def enumerate_options(
     """List the options that the job allows. With `retained`, each table keeps that cut."""
     host_count = profile.host_count
     check_row_limits(profile)
-    row_choices = {min(base << shift, host_count) for base in (1, 3) for shift in range(20)}
+    row_choices = {min(base << shift, host_count) for base in (1, 3, 5) for shift in range(20)}
     column_choices = [count for count in COLUMN_BLOCK_COUNTS if count <= max(host_count, 1)]
     hot_choices = HOT_ROW_COUNTS
     if is_for_grid:  # Relays deduplicate hot rows, and each row block adds partial sums.
@@ -184,14 +192,29 @@ def compute_link_bytes(profile: AccessProfile, loads: ShardLoads) -> FloatArray:
     return peer_bytes * (profile.host_count - 1) + loads.block_sum_bytes
 
 
-def compute_link_weight(profile: AccessProfile, loads: ShardLoads) -> float:
-    """Return how far the link rather than the workers determines the step time, from 0 to 1."""
+def compute_resource_seconds(profile: AccessProfile, loads: ShardLoads) -> tuple[float, float]:
+    """Return the time of the links and that of the workers in a step with balanced loads."""
     total_bytes = (compute_link_bytes(profile, loads) + loads.relocated_bytes).sum()
     link_seconds = total_bytes / profile.host_count / profile.link_rates.mean()
     work_seconds = (loads.owner_seconds + loads.requester_seconds).sum()
     work_seconds += compute_dense_seconds(profile).sum() + total_bytes * profile.byte_cpu_seconds
-    weight = 1 / (1 + (work_seconds / profile.worker_counts.sum() / (link_seconds + 1e-30)) ** 2)
+    return link_seconds, work_seconds / profile.worker_counts.sum()
+
+
+def compute_link_weight(profile: AccessProfile, loads: ShardLoads) -> float:
+    """Return how far the link rather than the workers determines the step time, from 0 to 1."""
+    link_seconds, work_seconds = compute_resource_seconds(profile, loads)
+    weight = 1 / (1 + (work_seconds / (link_seconds + 1e-30)) ** 2)
     return float(np.clip(weight, MIN_RESOURCE_WEIGHT, 1 - MIN_RESOURCE_WEIGHT))
+
+
+def estimate_commit_rates(
+    profile: AccessProfile, loads: ShardLoads, table_indices: IntArray
+) -> FloatArray:
+    """Return `compute_commit_rates` for the shards of `loads`, before they have hosts."""
+    step_seconds = max(*compute_resource_seconds(profile, loads), MIN_STEP_SECONDS)
+    table_bytes = np.bincount(table_indices, loads.value_bytes, profile.table_count)
+    return compute_commit_rates(profile, step_seconds, table_bytes.astype(np.float64))
 
 
 def compute_option_loads(profile: AccessProfile, options: Options) -> ShardLoads:
@@ -280,6 +303,16 @@ class OptionCosts:
     def link_weight(self) -> float:
         return compute_link_weight(self.profile, self.baseline_loads)
 
+    def compute_commit_costs(self, max_fraction: float) -> FloatArray:
+        """Return the seconds that the commits of each option add to a step."""
+        profile, options = self.profile, self.options
+        rates = estimate_commit_rates(profile, self.baseline_loads, np.arange(profile.table_count))
+        seconds = self.loads.value_bytes * rates[options.table_indices] / profile.link_rates.mean()
+        costs = seconds * self.shard_counts / profile.host_count
+        max_seconds = max_fraction * (costs * options.is_pooled)[self.baseline].sum()
+        is_pooled = options.is_pooled[self.baseline][options.table_indices]
+        return self.link_weight * (costs + is_pooled * np.maximum(seconds - max_seconds, 0))
+
     def choose_options(self, strategy: Strategy, work_limits: FloatArray | None = None) -> IntArray:
         """Return each table's option. `work_limits` bounds the owner's time per shard, by table."""
         profile, loads, options = self.profile, self.loads, self.options
@@ -295,6 +328,9 @@ class OptionCosts:
         costs += SHARD_COUNT_WEIGHT * step_cost * self.shard_counts
         stored_bytes = self.baseline_loads.stored_bytes.sum()
         memory_costs = step_cost * loads.stored_bytes / (stored_bytes / profile.host_count)
+        if strategy.max_commit_fraction is not None:
+            costs += self.compute_commit_costs(strategy.max_commit_fraction)
+            costs += MEMORY_PRICE * memory_costs * self.shard_counts / profile.host_count
         has_bags = profile.access_counts[:, LOOKUPS] > MIN_BAG_LENGTH * profile.vector_counts
         is_large = options.is_pooled & has_bags[options.table_indices]
         is_large &= strategy.max_pooled_fraction is not None

@@ -31,6 +31,7 @@ from shardembed.planner.options import (
     allows_row_splits,
     compute_link_weight,
     divide_range,
+    estimate_commit_rates,
 )
 from shardembed.planner.swaps import NO_SHARD, HostArrays, ShardArrays, find_best_swap
 from shardembed.storage.plan import TablePlan
@@ -52,6 +53,10 @@ RECEIVED_BYTES_WEIGHT = 0.1
 MIN_TRANSFER_SECONDS = 0.25
 # The resource of the replies that the relays of a grid row send on.
 RELAYED = 6
+# That of the commits of rows which stay in their shards.
+COMMITS = 7
+# Relative to replies, which managers level further by their choice of the hosts of shared rows.
+COMMIT_WEIGHT = 4.0
 
 
 class Placement:
@@ -100,6 +105,7 @@ class Placement:
         self.free_disk_bytes = np.full(profile.host_count, disk_capacities)
 
         trained_rows = shapes.row_counts * profile.trained_fractions[self.table_indices]
+        commit_rates = estimate_commit_rates(profile, loads, self.table_indices)[self.table_indices]
         sizes = np.stack(
             [
                 owner_loads.reply_bytes + loads.replica_update_bytes * profile.host_count,
@@ -109,6 +115,7 @@ class Placement:
                 loads.relocated_bytes,
                 shapes.relocated_fractions * trained_rows,
                 relayed_bytes,
+                loads.value_bytes * commit_rates * (1 - shapes.relocated_fractions),
                 loads.value_bytes * (shard_hosts == UNASSIGNED) * is_recovery,
             ],
             axis=1,
@@ -116,6 +123,7 @@ class Placement:
         host_means = np.maximum(sizes.sum(axis=0), 1e-30) / profile.host_count
         # The traffic of relocated rows is balanced by itself, but dilutes that of the shards.
         host_means[:2] += loads.relocated_bytes.sum() / 2 / profile.host_count
+        host_means[COMMITS] = max(host_means[COMMITS], host_means[0])  # Both are bytes on a link.
         host_means[-1] = max(host_means[-1], MIN_TRANSFER_SECONDS * profile.link_rates.mean())
         self.sizes = sizes / host_means
         self.totals = np.zeros((profile.host_count, sizes.shape[1]))
@@ -130,6 +138,7 @@ class Placement:
             MEMORY_WEIGHT,
             *[RELOCATION_WEIGHT] * 2,
             link_weight,
+            COMMIT_WEIGHT * link_weight,
             RECEIVED_BYTES_WEIGHT,
         )
         self.resource_weights = np.array(

@@ -5,10 +5,11 @@ from collections.abc import Sequence
 from shardembed.planner.cost.access_profile import AccessProfile
 from shardembed.planner.exchange_settings import PlanResult, choose_exchange_settings
 from shardembed.planner.feasibility import find_disk_error
-from shardembed.planner.placement import BALANCE_TOLERANCE, Placement
+from shardembed.planner.placement import BALANCE_TOLERANCE, Placement, place_shards
 from shardembed.planner.relocation import (
     MIN_LINK_UTILIZATION,
     choose_pool_row_count,
+    count_required_slots,
     is_relocation_promising,
     mark_relocated_tables,
 )
@@ -33,19 +34,22 @@ def build_relocated_plan(
 ) -> PlanResult | None:
     """Return the plan of `tables`, which are those of `stationary` with relocation, if it fits.
 
-    Relocated tables no longer balance the others. With `link_weight`, shards move to correct that.
+    Relocated tables no longer balance the others. With `link_weight`, shards move to correct that,
+    and to leave memory for the pools and location tables.
     """
     if profile.host_count == 1:
         return None
-    if not (pool_row_count := choose_pool_row_count(profile, tables, stationary)):
+    moves_shards = bool(link_weight)
+    if not (pool_row_count := choose_pool_row_count(profile, tables, stationary, moves_shards)):
         return None
-    placement = Placement(profile, tables, link_weight, pool_row_count)
+    place = place_shards if moves_shards else Placement
+    placement = place(profile, tables, link_weight, pool_row_count)
     if not placement.is_complete:
         return None
-    if link_weight:
+    if moves_shards:
         placement.balance_loads(BALANCE_TOLERANCE)
         tables = placement.get_tables()
-        pool_row_count = min(pool_row_count, choose_pool_row_count(profile, tables, stationary))
+        pool_row_count = min(pool_row_count, count_required_slots(profile, tables))
     relocated = choose_exchange_settings(profile, tables, pool_row_count)
     if max(relocated.plan.count_relocated_rows()) > MAX_RELOCATED_ROW_COUNT:
         return None

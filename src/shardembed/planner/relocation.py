@@ -15,7 +15,11 @@ from shardembed.planner.cost.access_profile import (
     FloatArray,
     get_plan_setting,
 )
-from shardembed.planner.cost.loads import build_shard_shapes, compute_shard_loads
+from shardembed.planner.cost.loads import (
+    DIRECTORY_ENTRY_BYTES,
+    build_shard_shapes,
+    compute_shard_loads,
+)
 from shardembed.planner.exchange_settings import PlanResult
 from shardembed.storage.plan import MAX_POOL_ROW_COUNT, TablePlan
 from shardembed.storage.slots import SLOT_REUSE_STEP_COUNT
@@ -24,6 +28,8 @@ from shardembed.storage.slots import SLOT_REUSE_STEP_COUNT
 MIN_TABLE_GAIN = 0.08
 MIN_LINK_UTILIZATION = 0.65
 MAX_POOL_MEMORY_FRACTION = 0.8
+# A new placement can leave this part of the mean free memory on every host.
+MEAN_FREE_MEMORY_FRACTION = 0.4
 # The number of a manager's rows on a host varies at random. Pools cover this many deviations.
 OCCUPANCY_DEVIATION_COUNT = 3
 # Any segment can have rows of any host, so in a recovery the coordinator sends each host the record
@@ -105,15 +111,23 @@ def count_required_slots(profile: AccessProfile, tables: Sequence[TablePlan]) ->
 
 
 def choose_pool_row_count(
-    profile: AccessProfile, tables: Sequence[TablePlan], result: PlanResult
+    profile: AccessProfile, tables: Sequence[TablePlan], result: PlanResult, moves_shards: bool
 ) -> int:
-    """Return the slots per host and class that the memory left by `result` allows."""
-    free_bytes = min(
-        host.memory_bytes - estimate.memory_bytes
-        for host, estimate in zip(profile.cluster.hosts, result.estimate.hosts, strict=True)
-    )
+    """Return the slots per host and class that the memory left by `result` allows.
+
+    With `moves_shards`, the fullest hosts can give shards to the others.
+    """
     if (required_count := count_required_slots(profile, tables)) == 0:
         return 0
+    host_free_bytes = [
+        host.memory_bytes - estimate.memory_bytes
+        for host, estimate in zip(profile.cluster.hosts, result.estimate.hosts, strict=True)
+    ]
+    free_bytes = min(host_free_bytes)
+    if moves_shards:
+        row_count = sum(table.position_boundaries[-1] for table in tables if table.is_relocated)
+        total_bytes = sum(host_free_bytes) - DIRECTORY_ENTRY_BYTES * row_count
+        free_bytes = max(free_bytes, MEAN_FREE_MEMORY_FRACTION * total_bytes / profile.host_count)
     affordable_count = (
         MAX_POOL_MEMORY_FRACTION * free_bytes / memory.get_pool_bytes(profile.layouts, tables)
     )

@@ -44,6 +44,7 @@ STRATEGIES = (
     Strategy(max_shard_fraction=0.8, allows_replicas=True),
     Strategy(max_shard_fraction=0.8, allows_column_splits=False),
     Strategy(max_shard_fraction=2.0, allows_column_splits=False),
+    Strategy(max_shard_fraction=2.0, max_commit_fraction=1.1),
 )
 GRID_STRATEGIES = (
     Strategy(max_shard_fraction=0.35, max_pooled_fraction=1.2),
@@ -147,7 +148,8 @@ def iterate_choices(costs: OptionCosts, is_thorough: bool) -> Iterator[IntArray]
     for strategy in GRID_STRATEGIES if costs.is_for_grid else STRATEGIES:
         choices = costs.choose_options(strategy)
         yield choices
-        for min_fraction in MIN_LEFTOVER_FRACTIONS if is_thorough else ():
+        splits_leftovers = is_thorough and strategy.max_commit_fraction is None
+        for min_fraction in MIN_LEFTOVER_FRACTIONS if splits_leftovers else ():
             limits = costs.limit_leftover_work(choices, min_fraction)
             if np.isfinite(limits).any():
                 yield costs.choose_options(strategy, limits)

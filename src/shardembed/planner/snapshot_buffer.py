@@ -3,6 +3,7 @@
 See journal/design/launch-time.md.
 """
 
+import dataclasses
 from collections.abc import Callable, Sequence
 
 import numpy as np
@@ -13,6 +14,7 @@ from shardembed.config.tables import TableLayout
 from shardembed.planner.cluster import ClusterDescription
 from shardembed.planner.cost.access_profile import MAX_ALL_PAIRS_HOST_COUNT, AccessProfile
 from shardembed.planner.exchange_settings import build_cost_model
+from shardembed.planner.migration import merge_column_blocks
 from shardembed.planner.search import InfeasiblePlanError, PlanResult, create_plan, derive_plan
 from shardembed.planner.statistics import Statistics
 from shardembed.storage.plan import Plan
@@ -25,6 +27,8 @@ MIN_BUFFER_GAIN = 0.015
 MIN_COMPARED_JOB_SECONDS = 100.0
 # The part of a link that commits get while steps run.
 COMMIT_LINK_FRACTION = 0.25
+# If no repair fits, tables with more column blocks than each of these become whole rows.
+MERGED_BLOCK_COUNTS = (2, 1)
 
 
 def limit_buffer(job: Job, fraction: float | None) -> Job:
@@ -58,6 +62,10 @@ def predict_buffer_wait(profile: AccessProfile, result: PlanResult) -> float:
     return float(wait_seconds.max()) / interval_step_count
 
 
+def predict_seconds(profile: AccessProfile, result: PlanResult) -> float:
+    return result.estimate.step_seconds + predict_buffer_wait(profile, result)
+
+
 def is_limited_by_memory(cluster: ClusterDescription, result: PlanResult) -> bool:
     """The grid needs free memory for column blocks, which save 8% of the bytes on 1,000 hosts."""
     hosts = zip(result.estimate.hosts, cluster.hosts, strict=True)
@@ -79,9 +87,6 @@ def search_buffer_limits(
     if profile.host_count > MAX_ALL_PAIRS_HOST_COUNT:  # Each search takes seconds.
         del limits[1:-1]
 
-    def predict_seconds(result: PlanResult) -> float:
-        return result.estimate.step_seconds + predict_buffer_wait(profile, result)
-
     for limit in limits:
         if best and limit != limits[-1]:
             continue
@@ -91,13 +96,40 @@ def search_buffer_limits(
             if best is None and (error.resource != "memory" or limit == limits[-1]):
                 raise
             continue
-        if best is None or predict_seconds(result) < (1 - MIN_BUFFER_GAIN) * predict_seconds(best):
+        if best is None or (
+            predict_seconds(profile, result)
+            < (1 - MIN_BUFFER_GAIN) * predict_seconds(profile, best)
+        ):
             best = result
         is_short = profile.step_count * result.estimate.step_seconds < MIN_COMPARED_JOB_SECONDS
         if is_short or not is_limited_by_memory(profile.cluster, result):
             break
     assert best
     return best
+
+
+def repair_under_limits(
+    profile: AccessProfile, previous: Plan, previous_host_indices: Sequence[int | None]
+) -> PlanResult | None:
+    """Return the repair with the largest buffer, unless a smaller one retains relocation."""
+
+    def repair(plan: Plan, limit: float | None) -> PlanResult | None:
+        limited = dataclasses.replace(profile, job=limit_buffer(profile.job, limit))
+        result = derive_plan(limited, plan, previous_host_indices)
+        return result and set_buffer_limit(result, limit)
+
+    limits, first = list_buffer_limits(profile.job, previous.max_buffer_fraction), None
+    for result in filter(None, (repair(previous, limit) for limit in limits)):
+        if result.plan.relocation_pool_row_count or not previous.relocation_pool_row_count:
+            if first and predict_seconds(profile, first) < predict_seconds(profile, result):
+                break
+            return result
+        first = first or result
+    # Whole rows need less memory, and all other tables then still keep their shards.
+    for max_block_count in MERGED_BLOCK_COUNTS:
+        if not first and (merged := merge_column_blocks(previous, max_block_count)) != previous:
+            first = repair(merged, limits[-1])
+    return first
 
 
 def create_fitting_plan(
@@ -112,10 +144,9 @@ def create_fitting_plan(
     first_limit = previous.max_buffer_fraction if previous else None
     has_survivor = any(index is not None for index in previous_host_indices)
     if previous and has_survivor and cluster.host_count <= previous.host_count:
-        for limit in list_buffer_limits(job, first_limit):
-            profile = AccessProfile(limit_buffer(job, limit), tuple(layouts), statistics, cluster)
-            if repaired := derive_plan(profile, previous, previous_host_indices):
-                return set_buffer_limit(repaired, limit)
+        profile = AccessProfile(job, tuple(layouts), statistics, cluster)
+        if repaired := repair_under_limits(profile, previous, previous_host_indices):
+            return repaired
     return search_buffer_limits(
         AccessProfile(job, tuple(layouts), statistics, cluster),
         lambda job: create_plan(job, layouts, statistics, cluster, previous, previous_host_indices),

@@ -437,6 +437,13 @@ class AccessProfile:
         return np.clip(2 - pair_counts / np.maximum(self.access_counts[:, UPDATES], 1e-30), 0, 1)
 
     @cached_property
+    def single_update_fractions(self) -> FloatArray:
+        """The fraction of each table's rows in a step that have only one lookup."""
+        distinct_curves, single_curves = self.row_curves
+        fractions = single_curves / np.maximum(distinct_curves, 1e-30)
+        return self.interpolate_curves(fractions, np.full(self.table_count, float(self.batch_size)))
+
+    @cached_property
     def state_widths(self) -> IntArray:
         """[per row or per column, table]: the floats of optimizer state."""
         widths = [[layout.get_state_width(count) for layout in self.layouts] for count in (0, 1)]

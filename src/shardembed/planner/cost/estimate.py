@@ -9,14 +9,11 @@ from msgspec import Struct
 from shardembed.data.loading.sample_loader import count_decoding_threads
 from shardembed.planner.cluster import HostDescription
 from shardembed.planner.cost import keys, memory
-from shardembed.planner.cost.access_profile import (
-    COMMIT_INTERVAL_SECONDS,
-    FloatArray,
-)
+from shardembed.planner.cost.access_profile import FloatArray
+from shardembed.planner.cost.commits import estimate_commit_interval
 from shardembed.planner.cost.step_time import TimeModel, compute_dense_seconds
 from shardembed.storage.commit_sizes import get_snapshot_budget
 
-MAX_COMMIT_COST_FRACTION = 0.05
 # The fields of HostEstimate that running hosts count.
 COUNTER_NAMES = ("lookup_count", "request_count", "served_row_count", "updated_row_count")
 
@@ -83,24 +80,19 @@ class CostModel(TimeModel):
 
     def estimate_commits(self, step_seconds: float) -> tuple[float, FloatArray]:
         """Return the commit interval in steps, and each host's changed bytes per step."""
-        profile, config = self.profile, self.profile.job.commit
-        intervals = [seconds / step_seconds for seconds in COMMIT_INTERVAL_SECONDS]
-        if config.interval_steps is not None:
-            intervals = [config.interval_steps]
-        elif config.interval_seconds != "auto":
-            intervals = [config.interval_seconds / step_seconds]
-        budget = MAX_COMMIT_COST_FRACTION * step_seconds * profile.cluster.link.bytes_per_second
-        for interval in intervals:
-            step_count = max(interval, 1)
-            fractions = profile.compute_changed_fractions(step_count * profile.batch_size)
-            changed_bytes = self.sum_table_fractions(fractions) / step_count
-            if changed_bytes.mean() * memory.get_commit_traffic_factor(profile) <= budget:
-                break
-        return step_count, changed_bytes
+        step_count, fractions = estimate_commit_interval(
+            self.profile, step_seconds, lambda fractions: self.sum_table_fractions(fractions).sum()
+        )
+        return step_count, self.sum_table_fractions(fractions) / step_count
 
     def sum_table_fractions(self, fractions: FloatArray) -> FloatArray:
         """Return each host's weights and optimizer state, counting a fraction of each table."""
-        row_bytes = self.sum_by_host(self.loads.value_bytes * fractions[self.shapes.table_indices])
+        profile, tables = self.profile, self.shapes.table_indices
+        # A relocated row is committed by a host that has used it.
+        moved = np.minimum(fractions, profile.trained_fractions)[tables]
+        moved *= self.shapes.relocated_fractions
+        row_bytes = self.sum_by_host(self.loads.value_bytes * (fractions[tables] - moved))
+        row_bytes += profile.sample_shares * (self.loads.value_bytes @ moved)
         return row_bytes + keys.compute_changed_key_bytes(self.profile, fractions)
 
     def estimate_memory(self) -> dict[str, FloatArray]:

@@ -199,8 +199,15 @@ def compute_shard_loads(profile: AccessProfile, shapes: ShardShapes, is_packed: 
         pooled = np.where(is_block16 & is_packed, np.minimum(pooled, sum_bytes), pooled)
     row_state_widths, column_state_widths = profile.state_widths[:, tables]
     peer_counts = (shapes.column_block_counts - 1) * (row_state_widths > 0)
+    # As `exchange.block_sums`: the rows whose only gradient is that of one bag share their sums.
+    single_rows = np.minimum(updates * profile.single_update_fractions[tables], bag_lookups)
+    bag_sizes = np.maximum(bag_lookups / np.maximum(bag_requests, 1e-30), 1)
+    missed_fractions = (1 - single_rows / np.maximum(bag_lookups, 1e-30)) ** bag_sizes
+    grouped_share = np.maximum(1 - shapes.column_block_counts / profile.host_count, 0)
+    saved_rows = np.maximum(single_rows - bag_requests * (1 - missed_fractions), 0)
+    group_counts = updates - saved_rows * grouped_share * (not profile.counts_relays)
     block_sum_bytes = (
-        updates * peer_counts * BLOCK_SUM_BYTES * np.ceil(columns / COLUMN_BLOCK_WIDTH)
+        group_counts * peer_counts * BLOCK_SUM_BYTES * np.ceil(columns / COLUMN_BLOCK_WIDTH)
     )
 
     constants, operation_seconds = profile.cluster.constants, profile.kernel_times.operation_seconds

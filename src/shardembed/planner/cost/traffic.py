@@ -269,7 +269,7 @@ class TrafficModel:
         if any(table.route != "grid" for table in self.plan.embedding_tables):
             return 0.0
         is_spread = select_mixed_sets(relays.list_row_block_starts(self.shapes), self.shard_rows)
-        return float(self.loads.block_sum_bytes @ is_spread)
+        return float(self.owner_loads.block_sum_bytes @ is_spread)
 
     def list_control_phases(self) -> list[Phase]:
         profile, route = self.profile, self.plan.control_route
@@ -279,7 +279,7 @@ class TrafficModel:
             *self.list_dense_phases(),
         ]
         if profile.host_count > 1 and self.loads.block_sum_bytes.any():
-            block_sums = self.sum_by_host(self.loads.block_sum_bytes)
+            block_sums = self.sum_by_host(self.owner_loads.block_sum_bytes)
             if route == "grid":
                 block_sums = block_sums + self.forwarded_block_sum_bytes / profile.host_count
             phases.append(Phase("block_sums", route, block_sums, block_sums, includes_relays=True))
