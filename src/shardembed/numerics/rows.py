@@ -6,11 +6,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.tables import TableLayout
+from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
+from shardembed.jit.simd import LANE_COUNT
 
 INITIALIZER_CODES = {"uniform": 0, "normal": 1, "constant": 2}
 # The sum of 12 uniform values has unit variance and needs no libm function, whose bits may vary.
 NORMAL_TERM_COUNT = 12
+STATE_INCREMENT = np.uint64(0x9E3779B97F4A7C15)
+LANE_INDICES = np.arange(LANE_COUNT, dtype=np.uint64)
 
 
 def choose_row_multiplier(row_count: int) -> int:
@@ -42,17 +46,24 @@ def permute_rows(rows: NDArray[np.int64], multiplier: int, row_count: int) -> ND
 
 @inline_kernel
 def mix_bits(value: np.uint64) -> np.uint64:
-    """Apply the SplitMix64 finalizer, a bijection on 64-bit integers."""
+    """Apply the SplitMix64 finalizer, a bijection on 64-bit integers, to a scalar or a vector."""
     value = (value ^ (value >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
     value = (value ^ (value >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
     return value ^ (value >> np.uint64(31))
 
 
 @inline_kernel
-def draw_uniform(row_key: np.uint64, counter: int) -> float:
-    """Return a value in (-1, 1)."""
-    bits = mix_bits(row_key + np.uint64(counter) * np.uint64(0x9E3779B97F4A7C15))
-    return (np.float64(np.int32(bits >> np.uint64(32))) + 0.5) * 2.0**-31
+def draw_uniforms(states: simd.Vector) -> simd.Vector:
+    """Return float64 values in (-2**31, 2**31), whose sums are exact."""
+    return simd.convert(simd.convert(mix_bits(states) >> 32, np.int32), np.float64) + 0.5
+
+
+@inline_kernel
+def store_multiples(address: int, values: simd.Vector, step: float, count: int) -> None:
+    """Store at most `count` truncated `values`, times the power of two `step`, as float32."""
+    simd.store_prefix(
+        address, simd.convert(simd.convert(values, np.int32), np.float32) * step, count
+    )
 
 
 @kernel
@@ -65,22 +76,29 @@ def write_initial_rows(
     scale: float,
     quantization_step: float,
 ) -> None:
+    """Each row of `output` is contiguous. `scale` is below `2**28 * quantization_step`."""
     quantization_units = scale / quantization_step if quantization_step else 0.0
+    if initializer_code == 2:
+        output[: len(rows)] = np.rint(quantization_units) * quantization_step + 0.0
+        return
+    # A value's generator state is `row_key + column * column_increment + term * STATE_INCREMENT`.
+    column_increment = STATE_INCREMENT * np.uint64(16 if initializer_code else 1)
+    lane_indices = simd.load(simd.get_address(LANE_INDICES), np.uint64)
+    first_states = (lane_indices + column_start) * column_increment
+    factor, width = quantization_units * 2.0**-31, output.shape[1]
     for index in range(len(rows)):
-        row_key = mix_bits(mix_bits(np.uint64(rows[index])) ^ np.uint64(key))
-        row = output[index]
-        if initializer_code == 0:
-            for column in range(len(row)):
-                value = draw_uniform(row_key, column_start + column)
-                row[column] = np.trunc(value * quantization_units) * quantization_step + 0.0
-        elif initializer_code == 1:
-            for column in range(len(row)):
-                value = 0.0
-                for term in range(NORMAL_TERM_COUNT):
-                    value += draw_uniform(row_key, (column_start + column) * 16 + term)
-                row[column] = np.trunc(0.5 * value * quantization_units) * quantization_step + 0.0
-        else:
-            row[:] = np.rint(quantization_units) * quantization_step + 0.0
+        states = first_states + mix_bits(mix_bits(np.uint64(rows[index])) ^ np.uint64(key))
+        address = simd.get_address(output) + index * output.strides[0]
+        for column in range(0, width, LANE_COUNT):
+            values = draw_uniforms(states)
+            if initializer_code == 1:
+                for term in range(1, NORMAL_TERM_COUNT):
+                    values += draw_uniforms(states + np.uint64(term) * STATE_INCREMENT)
+                values *= 0.5
+            store_multiples(
+                address + 4 * column, values * factor, quantization_step, width - column
+            )
+            states += column_increment * np.uint64(LANE_COUNT)
 
 
 def initialize_rows(

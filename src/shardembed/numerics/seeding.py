@@ -4,7 +4,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.tables import BLOCK16_HEADER, TableLayout
+from shardembed.jit import simd
 from shardembed.jit.compilation import kernel
+from shardembed.numerics.codec import prefetch_range
 from shardembed.numerics.row_format import Rows, store_block16_rows
 from shardembed.numerics.rows import INITIALIZER_CODES, write_initial_rows
 
@@ -22,6 +24,8 @@ def write_seeded_block16_rows(
     """`initializer` has the arguments of `write_initial_rows` from `column_start`."""
     for start in range(0, len(rows), len(scratch)):
         stop = min(start + len(scratch), len(rows))
+        for row in rows[start:stop]:  # Their cache misses overlap the generator.
+            prefetch_range(simd.get_address(stored) + row * stored.strides[0], stored.strides[0])
         write_initial_rows(scratch[: stop - start], row_ids[start:stop], *initializer)
         store_block16_rows(scratch, stored, rows[start:stop], header, quantization_step)
 

@@ -27,7 +27,7 @@ from shardembed.system.prefaulted_block import PrefaultedBlock
 from shardembed.system.threads import map_in_threads
 
 INITIALIZATION_CHUNK_BYTES = 2**25
-SEEDED_VALUE_COUNT = 2**18  # Of block16 rows that are generated at once, and stay in the cache.
+SEEDED_VALUE_COUNT = 2**10  # Of block16 rows that are generated at once, and stay in the L1 cache.
 
 
 @dataclass(frozen=True, eq=False)
