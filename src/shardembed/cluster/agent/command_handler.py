@@ -333,22 +333,34 @@ class CommandHandler:
         return msgspec.structs.replace(result, commit_history=host.recorder.commit_history)
 
     def _load_commit(self, command: Restore) -> RestoreResult:
+        # Only a warm start's first progress depends on the loaded rows.
+        progress = command.head_progress or (
+            None if self._host.job.warm_start else TrainingProgress()
+        )
+
         def start_engine(slot_map: PendingSlotMap | None) -> None:
-            if command.head_progress:
-                self.engine_starter.start_engine(command.head_progress, slot_map)
+            if progress:
+                self.engine_starter.start_engine(progress, slot_map)
+
+        def report_loaded_rows() -> None:
+            if command.head_progress:  # Otherwise the dense table still lacks its initial values.
+                self.engine_starter.report_loaded_rows()
 
         self.live_rows = None
         if command.head_progress:
             self._input_counts = CountCollector(self._host.job, command.head_progress.step)
         arguments = (self.generation.number, self.prepared.store, command.plan, self.host_index)
-        callbacks = (start_engine, self.engine_starter.report_loaded_rows)
+        callbacks = (start_engine, report_loaded_rows)
         wait = None if self._has_shards else lambda: self._take_over_preload(command.plan)
         checkpointer = self._host.checkpointer
         digest = checkpointer.restorer.restore_shards(*arguments, command.is_full, *callbacks, wait)
         if command.head_progress:
             return RestoreResult(digest)
         result = self._load_initial_values(digest)
-        self._create_trainer()
+        if progress:
+            self.engine_starter.report_loaded_rows()
+        else:
+            self._create_trainer()
         return result
 
     def _prepare_trainer(self, progress: TrainingProgress) -> HostTrainer:
