@@ -1,6 +1,8 @@
 """The shared memory of one host."""
 
 import ctypes
+import errno
+import itertools
 import math
 import mmap
 import os
@@ -28,6 +30,8 @@ PADDING_BYTES = 64
 MAP_FIXED = 0x10
 MADV_POPULATE_WRITE = 23
 MADV_COLLAPSE = 25
+COLLAPSE_ATTEMPT_COUNT = 3
+MIN_NOGIL_ELEMENT_COUNT = 512  # NumPy keeps the GIL for loops of up to 500 elements.
 
 
 def round_up(value: int, multiple: int) -> int:
@@ -156,11 +160,13 @@ class Arena:
         pages = range(offset - offset % HUGE_PAGE_BYTES, offset + byte_count, HUGE_PAGE_BYTES)
         if self._populated_pages.issuperset(pages):
             return
-        for page in pages:
-            if page not in self._populated_pages:
-                self._populated_pages.add(page)
-                self._advise_range(MADV_POPULATE_WRITE, page, mmap.PAGESIZE)
-                self._advise_range(MADV_COLLAPSE, page, HUGE_PAGE_BYTES)
+        missing_pages = [page for page in pages if page not in self._populated_pages]
+        self._populated_pages.update(missing_pages)
+        for _, run in itertools.groupby(
+            enumerate(missing_pages), lambda item: item[1] - item[0] * HUGE_PAGE_BYTES
+        ):
+            (_, start), *others = run
+            self._collapse_pages(start, 1 + len(others))
 
     def get_array(self, offset: ArenaOffset, dtype: DTypeLike, *shape: int) -> NDArray[Any]:
         return np.ndarray(shape, dtype, self.memory, offset)
@@ -176,14 +182,23 @@ class Arena:
     def convert_address(self, address: Address) -> ArenaOffset:
         return ArenaOffset(address - self.address)
 
+    def _collapse_pages(self, start: int, page_count: int) -> None:
+        """Release the GIL twice: to read one small page per huge page, and to collapse all."""
+        shape, strides = (page_count, MIN_NOGIL_ELEMENT_COUNT), (HUGE_PAGE_BYTES, 1)
+        np.ndarray(shape, np.uint8, self.memory, start, strides).max()
+        for _ in range(COLLAPSE_ATTEMPT_COUNT):  # Another thread's page fault can lock a page.
+            result = self._advise_range(MADV_COLLAPSE, start, page_count * HUGE_PAGE_BYTES)
+            if result == 0 or ctypes.get_errno() != errno.EAGAIN:
+                break
+
     def _release_pages(self, offset: ArenaOffset, block_size: int) -> None:
         start = round_up(offset, HUGE_PAGE_BYTES)
         pages = range(start, offset + block_size - HUGE_PAGE_BYTES + 1, HUGE_PAGE_BYTES)
         self._populated_pages.difference_update(pages)
         self._advise_range(mmap.MADV_REMOVE, start, len(pages) * HUGE_PAGE_BYTES)
 
-    def _advise_range(self, advice: int, offset: int, byte_count: int) -> None:
-        libc.madvise(self.address + offset, byte_count, advice)
+    def _advise_range(self, advice: int, offset: int, byte_count: int) -> int:
+        return int(libc.madvise(self.address + offset, byte_count, advice))
 
 
 class Scope:

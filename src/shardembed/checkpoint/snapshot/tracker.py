@@ -47,9 +47,10 @@ from shardembed.storage.plan import Shard
 from shardembed.storage.row_keys import RowKeys
 from shardembed.storage.shards import LocalShard
 from shardembed.storage.slots import NO_ROW, SlotChanges, SlotLayout
-from shardembed.system.arena import HUGE_PAGE_BYTES, MADV_POPULATE_WRITE, round_up
+from shardembed.system.arena import round_up
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.linux import libc
+from shardembed.system.private_pages import populate_arrays
 from shardembed.system.threads import map_bounded
 
 SEEDED_VERSION = 0
@@ -258,11 +259,7 @@ class RowTracker:
 
     def populate_pages(self) -> None:
         """Take the page faults of the first snapshot ahead of it. The contents are unchanged."""
-        for array in self._resident_arrays:
-            start, stop = array.ctypes.data, array.ctypes.data + array.nbytes
-            for address in range(start - start % HUGE_PAGE_BYTES, stop, HUGE_PAGE_BYTES):
-                page = max(address, start - start % mmap.PAGESIZE)
-                libc.madvise(page, min(address + HUGE_PAGE_BYTES, stop) - page, MADV_POPULATE_WRITE)
+        populate_arrays(self._resident_arrays)
 
     def mark_rows(self, keys: RowKeys) -> None:
         """Mark rows dirty. Wait for the sweep while the buffer has no slot for a needed copy."""

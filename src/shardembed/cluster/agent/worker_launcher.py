@@ -62,7 +62,6 @@ class WorkerLauncher:
             if self._is_closed:
                 raise AbortedError("the agent has ended before the start of its workers")
             self._workers = workers = Workers(job, settings.worker_count, self._events)
-        # A hypervisor still backs the pages that the previous agent has just freed.
-        if any(Path(settings.state_directory).glob(f"{COMMIT_DIRECTORY_NAME}/*")):
-            start_prefaulting(workers.prefaulted, job, settings)
+        has_commits = any(Path(settings.state_directory).glob(f"{COMMIT_DIRECTORY_NAME}/*"))
+        start_prefaulting(workers.prefaulted, job, settings, "restart" if has_commits else "launch")
         return job, workers

@@ -182,10 +182,7 @@ class Host:
             self.events.listeners.append(TensorBoardLog(self.directory).write_event)
         layouts = build_table_layouts(job, model.layout.row_count)
         identity = build_identity(job, listing, listings.eval, model, settings.output, program)
-        listing_provider = self.listing_provider
-        start_prefaulting(
-            workers.prefaulted, job, settings, lambda: listing_provider.coordinator != self.member
-        )
+        start_prefaulting(workers.prefaulted, job, settings, "prepared")
         self.start_seconds = time.time() - psutil.Process().create_time()
         return PreparedJob(
             workers=workers,
