@@ -13,12 +13,9 @@
 | The default of a vector that is a field of a list of structs gave each element a list | It was repeated for each struct | An element has one value, unless the list is empty |
 | `"NULL"` in a struct's list field scored 0.334 alone and 0.240 in a batch | Markers were replaced only in top-level columns | Each column and field has its `ColumnRules` |
 | `"[]"` was refused alone and scored in a batch | It was split to a null list, which may be one element | It is an empty list |
-| A field's default made the reader decode an unused ORC timestamp of the year 9999 | The struct's first leaf gave its nulls | A leaf that is read anyway does, or else one without timestamps |
+| A field's default made the reader decode an unused ORC timestamp of the year 9999 | The struct's first leaf gave its nulls | A leaf that is read anyway does, and a timestamp is [read as an integer](defaults-of-struct-fields.md) |
 | `--keep` failed for a table's vector with a default, and kept the default 1.5 of an integer column as 1 | The scalar was converted to the column's type, unchecked | It fills each element, and keeps its own type if the cast would change it |
 | A misspelled field of a request was null | An omitted field is null | A dictionary with a near miss of an omitted field is refused |
-
-**Limits.** An ORC struct with only timestamps has no other leaf, so a default for a further field still reads one.
-A struct column that a Parquet file has as NaN gets the default, because `a.b` may also be a column beside the number `a`.
 
 **Cost.** A job with a cross reads the first rows of one Parquet file at its start, and one block of a CSV file also without `list_separator`.
 With 65,536 Parquet rows, loading the job takes 2.3 ms instead of 0.4 ms in 0.5.0. Decoding 1, 100 and 10,000 dictionaries with structs and a cross

@@ -6,8 +6,8 @@
 
 **Cause.** Arrow reads both in nanoseconds. The ORC reader decoded the first primitive column to count rows, and whole structs.
 
-**Fix.** A table's INT96 columns are read in microseconds, the unit of both formats. The ORC reader counts rows in a column
-without timestamps, and reads a struct that has some by field.
+**Fix.** A table's INT96 columns are read in microseconds, the unit of both formats. The ORC reader takes row counts from
+the footer, and reads a struct that has some by field.
 
 **Cost.** None.
 

@@ -19,7 +19,7 @@ from the host's budget.
 | Crosses of lists | 2^21 pairs per batch | Fewer rows |
 | The shuffle window | Planned | The job is refused |
 
-Not bounded: an ORC stripe, which Arrow decodes whole; a single row; and a row group whose long rows
+Not bounded: ORC rows that are much longer than the mean of their file; a single row; and a row group whose long rows
 are much longer than those before them, for one batch. The undo log of dynamic tables' keys is planned for
 the usual step, but is not drawn from the budget.
 

@@ -342,25 +342,31 @@ def test_default_of_a_field_reads_no_unused_orc_timestamp(tmp_path, features):
     assert [row["user.tier"] for row in list_decoded_rows(job, read_batches(job))] == [[5], []]
 
 
-@pytest.mark.xfail(raises=InvalidInputError, strict=True, reason="README.md")
-def test_default_of_a_field_fills_an_orc_struct_with_only_timestamps(tmp_path):
-    user = {"valid_to": datetime.datetime(9999, 12, 31)}
-    pyarrow.orc.write_table(pa.table({"user": [user, None], "label": [0, 1]}), tmp_path / "0.orc")
-    data = {"train": "0.orc", "column_defaults": {"user.tier": 5}}
-    job = load_cell_job(tmp_path, data, ["user.tier"])
-    assert [row["user.tier"] for row in list_decoded_rows(job, read_batches(job))] == [[5], []]
+@pytest.mark.parametrize("compression", ["uncompressed", "zlib", "snappy", "zstd"])
+def test_default_of_a_field_fills_an_orc_struct_with_only_timestamps(tmp_path, compression):
+    time = datetime.datetime(9999, 12, 31)
+    users = [{"from": time, "to": time.replace(tzinfo=datetime.UTC)}, None, {"from": None}]
+    events = [[], [users[0], None, users[2]], None]
+    columns = {"tags": [[1]] * 3, "user": users, "events": events, "label": [0, 1, 0]}
+    table = pa.table(columns | {f"{'unused' * 99}{index}": [0] * 3 for index in range(120)})
+    pyarrow.orc.write_table(table, tmp_path / "0.orc", compression=compression)  # 2 footer chunks
+    defaults = {"user.tier": 5, "events.tier": 6}
+    job = load_cell_job(tmp_path, {"train": "0.orc", "column_defaults": defaults}, list(defaults))
+    rows = list_decoded_rows(job, read_batches(job))
+    assert [row["user.tier"] for row in rows] == [[5], [], [5]]
+    assert [row["events.tier"] for row in rows] == [[], [6, 6], []]
 
 
-@pytest.mark.parametrize(
-    "null_value",
-    [
-        None,
-        pytest.param(
-            math.nan,
-            marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("suffix", ["parquet", "orc"])
+def test_default_fills_a_dotted_column_beside_a_number_that_is_often_nan(tmp_path, suffix):
+    table = pa.table({"price": [math.nan] * 9000 + [1.5], "label": [0] * 9001})
+    (pq if suffix == "parquet" else pyarrow.orc).write_table(table, tmp_path / f"0.{suffix}")
+    data = {"train": f"0.{suffix}", "column_defaults": {"price.tier": 5}}
+    job = load_cell_job(tmp_path, data, ["price.tier"])
+    assert [row["price.tier"] for row in list_decoded_rows(job, read_batches(job))] == [[5]] * 9001
+
+
+@pytest.mark.parametrize("null_value", [None, math.nan, pa.scalar(None, pa.float64())])
 def test_default_of_a_field_does_not_fill_a_file_without_structs(tmp_path, null_value):
     (directory := tmp_path / "parts").mkdir()
     for index, user in enumerate([{"age": 1}, null_value]):

@@ -87,10 +87,19 @@ def test_truncated_batch_retains_no_discarded_ids(tmp_path, element):
         assert collect_statistics(job, listing).decoded_element_rate == 500
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Arrow decodes a whole ORC stripe.")
-def test_well_compressed_orc_stripe_is_decoded_in_parts(tmp_path):
-    offsets, ids = np.arange(16385) * 1000, np.zeros(16384 * 1000, np.int64)  # 125 MiB.
-    table = pa.table({"item": pa.ListArray.from_arrays(offsets, ids)})
-    pyarrow.orc.write_table(table, path := tmp_path / "items.orc")
-    rows = next(OrcSource(create_handle(str(path))).read_rows([0], 0, 16384, False))
-    assert rows.batch.get_total_buffer_size() < 1.1 * parquet.MAX_BATCH_BYTES
+@pytest.mark.parametrize("has_strings", [False, True])
+def test_well_compressed_orc_stripe_is_decoded_in_parts(tmp_path, has_strings):
+    row_count, length = 8192, 2000  # 125 MiB.
+    if has_strings:
+        items = pa.repeat("0" * 8 * length, row_count)
+    else:
+        ids = np.zeros(row_count * length, np.int64)
+        items = pa.ListArray.from_arrays(np.arange(row_count + 1) * length, ids)
+    table = pa.table({"item": items, "row": range(row_count)})
+    pyarrow.orc.write_table(table, path := tmp_path / "items.orc", stripe_size=2**30)
+    source, row_numbers = OrcSource(create_handle(str(path))), []
+    assert source.group_starts == [0, row_count]
+    for rows in source.read_rows([0, 1], 5000, 8000, False):
+        assert rows.batch.get_total_buffer_size() < 1.1 * parquet.MAX_BATCH_BYTES
+        row_numbers += rows.batch["row"].to_pylist()
+    assert row_numbers == list(range(5000, 8000))

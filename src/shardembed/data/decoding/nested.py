@@ -5,7 +5,7 @@ A column whose own name has one of these forms takes precedence.
 
 import itertools
 import re
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -76,14 +76,15 @@ def select_leaves(names: Iterable[str], paths: Iterable[Sequence[str]]) -> list[
 
 
 def select_parent_leaves(
-    names: Iterable[str], paths: Sequence[Sequence[str]], costs: Mapping[int, int]
+    names: Iterable[str], paths: Sequence[Sequence[str]], read_leaves: Collection[int]
 ) -> set[int]:
     """Return a leaf of the innermost stored struct above each of `names` that is not stored.
 
-    It is that with the lowest of `costs`, which default to 0, and then the shortest path.
+    It is one of `read_leaves` if possible, and then that with the shortest path.
     """
     leaves: dict[str, int] = {}
-    for index in sorted(range(len(paths)), key=lambda x: (costs.get(x, 0), len(paths[x]))):
+    read_leaves = set(read_leaves)
+    for index in sorted(range(len(paths)), key=lambda x: (x not in read_leaves, len(paths[x]))):
         for prefix in list_prefixes(paths[index]):
             leaves.setdefault(prefix, index)
     missing_names = (name for name in names if get_vector_name(name) not in leaves)

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from shardembed.config.job import DataConfig
 from shardembed.data.decoding import nested
+from shardembed.data.decoding.columns import replace_nans
 from shardembed.data.decoding.decode import RawRows
 from shardembed.data.decoding.partitions import select_path_constants
 from shardembed.data.input_files.files import InputFile, create_changed_file_error
@@ -35,12 +36,14 @@ class ColumnarSource(abc.ABC):
     checksum: int  # Of the footer.
     group_starts: list[int]  # The first row of each row group or stripe, and then the row count.
     widens_decimals = True  # To the scale of the file's table. Release 0.5.0 did not.
+    used_names: Collection[str] = ()  # Other leaves are read only for the nulls of their structs.
 
     def __init__(self, handle: InputHandle) -> None:
         self.url, self.handle = handle.url, handle
         self.filesystem, self.path = handle.filesystem, handle.path
         # Set if the file's table deletes rows or its filter excludes some.
         self.selected_rows: NDArray[np.bool_] | None = None
+        self._is_all_nan_by_name: dict[str, bool] = {}  # The copies of this object share it.
 
     @abc.abstractmethod
     def get_schema(self) -> pa.Schema: ...
@@ -57,10 +60,6 @@ class ColumnarSource(abc.ABC):
     def read_rows(
         self, leaves: list[int], start: int, stop: int, uses_threads: bool
     ) -> Iterator[RawRows]: ...
-
-    def list_fallible_leaves(self) -> list[int]:
-        """Return the leaves that may have a valid value on which `read_rows` fails."""
-        return []
 
     def get_extent_row_counts(self) -> list[int]:
         row_counts = []
@@ -98,8 +97,25 @@ class ColumnarSource(abc.ABC):
         return {name: values[name] for name in self.select_missing_names(values)}
 
     def list_null_fields(self, names: Collection[str], defaults: Mapping[str, Any]) -> list[str]:
-        """Return the results of `find_constants` whose struct is null in all rows of the file."""
-        return []
+        """Return the results of `find_constants` whose struct is null in all rows of the file.
+
+        pandas gives a column without any struct a floating-point type.
+        """
+        parents = {x: nested.find_parent_name(x, self._stored_names) for x in names if "." in x}
+        return [
+            name for name in self.select_missing_names(parents) if self._is_all_nan(parents[name])
+        ]
+
+    def _is_all_nan(self, name: str | None) -> bool:
+        if name is not None and name not in self._is_all_nan_by_name:
+            batch = nested.create_empty_record_batch(self.get_schema())
+            data_type = nested.append_struct_fields(batch)[name].type
+            leaves = nested.select_leaves([name], self.get_column_paths())
+            self._is_all_nan_by_name[name] = pa.types.is_floating(data_type) and all(
+                replace_nans(nested.append_struct_fields(batch)[name]).null_count == len(batch)
+                for batch, *_ in self.read_rows(leaves, 0, self.group_starts[-1], False)
+            )
+        return name is not None and self._is_all_nan_by_name[name]
 
     def find_typed_constants(
         self, names: Collection[str], data: DataConfig
@@ -122,13 +138,12 @@ class LeafSelector:
 
     def select_leaves(self, source: ColumnarSource) -> list[int]:
         cached = self.cached  # Other threads may replace it.
-        key = paths, fallible_leaves = source.get_column_paths(), source.list_fallible_leaves()
-        if cached is None or cached[0] != key:
+        paths = source.get_column_paths()
+        if cached is None or cached[0] != paths:
             leaves = nested.select_leaves(self.column_names, paths)
             if self.includes_parents and (names := nested.select_nested_names(self.column_names)):
-                costs = dict.fromkeys(fallible_leaves, 1) | dict.fromkeys(leaves, -1)
-                leaves = sorted(nested.select_parent_leaves(names, paths, costs).union(leaves))
-            self.cached = cached = (key, leaves)
+                leaves = sorted(nested.select_parent_leaves(names, paths, leaves).union(leaves))
+            self.cached = cached = (paths, leaves)
         return cached[1]
 
 
@@ -157,5 +172,5 @@ class FooterCache:
             del self.footers[next(iter(self.footers))]
         # Other extents of this file may be open, each with its own handle.
         source = copy.copy(cached[0])
-        source.handle = handle
+        source.handle, source.used_names = handle, self.leaf_selector.column_names
         return source, cached[1]

@@ -9,8 +9,10 @@ import xxhash
 
 from shardembed.data.decoding.columns import get_element_type
 from shardembed.data.decoding.decode import RawRows
-from shardembed.data.decoding.nested import list_leaf_paths, list_prefixes
-from shardembed.data.formats.columnar import MAX_BATCH_ROW_COUNT, ColumnarSource
+from shardembed.data.decoding.nested import list_leaf_paths, list_prefixes, select_leaves
+from shardembed.data.formats.columnar import ColumnarSource
+from shardembed.data.formats.orc_tail import ExtendedFile, OrcTail
+from shardembed.data.formats.parquet import count_batch_rows
 from shardembed.data.input_files.handles import ByteRange, InputHandle
 from shardembed.errors import InvalidInputError
 
@@ -37,43 +39,26 @@ def iterate_parts(name: str, data_type: pa.DataType) -> Iterator[tuple[str, pa.D
 
 
 class OrcSource(ColumnarSource):
-    """Arrow decodes whole stripes."""
-
     def __init__(self, handle: InputHandle) -> None:
         super().__init__(handle)
         with handle.open_file() as file:
             reader = pyarrow.orc.ORCFile(file)
             self.size, self._schema = file.size(), reader.schema
-            self.checksum = xxhash.xxh3_64_intdigest(reader.reader.serialized_file_tail())
+            tail = reader.reader.serialized_file_tail()
+        self.checksum, self._tail = xxhash.xxh3_64_intdigest(tail), OrcTail(tail)
         if TRANSACTION_COLUMN_NAMES.issubset(self._schema.names):
             raise InvalidInputError(
                 f"{self.url} belongs to a transactional Hive table, whose deletes are not read. "
                 "Write a snapshot of the table as plain ORC or Parquet."
             )
         self._paths = list_leaf_paths(self._schema)
-        self.group_starts = list(itertools.accumulate(self._count_stripe_rows(), initial=0))
-
-    def _count_stripe_rows(self) -> Iterator[int]:
-        """Arrow has no row counts of stripes, so it decodes a narrow column."""
-        fields = sorted(self._schema, key=lambda field: not pa.types.is_primitive(field.type))
-        parts = [part for field in fields for part in iterate_parts(field.name, field.type)]
-        name = min(parts, key=lambda part: has_timestamps(part[1]))[0]
-        with self.handle.open_file() as file:
-            reader = pyarrow.orc.ORCFile(file)
-            for stripe in range(reader.nstripes):
-                yield reader.read_stripe(stripe, [name]).num_rows
-                self.handle.on_progress()
+        self.group_starts = list(itertools.accumulate(self._tail.stripe_row_counts, initial=0))
 
     def get_schema(self) -> pa.Schema:
         return self._schema
 
     def get_column_paths(self) -> list[list[str]]:
         return self._paths
-
-    def list_fallible_leaves(self) -> list[int]:
-        parts = (part for field in self._schema for part in iterate_parts(field.name, field.type))
-        names = {name for name, data_type in parts if has_timestamps(data_type)}
-        return [i for i, x in enumerate(self._paths) if not names.isdisjoint(list_prefixes(x))]
 
     def find_byte_ranges(self, leaves: list[int]) -> list[ByteRange]:
         return [(0, self.size)]
@@ -86,12 +71,26 @@ class OrcSource(ColumnarSource):
         names = [
             name for x in fields for name, _ in iterate_parts(x.name, x.type) if name in prefixes
         ]
+        sizes = zip(self._schema.names, self._tail.column_row_bytes, strict=True)
+        batch_size = count_batch_rows(sum(size for name, size in sizes if name in prefixes))
         with self.handle.open_file() as file:
-            reader = pyarrow.orc.ORCFile(file)
-            for stripe in self.find_groups(start, stop):
-                batch, first_row = reader.read_stripe(stripe, names), self.group_starts[stripe]
+            reader = pyarrow.orc.ORCFile(self._hide_unused_timestamps(file, leaves))
+            stripes = self.find_groups(start, stop)
+            row = self.group_starts[stripes.start]
+            for batch in reader.iter_batches(batch_size, stripes, names):
                 self.handle.on_progress()
-                last_row = min(stop, self.group_starts[stripe + 1])
-                for row in range(max(start, first_row), last_row, MAX_BATCH_ROW_COUNT):
-                    row_count = min(MAX_BATCH_ROW_COUNT, last_row - row)
-                    yield RawRows(batch.slice(row - first_row, row_count), self.url, row)
+                first_row, row = row, row + batch.num_rows
+                if row > start:
+                    batch = batch[max(0, start - first_row) : stop - first_row]
+                    yield RawRows(batch, self.url, max(first_row, start))
+                if row >= stop:
+                    return
+
+    def _hide_unused_timestamps(self, file: pa.NativeFile, leaves: list[int]) -> pa.NativeFile:
+        """A leaf that gives only the nulls of its struct must not fail on its values."""
+        if unused_leaves := self._tail.timestamp_leaves.intersection(leaves):
+            unused_leaves.difference_update(select_leaves(self.used_names, self._paths))
+        if not unused_leaves:
+            return file
+        tail = self._tail.encode_with_integer_leaves(unused_leaves)
+        return pa.PythonFile(ExtendedFile(file, tail), "r")

@@ -270,7 +270,7 @@ class TableParquetSource(ParquetSource):
         scalars = self.find_typed_constants(names, None)
         scalars |= {x: pa.scalar(self._file.constants[x], types[x]) for x in types.keys() - names}
         paths = self.layout.column_paths
-        leaves = nested.select_parent_leaves(scalars.keys() & names, paths, {})
+        leaves = nested.select_parent_leaves(scalars.keys() & names, paths, ())
         leaves.update(nested.select_leaves(names - scalars.keys(), paths))
 
         def select_rows(batch: pa.RecordBatch) -> NDArray[np.bool_]:

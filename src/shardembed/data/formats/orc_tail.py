@@ -1,0 +1,99 @@
+"""The postscript and footer of an ORC file, whose contents Arrow exposes only in encoded form."""
+
+import io
+from typing import Any
+
+import pyarrow as pa
+from google.protobuf import descriptor_pb2, message_factory, text_format
+
+# The used fields of orc_proto.proto. A message retains the others when it is encoded again.
+SCHEMA = """
+name: "shardembed/orc.proto"
+message_type { name: "FileTail"
+  field { name: "postscript" number: 1 type_name: "PostScript" }
+  field { name: "footer" number: 2 type_name: "Footer" } }
+message_type { name: "PostScript"
+  field { name: "footer_length" number: 1 type: TYPE_UINT64 }
+  field { name: "compression" number: 2 type: TYPE_UINT32 }
+  field { name: "block_size" number: 3 type: TYPE_UINT64 default_value: "262144" }
+  field { name: "metadata_length" number: 5 type: TYPE_UINT64 } }
+message_type { name: "Footer"
+  field { name: "stripes" number: 3 label: LABEL_REPEATED type_name: "Stripe" }
+  field { name: "types" number: 4 label: LABEL_REPEATED type_name: "Type" }
+  field { name: "row_count" number: 6 type: TYPE_UINT64 }
+  field { name: "statistics" number: 7 label: LABEL_REPEATED type_name: "Statistics" } }
+message_type { name: "Stripe"
+  field { name: "row_count" number: 5 type: TYPE_UINT64 } }
+message_type { name: "Type"
+  field { name: "kind" number: 1 type: TYPE_UINT32 }
+  field { name: "subtypes" number: 2 label: LABEL_REPEATED type: TYPE_UINT32 } }
+message_type { name: "Statistics"
+  field { name: "value_count" number: 1 type: TYPE_UINT64 }
+  field { name: "strings" number: 4 type_name: "StringStatistics" }
+  field { name: "binaries" number: 8 type_name: "BinaryStatistics" } }
+message_type { name: "StringStatistics"
+  field { name: "byte_count" number: 3 type: TYPE_SINT64 } }
+message_type { name: "BinaryStatistics"
+  field { name: "byte_count" number: 1 type: TYPE_SINT64 } }
+"""
+FileTail: Any = message_factory.GetMessages(
+    [text_format.Parse(SCHEMA, descriptor_pb2.FileDescriptorProto())]
+)["FileTail"]
+LONG_KIND, TIMESTAMP_KINDS = 4, (9, 18)
+
+
+class OrcTail:
+    def __init__(self, content: bytes) -> None:
+        """`content` is the result of Arrow's `serialized_file_tail`."""
+        self._content, footer = content, FileTail.FromString(content).footer
+        self.stripe_row_counts = [stripe.row_count for stripe in footer.stripes]
+        leaf_kinds = (each.kind for each in footer.types if not each.subtypes)
+        self.timestamp_leaves = {i for i, kind in enumerate(leaf_kinds) if kind in TIMESTAMP_KINDS}
+        byte_counts = [
+            8 * each.value_count + each.strings.byte_count + each.binaries.byte_count
+            for each in footer.statistics
+        ]
+        # The types are numbered in preorder, so those of a top-level column are a range.
+        starts = list(footer.types[0].subtypes)
+        self.column_row_bytes = [  # The mean size of a decoded cell.
+            sum(byte_counts[start:stop]) / max(1, footer.row_count)
+            for start, stop in zip(starts, [*starts[1:], None], strict=False)
+        ]
+
+    def encode_with_integer_leaves(self, leaves: set[int]) -> bytes:
+        """Return a tail in which the timestamps of `leaves` are integers with the same nulls.
+
+        The first data stream of a timestamp has its seconds, encoded as that of an integer is.
+        """
+        tail = FileTail.FromString(self._content)
+        leaf_types = [each for each in tail.footer.types if not each.subtypes]
+        for leaf in leaves:
+            leaf_types[leaf].kind = LONG_KIND
+        footer, postscript = tail.footer.SerializeToString(), tail.postscript
+        if postscript.compression:  # The lowest bit of a chunk's header marks it as uncompressed.
+            size = postscript.block_size
+            chunks = (footer[start : start + size] for start in range(0, len(footer), size))
+            footer = b"".join((2 * len(x) + 1).to_bytes(3, "little") + x for x in chunks)
+        postscript.footer_length, postscript.metadata_length = len(footer), 0
+        return footer + postscript.SerializeToString() + bytes([postscript.ByteSize()])
+
+
+class ExtendedFile(io.RawIOBase):
+    """Reads as `file` followed by `suffix`."""
+
+    def __init__(self, file: pa.NativeFile, suffix: bytes) -> None:
+        self._file, self._file_size, self._suffix, self._offset = file, file.size(), suffix, 0
+
+    def readable(self) -> bool:
+        return True
+
+    def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
+        self._offset = offset + (0, self._offset, self._file_size + len(self._suffix))[whence]
+        return self._offset
+
+    def read(self, size: int = -1) -> bytes:
+        start, stop = self._offset - self._file_size, self._offset - self._file_size + size
+        content = self._file.read_at(min(size, -start), self._offset) if start < 0 else b""
+        content += self._suffix[max(0, start) : max(0, stop)]
+        self._offset += len(content)
+        return content
