@@ -25,8 +25,16 @@ A list of namespaces would change with each PyTorch release. **Cost:** one impor
 **Cause.** The neighbors in the check had 9 elements, and its batches 8 samples.
 
 **Fix.** A sample is also scored beside bags of 33, 129 and 513 elements, beside one just above each integer in the graph
-up to 2,048, and in a full micro-batch. Longer bags would need gigabytes with attention. **Cost:** the export of a small
+up to 2,048, and in a full micro-batch. **Cost:** the export of a small
 attention model took 1.18 to 1.26 s instead of 1.13 to 1.16, in three alternating runs.
+
+## The dependence began above 2,051 elements
+
+**Cause.** That limit was fixed, for the memory of attention, although most models are linear in the length.
+
+**Fix.** The symbolic shapes of the program give its largest tensor at any length. Each integer of the graph up to the longest possible
+bag is checked if that tensor has at most 2^28 values, and lengths of 2,049 and 8,193 are if it has at most 2^22. Checking all lengths is impossible:
+attention at 2^20 elements needs terabytes. A server cannot answer such a request either.
 
 ## A valid model was refused
 

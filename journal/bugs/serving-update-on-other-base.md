@@ -11,7 +11,10 @@ accepted an update against the second, and 603 of 1,000 scores were wrong.
 
 **Fix.** Each table records a checksum of all its stored values, and in an update that of the base's table. The loader
 compares them. A new `model_id` would also have protected earlier loaders, but a running server would then refuse every
-update after the upgrade of the trainer. So a base or a loader of 0.5.0 is still compared only by `model_id`.
+update after the upgrade of the trainer. A base of 0.5.0 has no checksums, so the loader hashes its rows in memory at the first update.
+
+No update can protect a *loader* of 0.5.0. It compares only `base_model_id` with the digest of its model, which is equal for the right and the wrong base, so it
+accepts an update on both or on neither. Restart such a server once with the loader of a new export.
 
 **Cost.** The writer hashes the rows that it reads anyway. In three alternating runs with a table of 256 MB, an update
 took 0.58 to 0.65 s to write instead of 0.53 to 0.59. A server reads no more than before.

@@ -14,7 +14,7 @@ from shardembed.data.decoding.decode import decode_table
 from shardembed.errors import InvalidInputError, InvalidJobError
 from shardembed.export.initialization.warm_start import WarmStart
 from shardembed.export.keys import transfer
-from shardembed.export.serving import writer
+from shardembed.export.serving import table_checksums, writer
 from shardembed.export.serving.serving_model import ServingModel
 from shardembed.export_format.inspection import verify_export
 from shardembed.export_format.rows import build_sparse_source, list_region_rows
@@ -253,7 +253,9 @@ def test_static_table_cannot_continue_a_dynamic_one(tmp_path):
 
 @pytest.mark.parametrize("dtype", ["float32", "int8"])
 def test_serving_updates_follow_admissions_and_evictions(tmp_path, monkeypatch, dtype):
-    monkeypatch.setattr(writer, "FILE_VALUE_COUNT", 8 * 100)  # Files end inside of buckets.
+    monkeypatch.setattr(
+        table_checksums, "FILE_VALUE_COUNT", 8 * 100
+    )  # Files end inside of buckets.
     model_path, tables = tmp_path / "model", list_tables(has_sequence=dtype == "float32")
     run_reference(create_keyed_job(tmp_path, draw_keyed_samples(STEP_COUNT), tables), model_path)
     writer.write_serving_export(model_path, tmp_path / "full-0", dtype)

@@ -11,7 +11,7 @@ import torch
 
 from shardembed import load_model
 from shardembed.errors import InvalidInputError, InvalidJobError
-from shardembed.export.serving import serving_model, writer
+from shardembed.export.serving import serving_model, table_checksums
 from shardembed.export.serving.serving_model import ServingModel
 from shardembed.export.serving.writer import write_serving_export
 from shardembed.reference.trainer import run_reference
@@ -169,7 +169,7 @@ def test_ids_select_the_rows_of_training(tmp_path):
 
 @pytest.mark.parametrize(("dtype", "base_name"), [("float32", "first"), ("int8", "base")])
 def test_base_and_changed_rows_equal_the_full_export(tmp_path, monkeypatch, dtype, base_name):
-    monkeypatch.setattr(writer, "FILE_VALUE_COUNT", 8 * 64)
+    monkeypatch.setattr(table_checksums, "FILE_VALUE_COUNT", 8 * 64)
     run_reference(create_job(tmp_path / "old"), tmp_path / "first")
     user, item, _ = DEFAULT_TABLES
     job = create_job(

@@ -1,6 +1,7 @@
 """The program of a serving export has no shared state, and needs only PyTorch."""
 
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -8,6 +9,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 
 from shardembed import load_model
 from shardembed.errors import InvalidJobError
+from shardembed.export.serving.program_check import ProgramChecker
 from shardembed.export.serving.serving_model import ServingModel
 from shardembed.export.serving.writer import write_serving_export
 from tests.export.test_serving_purity import MODEL_TEMPLATE, train_model
@@ -85,12 +87,10 @@ def test_custom_operator_is_refused(tmp_path, monkeypatch):
     [
         (None, "history.shape[1]", 20),
         (None, "history.shape[1]", 1000),
-        pytest.param(
-            None,
-            "history.shape[1]",
-            5000,
-            marks=pytest.mark.xfail(strict=True, reason="The check ends at MAX_SEQUENCE_LENGTH"),
-        ),
+        (None, "history.shape[1]", 5000),
+        (None, "history.shape[1]", 60000),
+        (None, "history.shape[1]", 5000.0),
+        (6000, "mask.sum(1).max()", 5000),
         (50, "mask.sum(1).max()", 45),
     ],
 )
@@ -102,6 +102,28 @@ def test_dependence_on_a_long_sequence_is_refused(tmp_path, max_length, length, 
     train_model(tmp_path, statements, max_length)
     with pytest.raises(InvalidJobError, match="other samples"):
         export_model(tmp_path)
+
+
+@pytest.mark.parametrize(
+    "attention",
+    [
+        "torch.nn.functional.scaled_dot_product_attention(*[history] * 3, mask[:, None])",
+        "history @ history.mT @ history",
+    ],
+)
+def test_attention_is_not_checked_at_a_length_that_exceeds_the_memory(tmp_path, attention):
+    statements = f"hidden = (({attention}).nan_to_num() * mask[..., None]).sum(1).clamp(max=60000)"
+    train_model(tmp_path, statements, None)
+    lengths, compare_neighbors = [], ProgramChecker._compare_neighbors
+
+    def record_length(*arguments, long_bag_length=9, **keywords):
+        assert long_bag_length < 3000
+        lengths.append(long_bag_length)
+        compare_neighbors(*arguments, long_bag_length=long_bag_length, **keywords)
+
+    with mock.patch.object(ProgramChecker, "_compare_neighbors", record_length):
+        export_model(tmp_path)
+    assert max(lengths) >= 513
 
 
 def test_dependence_on_a_large_sample_count_is_refused(tmp_path):

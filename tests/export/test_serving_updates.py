@@ -6,6 +6,7 @@ import pytest
 import torch
 
 from shardembed.errors import InvalidInputError
+from shardembed.export.serving import table_checksums
 from shardembed.export.serving.index import CHECKSUM_KEY
 from shardembed.export.serving.serving_model import ServingModel
 from shardembed.export.serving.writer import write_serving_export
@@ -25,19 +26,12 @@ def delete_table_checksums(directory):
 
 @pytest.mark.parametrize(
     ("dtype", "has_checksums"),
-    [
-        ("float32", True),
-        ("int8", True),
-        pytest.param(
-            "float32",
-            False,
-            marks=pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="README.md"),
-        ),
-    ],
+    [("float32", True), ("int8", True), ("float32", False), ("int8", False)],
 )
 def test_update_is_refused_by_another_model_with_the_digest_of_its_base(
-    tmp_path, dtype, has_checksums
+    tmp_path, monkeypatch, dtype, has_checksums
 ):
+    monkeypatch.setattr(table_checksums, "FILE_VALUE_COUNT", 2**11)
     user, item, tag = DEFAULT_TABLES
     run_reference(
         create_job(tmp_path, tables=[user, item], model={"name": "deepfm"}), tmp_path / "old"
@@ -59,6 +53,7 @@ def test_update_is_refused_by_another_model_with_the_digest_of_its_base(
     assert train_model("first", "old", 0.5, 0) == train_model("corrected", "old", 0.01, 0)
     if not has_checksums:
         delete_table_checksums(tmp_path / "first_full")
+        delete_table_checksums(tmp_path / "corrected_full")
     train_model("next", "corrected", 0.01, 2)
     train_model("latest", "next", 0.01, 2)
     write_serving_export(tmp_path / "latest", tmp_path / "chained", dtype, tmp_path / "next")

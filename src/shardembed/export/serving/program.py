@@ -12,11 +12,7 @@ from torch.utils._pytree import tree_map
 
 from shardembed.errors import InvalidJobError, ModelAllocationError
 from shardembed.export.serving.program_check import VECTOR_SCALE, ProgramChecker
-from shardembed.export.serving.program_graph import (
-    check_operators,
-    clone_written_state,
-    find_integer_arguments,
-)
+from shardembed.export.serving.program_graph import check_operators, clone_written_state
 from shardembed.export.serving.program_inputs import build_program_arguments
 from shardembed.models.checks.determinism import draw_synthetic_input
 from shardembed.models.execution.attention import disable_attention_fast_path
@@ -146,7 +142,7 @@ def export_program(runner: DenseRunner, probe_module: nn.Module) -> DenseProgram
     torch.export.save(program, buffer := io.BytesIO())
     checker = ProgramChecker(runner, buffer.getvalue(), size, find_guard_constants(program))
     checker.check_full_batch()
-    checker.check_sample_independence(find_integer_arguments(program))
+    checker.check_sample_independence(program)
     is_batch_size_fixed = not checker.accepts_any_sample_count()
     checker.check_sequence_lengths(is_batch_size_fixed)
     return DenseProgram(buffer.getvalue(), size, is_batch_size_fixed)

@@ -10,8 +10,10 @@ from collections.abc import Iterable
 import numpy as np
 import torch
 
+from shardembed.config.job import MAX_BAG_LENGTH
 from shardembed.data.batch import SampleBatch, slice_batch
 from shardembed.errors import InvalidJobError
+from shardembed.export.serving.program_graph import estimate_value_count, find_integer_arguments
 from shardembed.export.serving.program_inputs import PROGRAM_ERRORS, run_program
 from shardembed.models.checks.determinism import draw_synthetic_input, draw_values
 from shardembed.models.execution.runner import DenseRunner
@@ -24,6 +26,10 @@ MAX_SEQUENCE_LENGTH = 2**11 + 1
 DEFAULT_BAG_LENGTH = 3
 LONG_BAG_LENGTH = 9
 LONGER_BAG_LENGTHS = (33, 129, 513)
+# Limits of the largest tensor of two samples. All user code is run with these lengths within the
+# first. A length that the program has as an integer is likelier to matter, and has the second.
+OPTIONAL_BAG_LENGTHS = (2**11 + 1, 2**13 + 1)
+MAX_OPTIONAL_VALUE_COUNT, MAX_VALUE_COUNT = 2**22, 2**28
 # A null is decoded as 0, and -1 is a common marker. A model may impute either from the batch.
 MISSING_DENSE_VALUES = (0.0, -1.0)
 MAX_COMPARED_SAMPLE_COUNT = 8
@@ -56,8 +62,7 @@ class ProgramChecker:
                     f"torch.export does not reproduce the model: its program {problem}."
                 )
 
-    def check_sample_independence(self, integer_arguments: Iterable[int]) -> None:
-        """A dependence may begin only at a length that the program has in `integer_arguments`."""
+    def check_sample_independence(self, program: torch.export.ExportedProgram) -> None:
         self._compare_neighbors(None, has_empty_bags=False)
         self._compare_neighbors(None, has_empty_bags=True)
         # Padding changes a maximum or a minimum only where it exceeds all values of a sequence.
@@ -65,15 +70,31 @@ class ProgramChecker:
             self._compare_neighbors(None, False, short_bag_length=1, vector_sign=vector_sign)
         for value in MISSING_DENSE_VALUES if self._runner.spec.dense_feature_count else ():
             self._compare_neighbors(value, has_empty_bags=False)
-        features = self._runner.spec.features
-        limit = max(feature.max_length or MAX_SEQUENCE_LENGTH for feature in features)
-        thresholds = {*integer_arguments, *self._boundaries} if self._runner.uses_user_code else ()
-        lengths = {each + DEFAULT_BAG_LENGTH for each in thresholds if each < MAX_SEQUENCE_LENGTH}
-        for length in sorted({min(each, limit) for each in (*lengths, *LONGER_BAG_LENGTHS)}):
+        for length in self._select_long_lengths(program):
             if length > LONG_BAG_LENGTH:
                 self._compare_neighbors(None, False, long_bag_length=length, max_sample_count=2)
         if self._batch_size > MAX_COMPARED_SAMPLE_COUNT:
             self._compare_neighbors(None, False, max_sample_count=self._batch_size)
+
+    def _select_long_lengths(self, program: torch.export.ExportedProgram) -> list[int]:
+        """A dependence may begin only at a length that is an integer of `program`."""
+        limit = max(feature.max_length or MAX_BAG_LENGTH for feature in self._runner.spec.features)
+        lengths = {min(each, limit) for each in LONGER_BAG_LENGTHS}
+        if not self._runner.uses_user_code:
+            return sorted(lengths)
+        value_limits = {min(each, limit): MAX_OPTIONAL_VALUE_COUNT for each in OPTIONAL_BAG_LENGTHS}
+        for threshold in find_integer_arguments(program) | self._boundaries:
+            length = min(threshold + DEFAULT_BAG_LENGTH, limit)
+            if threshold < MAX_SEQUENCE_LENGTH:
+                lengths.add(length)
+            elif threshold < limit and self._runner.spec.columns.is_sequence.any():
+                value_limits[length] = MAX_VALUE_COUNT
+        lengths.update(
+            length
+            for length, value_limit in value_limits.items()
+            if length not in lengths and estimate_value_count(program, 2, length) <= value_limit
+        )
+        return sorted(lengths)
 
     def _compare_neighbors(
         self,

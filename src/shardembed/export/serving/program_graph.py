@@ -71,3 +71,24 @@ def find_integer_arguments(program: ExportedProgram) -> set[int]:
     """Return the integers that the operators receive, such as the length of a window."""
     values = tree_leaves([[*node.args, *node.kwargs.values()] for node in iterate_nodes(program)])
     return {abs(value) for value in values if isinstance(value, int)}
+
+
+def estimate_value_count(program: ExportedProgram, sample_count: int, length: int) -> float:
+    """Return the size of the largest tensor that grows with the `length` of the sequences."""
+    inputs = {node.name: node for node in program.graph.find_nodes(op="placeholder")}
+    # The sample counts of the inputs have different symbols, or are constants.
+    traced_counts = [inputs[x].meta["val"].shape[0] for x in program.graph_signature.user_inputs]
+    expressions = [each.node.expr for each in traced_counts if isinstance(each, torch.SymInt)]
+    sample_symbols = {symbol for each in expressions for symbol in each.free_symbols}
+    largest_count = 0
+    for node in iterate_nodes(program):
+        tensors = [each for each in tree_leaves(node.meta.get("val")) if isinstance(each, Tensor)]
+        counts: list[Any] = [tensor.numel() for tensor in tensors]
+        if node.target is torch.ops.aten.scaled_dot_product_attention.default:
+            query, key = (each.meta["val"] for each in tree_leaves(node.args[:2]))
+            counts.append(query.numel() // query.shape[-1] * key.shape[-2])  # Its scores.
+        for expression in (each.node.expr for each in counts if isinstance(each, torch.SymInt)):
+            if symbols := expression.free_symbols - sample_symbols:
+                sizes = dict.fromkeys(symbols, length) | dict.fromkeys(sample_symbols, sample_count)
+                largest_count = max(largest_count, int(expression.subs(sizes)))
+    return largest_count if sample_symbols else largest_count * sample_count / int(traced_counts[0])

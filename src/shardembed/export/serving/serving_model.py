@@ -31,6 +31,7 @@ from shardembed.export.serving.index import (
 from shardembed.export.serving.kernel_loading import load_serving_kernels
 from shardembed.export.serving.loaded_tables import LoadedTables, Tensors
 from shardembed.export.serving.program_inputs import PROGRAM_ERRORS, run_program
+from shardembed.export.serving.table_checksums import hash_table
 from shardembed.models.specification import ModelSpec
 from shardembed.models.vectors import ReusableBuffer, index_engine_vectors
 
@@ -56,6 +57,13 @@ class ModelVersion:
             self.dense_module = torch.export.load(io.BytesIO(program)).module()
         self.tables: LoadedTables = LoadedTables(directory, index, base.tables if base else None)
         self.thread_state = ThreadState(index)
+
+    def compute_table_checksum(self, name: str) -> str | None:
+        """Return None without such a table. An index of release 0.5.0 has no checksums."""
+        if (table := next((x for x in self.index.tables if x.name == name), None)) is None:
+            return None
+        tensors = self.tables.tensors[name]
+        return table.checksum or hash_table({key: x.numpy() for key, x in tensors.items()})
 
     def compute_logits(self, batch: SampleBatch) -> NDArray[np.float32]:
         index, state, size = self.index, self.thread_state, self.index.batch_size
@@ -150,9 +158,9 @@ def load_version(directory: Path, current: ModelVersion | None) -> ModelVersion:
             f"loaded model is {current_id}"
         )
     # Rows with their initial values are not part of the digest in `model_id`.
-    checksums = {table.name: table.checksum for table in current.index.tables} if current else {}
     for table in index.tables:
-        if table.base_checksum and checksums.get(table.name) not in (None, table.base_checksum):
+        checksum = current and table.base_checksum and current.compute_table_checksum(table.name)
+        if checksum not in (None, table.base_checksum):
             raise ValueError(
                 f"{directory} has only the changes since its --base, whose table {table.name!r} "
                 "has other rows than that of the loaded model. Apply a full export instead"

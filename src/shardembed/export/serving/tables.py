@@ -7,7 +7,6 @@ from typing import NamedTuple
 
 import numpy as np
 import safetensors.numpy
-import xxhash
 from numpy.typing import NDArray
 
 from shardembed.errors import InvalidInputError
@@ -110,13 +109,6 @@ class ServedTables:
             url = self._directory.get_url(file_name)
             raise InvalidExportError(f"{url} is corrupt: its checksum does not match")
         return safetensors.numpy.load(content)
-
-
-def hash_tensors(tensors: Tensors) -> bytes:
-    checksum = xxhash.xxh3_64()
-    for name in sorted(tensors):
-        checksum.update(tensors[name].ravel().view(np.uint8).data)
-    return checksum.digest()
 
 
 def select_changed_rows(tensors: Tensors, base: Tensors, start: int) -> Tensors:

@@ -6,7 +6,6 @@ import re
 import zlib
 
 import numpy as np
-import xxhash
 from msgspec.structs import replace
 
 from shardembed.config.job import DataConfig, Job, TableConfig
@@ -31,11 +30,15 @@ from shardembed.export.serving.index import (
 )
 from shardembed.export.serving.program import export_program
 from shardembed.export.serving.runtime import LOADER_FILE_NAME, build_runtime_files
+from shardembed.export.serving.table_checksums import (
+    combine_digests,
+    hash_tensors,
+    list_file_ranges,
+)
 from shardembed.export.serving.tables import (
     ServedTables,
     Tensors,
     TrainedTables,
-    hash_tensors,
     report_base_errors,
     select_changed_rows,
 )
@@ -43,8 +46,6 @@ from shardembed.export_format.directory import ExportDirectory
 from shardembed.export_format.parts import encode_header
 from shardembed.system.threads import map_lazily
 
-# Bounds the memory of each thread. It is part of the format: a base has the same ranges of rows.
-FILE_VALUE_COUNT = 2**22
 MAX_VALUE_BYTES = 8
 PENDING_INDEX_NAME = f"{INDEX_FILE_NAME}.pending"
 TABLE_FILE_PATTERN = re.compile(r"table-\d+-\d+\.safetensors")
@@ -208,18 +209,17 @@ def write_tables(
         return TableFile(name, start, stop, row_count), digest, base_digest
 
     tasks = [
-        (table_index, start, min(start + file_row_count, table.num_embeddings))
+        (table_index, start, stop)
         for table_index, table in enumerate(index.tables)
-        for file_row_count in [FILE_VALUE_COUNT // table.embedding_dim]
-        for start in range(0, table.num_embeddings, file_row_count)
+        for start, stop in list_file_ranges(table.num_embeddings, table.embedding_dim)
     ]
     results = zip(tasks, map_lazily(write_file, tasks), strict=True)
     for table_index, group in itertools.groupby(results, lambda item: item[0][0]):
         files, digests, base_digests = zip(*(result for _, result in group), strict=True)
-        table, base_content = index.tables[table_index], b"".join(base_digests)
+        table = index.tables[table_index]
         index.tables[table_index] = replace(
             table,
             files=[file for file in files if file.row_count],
-            checksum=xxhash.xxh3_64_hexdigest(b"".join(digests)),
-            base_checksum=xxhash.xxh3_64_hexdigest(base_content) if base_content else None,
+            checksum=combine_digests(digests),
+            base_checksum=combine_digests(base_digests) if any(base_digests) else None,
         )
