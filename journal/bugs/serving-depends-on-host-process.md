@@ -15,6 +15,13 @@ that lacks it, the child gets one thread. Always using one thread would slow dow
 then spun in MKL's `mm_account_ptr_by_tid`. With the thread kept alive, none of 300 did. That cleanup runs outside any call
 of the loader, and needs no `ServingModel`.
 
+## A fork during `load_model(...).predict` blocked the child
+
+**Cause.** The child had copies of the locks that another thread held: the model's, and those of imports and of the compiler.
+
+**Fix.** Each call holds one shared lock of the process, which a fork takes exclusively. Taking each model's own lock would miss the others, and
+deadlock if a model's code forks. Such a fork does not wait. The test is `tests/export/test_forked_predictions.py`.
+
 ## Another default dtype failed every request
 
 **Cause.** Constructors without a dtype, in the loader and in the model, follow `torch.set_default_dtype`.
@@ -31,3 +38,9 @@ on one thread, a request of one row took 0.94 to 0.99 ms instead of 0.91 to 0.94
 a tensor that requires a gradient.
 
 **Fix.** The program's errors become `ValueError`, except a failed allocation. Such a tensor is detached.
+
+## The first prediction repeated the draws of other threads
+
+**Cause.** It built the module and ran it under a seed, and then restored the global generator. Only the user's own code can draw there.
+
+**Fix.** A traced model is built without a seed, and its first call is seeded only if it draws, like any later one. The test is in `tests/export/test_random_state.py`.

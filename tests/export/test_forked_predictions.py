@@ -4,10 +4,9 @@ import os
 import signal
 import threading
 
-import pytest
-
 from shardembed import load_model
 from shardembed.config.loader import load_job
+from shardembed.export.inference.fork_barrier import delay_forks
 from shardembed.reference.trainer import run_reference
 
 JOB = (
@@ -16,7 +15,6 @@ JOB = (
 )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
 def test_child_predicts_after_a_fork_during_a_call(tmp_path, monkeypatch):
     (tmp_path / "train.csv").write_text("item,label\n1,0\n2,1\n")
     (tmp_path / "job.toml").write_text(JOB)
@@ -47,3 +45,10 @@ def test_child_predicts_after_a_fork_during_a_call(tmp_path, monkeypatch):
     is_forked.set()
     thread.join()
     assert os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1]) == 0
+
+
+def test_fork_inside_a_call_does_not_wait_for_that_call():
+    with delay_forks(), delay_forks():
+        if (process_id := os.fork()) == 0:
+            os._exit(0)
+    assert os.waitpid(process_id, 0)[1] == 0

@@ -50,6 +50,27 @@ def test_draws_during_a_prediction_continue_the_callers_sequence(
     assert draws and draws == [torch.rand(1).item() for _ in draws]
 
 
+def test_first_prediction_of_a_traced_model_repeats_no_draw_of_the_caller(tmp_path, monkeypatch):
+    _, rows, expected = load_warm_model(tmp_path, DROPOUT.format("self.training"))
+    draws = []
+
+    def draw_before(function):
+        def call_function(*arguments, **keywords):
+            with ThreadPoolExecutor(1) as executor:
+                draws.append(executor.submit(torch.rand, 1).result().item())
+            return function(*arguments, **keywords)
+
+        return call_function
+
+    for owner, name in (DenseRunner, "run_forward"), (torch.nn.Module, "eval"):
+        monkeypatch.setattr(owner, name, draw_before(getattr(owner, name)))
+    torch.manual_seed(0)
+    np.testing.assert_array_equal(shardembed.load_model(tmp_path / "model").predict(rows), expected)
+    draws.append(torch.rand(1).item())
+    torch.manual_seed(0)
+    assert len(draws) > 2 and draws == [torch.rand(1).item() for _ in draws]
+
+
 def test_random_scores_are_repeatable(tmp_path):
     model, rows, expected = load_warm_model(tmp_path, DROPOUT.format(True))
     for seed in range(2):

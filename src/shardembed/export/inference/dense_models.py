@@ -49,7 +49,7 @@ def build_graph_model(job: Job, layout: DenseLayout, values: NDArray[np.float32]
         )
         state |= dict.fromkeys((entry.name, *entry.aliases), tensor)
     runner = DenseRunner(remove_loss(job), module=GraphModule(layout.graph_content, state))
-    runner.enter_serving_mode()
+    runner.enter_serving_mode(is_seeded=False)
     return DenseModel(runner, layout.raw_labels, layout.graphs.interleaves_predictions)
 
 

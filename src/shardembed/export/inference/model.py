@@ -18,6 +18,7 @@ from shardembed.data.batch import SampleBatch, slice_batch
 from shardembed.data.decoding.ids import log_unseen_ids
 from shardembed.data.loading.interleaving import predict_interleaved
 from shardembed.errors import InvalidInputError
+from shardembed.export.inference.fork_barrier import delay_forks
 from shardembed.export.inference.requests import (
     CHUNK_ROW_COUNT,
     RequestDecoder,
@@ -75,8 +76,9 @@ class ExportedModel:
             self._dense_layout = index.dense_layout.replace_graph_content(bytes(content))
         self._dense_values = dense_reader.read_table()
         self._lock = threading.Lock()
-        # A model may draw a constant in its first call, so that call is seeded in any case.
-        self._has_predicted = self._draws_random_numbers = False
+        # An eager model may draw a constant in its first call, so that call is seeded in any case.
+        self._needs_first_seed = not self._dense_layout.graph_content
+        self._draws_random_numbers = False
         self._decoder = RequestDecoder(self.job)
         self._out_of_range_count = 0
         self.missing_key_count = 0  # The keys without a row that all calls have scored as null.
@@ -87,6 +89,7 @@ class ExportedModel:
         return self._out_of_range_count + self.missing_key_count
 
     @property
+    @delay_forks()
     def dense_module(self) -> "torch.nn.Module":
         """The dense model with its trained tensors, in evaluation mode.
 
@@ -100,6 +103,7 @@ class ExportedModel:
             return runner.module
 
     @property
+    @delay_forks()
     def dense_runner(self) -> "DenseRunner":
         """The runner of `dense_module`. It must not be used during another call."""
         with self._lock:
@@ -109,17 +113,20 @@ class ExportedModel:
             return runner
 
     @property
+    @delay_forks()
     def raw_labels(self) -> tuple[str, ...]:
         """The labels for which `predict` returns the model's output instead of its sigmoid."""
         with self._lock:
             return self._dense_model.raw_labels
 
     @property
+    @delay_forks()
     def mixes_samples(self) -> bool:
         """Whether a prediction depends on the other samples of its micro-batch."""
         with self._lock:
             return self._dense_model.interleaves_predictions
 
+    @delay_forks()
     def read_rows(self, table_name: str, ids: Any, *, hash_ids: bool = True) -> NDArray[np.float32]:
         """Return the vectors of a sequence of IDs, with the shape [len(ids), embedding_dim].
 
@@ -139,6 +146,7 @@ class ExportedModel:
             )
         return output
 
+    @delay_forks()
     def list_keys(self, table_name: str) -> NDArray[np.int64]:
         """Return the keys that have a row in a dynamic table, in the order of their rows.
 
@@ -156,6 +164,7 @@ class ExportedModel:
         )
         return np.concatenate([list_keys(buckets)[1] for buckets in blocks])
 
+    @delay_forks()
     def predict(self, table: Any) -> NDArray[np.float32]:
         """Return probabilities, with the shape [rows] for one label or [rows, labels] for several.
 
@@ -168,6 +177,7 @@ class ExportedModel:
         predictions = compute_predictions(logits, self.label_names, self.raw_labels)
         return predictions[:, 0] if len(self.label_names) == 1 else predictions
 
+    @delay_forks()
     def predict_logits(
         self, batch: SampleBatch, functions: Sequence["LossFunction"] = ()
     ) -> NDArray[np.float32]:
@@ -208,12 +218,12 @@ class ExportedModel:
         with self._lock, self._activate_modules():
             if not (functions or self._dense_model.runner.uses_user_code):
                 return predict(is_seeded=False)
-            if self._has_predicted and not (functions or self._draws_random_numbers):
+            if not (functions or self._needs_first_seed or self._draws_random_numbers):
                 if (logits := call_unless_random(partial(predict, is_seeded=False))) is not None:
                     return logits
                 self._draws_random_numbers = True
             logits = predict(is_seeded=True)
-            self._has_predicted |= batch.sample_count > 0
+            self._needs_first_seed &= batch.sample_count == 0
             return logits
 
     def _run_micro_batches(
@@ -266,7 +276,7 @@ class ExportedModel:
 
         if not self._dense_layout.graph_content:
             return self._create_eager_model()
-        with isolate_torch_state():
+        with isolate_torch_state(restores_generator=False):
             return build_graph_model(self.job, self._dense_layout, self._dense_values)
 
     def _create_eager_model(self) -> "DenseModel":

@@ -120,15 +120,19 @@ class DenseRunner:
         if not (self.program or self.job.model.factory):
             self._deferred_layers = select_deferrable_layers(self.module)
 
-    def enter_serving_mode(self) -> None:
+    def enter_serving_mode(self, is_seeded: bool = True) -> None:
         """Predict as PyTorch does after `eval()`. Training cannot follow: `train` may not undo it.
 
         The fingerprints and probes in existing commits and exports are of `train(False)` instead.
         """
         self.is_serving = True
         self.state.load_copies()
-        with report_model_errors("the model's eval method"), torch.random.fork_rng(devices=[]):
-            torch.default_generator.manual_seed(self.job.seed % 2**64)
+        with (
+            report_model_errors("the model's eval method"),
+            torch.random.fork_rng(devices=[], enabled=is_seeded),
+        ):
+            if is_seeded:
+                torch.default_generator.manual_seed(self.job.seed % 2**64)
             self.module.eval()
         if self.overrides_eval:  # It runs only once, since a second call may have another effect.
             self.state.keep_copies()
