@@ -36,7 +36,8 @@ Every host lists the input itself, and hosts start minutes apart.
 | One permanent key per job ID | A launch before the night's rows have arrived pins the empty snapshot, and so every retry fails |
 | A key with a lease | The death of its agent before the first commit lets a late host choose another snapshot |
 | A file in each state directory | A new host, or a resume from `commit.url` alone, has none |
-| The commit head, and before it one proposal per agent, withdrawn at its exit | Chosen. Heads are in etcd, on the disks and at `commit.url` |
+| The commit head, and before it one proposal per agent, withdrawn at its exit | A killed agent withdraws nothing |
+| Those proposals, each valid while its agent answers or has its lease | Chosen. Heads are in etcd, on the disks and at `commit.url` |
 
 A new host that reaches an emptied etcd before any member may choose a later snapshot. It is then refused like any
 host with other files, and its restart succeeds.
@@ -62,9 +63,9 @@ microseconds per sample on every path. With 11 alternating runs, the medians are
 ## ORC
 
 Arrow reads ORC into the same record batches as Parquet, so ORC shares the general decoder, and a stripe is a row group.
-Arrow exposes no row counts of stripes. The options were to parse the footer's Protocol Buffers, which needs a second
-decompressor, or to decode one narrow column per stripe during the listing. Only the second was built. Arrow decodes whole
-stripes, so memory grows with the stripe, unlike with Parquet. A transactional Hive table is refused, since its deletes
+The first reader decoded one narrow column to count each stripe's rows, and then whole stripes. We had guessed that the footer
+needs a second decompressor, but Arrow returns it decompressed. It now gives the row counts and the
+[size of a batch](../bugs/orc-stripe-decoded-whole.md). A transactional Hive table is refused, since its deletes
 are separate files.
 
 ## Wrong guesses

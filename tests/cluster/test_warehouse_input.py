@@ -1,10 +1,14 @@
 """A job trains one snapshot, although its table changes while its hosts start, fail and resume."""
 
+import contextlib
 import shutil
 
 import pyarrow.parquet as pq
 import pytest
 
+from shardembed.cluster.common.job_metadata import JobMetadata
+from shardembed.metadata.etcd import EtcdStore
+from tests.support.clusters import JOB_ID, wait_until
 from tests.support.jobs import format_toml_value
 from tests.support.s3 import start_s3
 from tests.support.warehouse import create_table
@@ -97,15 +101,15 @@ def test_launch_before_the_rows_arrive_pins_nothing(harness, writer):
     assert summary["committed_samples"] == rows.num_rows
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="README.md")
 @pytest.mark.parametrize("writer", ["delta"], indirect=True)
-def test_agent_that_is_killed_before_the_first_commit_pins_nothing(harness, writer, etcd):
-    agent = harness.start_agent("a", etcd, 2, *writer.options)
-    harness.wait_for_event("input_listed", host="a")
-    agent.kill()
+def test_agents_that_are_killed_before_the_first_commit_pin_nothing(harness, writer, etcd):
+    agents = [harness.start_agent(name, etcd, 3, *writer.options) for name in "ba"]
+    for name in "ba":
+        harness.wait_for_event("input_listed", host=name)
+    agents[0].kill()
+    with contextlib.closing(EtcdStore(etcd.urls)) as store:
+        wait_until(lambda: len(JobMetadata(store, JOB_ID).list_members()) == 1, "the lease")
+    agents[1].kill()  # Its lease remains.
     writer.append_rows(writer.read_rows()[:50])
     summary = harness.start_agent("a", etcd, 1, *writer.options).get_summary()
-    sample_count, expected_count = summary["committed_samples"], writer.read_rows().num_rows
-    if sample_count == expected_count - 50:
-        pytest.fail("The new launch trained the snapshot of the killed agent.")
-    assert sample_count == expected_count
+    assert summary["committed_samples"] == writer.read_rows().num_rows

@@ -9,7 +9,6 @@ from shardembed.config.table_source import InputSources, SnapshotPin, TableSourc
 
 # The key has no path, since hosts may mount a table at different ones.
 SnapshotPins = Mapping[str, SnapshotPin]
-PROPOSAL_PREFIX = "snapshots/"  # In a job's metadata. See `snapshot_agreement`.
 
 
 def list_table_sources(job: Job) -> list[tuple[str, TableSource]]:

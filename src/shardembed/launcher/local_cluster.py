@@ -29,7 +29,7 @@ from shardembed.cluster.common.job_metadata import JobMetadata
 from shardembed.cluster.common.settings import AgentSettings, Timeouts
 from shardembed.cluster.common.size_limits import check_process_memory
 from shardembed.config.job import Job
-from shardembed.config.snapshot_pins import PROPOSAL_PREFIX, list_table_sources
+from shardembed.config.snapshot_pins import list_table_sources
 from shardembed.data.dense_vectors import expand_dense_vectors
 from shardembed.errors import RESUMABLE_EXIT_STATUS, InvalidJobError, RecoverableError
 from shardembed.launcher.agent_failures import AgentFailures
@@ -419,8 +419,6 @@ def run_local_cluster(
         store = EmbeddedStore(cluster.state_directory / METADATA_FILE_NAME)
         metadata = JobMetadata(stack.enter_context(contextlib.closing(store)), job_id)
         metadata.clear_requests()
-        for key in store.list_prefix(metadata.prefix + PROPOSAL_PREFIX):
-            store.transact({}, {}, [key])  # An agent that was killed has not withdrawn it.
         hosts = create_hosts(job, job_id, run_token, cluster, stack)
         launcher = Launcher(cluster, hosts, metadata, on_status, shared_head)
         if cluster.metrics_address:
