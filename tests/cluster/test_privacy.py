@@ -5,6 +5,18 @@ import pytest
 from shardembed.cluster.agent.state_directory import lock_directory
 from tests.support.jobs import REPEAT_OPTIONS
 
+MODEL_SOURCE = """
+import torch
+
+class Model(torch.nn.Linear):
+    def __init__(self, spec, url):
+        assert "@" in url
+        super().__init__(spec.padded_width, 1)
+
+    def forward(self, dense, embeddings):
+        return super().forward(embeddings.get_padded())
+"""
+
 
 @pytest.mark.parametrize(("mode", "expected"), [(None, 0o700), (0o2775, 0o2770), (0o1777, 0o1777)])
 def test_other_users_cannot_enter_the_state_directory(tmp_path, mode, expected):
@@ -44,5 +56,19 @@ def test_no_file_or_stream_has_the_secret_of_a_warm_start_or_an_output(harness, 
     harness.start_command("rollback", url).wait_for_exit()
     harness.start_train(1, *options).wait_for_exit(3)
     harness.start_command("reference", harness.job_path, *options).wait_for_exit(2)
+    files = [path for path in tmp_path.rglob("*") if path.is_file()]
+    assert [path for path in files if b"test-secret" in path.read_bytes()] == []
+
+
+def test_job_resumes_without_storing_the_credentials_in_model_kwargs(harness, tmp_path):
+    harness.write_job(4)
+    (harness.job_path.parent / "url_model.py").write_text(MODEL_SOURCE)
+    model = 'model={factory="url_model:Model", kwargs={url="https://user:%s@host/%s"}}'
+    options = ("--set", model % ("test-secret", "a"), "--set=training.max_steps=2")
+    harness.start_train(1, *options).wait_for_exit()
+    command = harness.start_train(1, "--set", model % ("test-secret", "b"))
+    assert "model.kwargs is" in command.wait_for_exit(2).stderr
+    harness.start_train(1, "--set", model % ("rotated-test-secret", "a")).wait_for_exit()
+    assert harness.read_events("training_started")[-1]["step"] == 2
     files = [path for path in tmp_path.rglob("*") if path.is_file()]
     assert [path for path in files if b"test-secret" in path.read_bytes()] == []

@@ -53,7 +53,6 @@ def test_only_the_urls_of_a_job_are_redacted(tmp_path):
     assert (redacted.data.train[1], redacted.data.dense_features) == ("/a?key=1", (column,))
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md")
 def test_commit_has_no_credentials_of_model_kwargs(tmp_path):
     model = ModelConfig(factory="unused:Model", kwargs={"url": "https://user:hunter2@host/a"})
     with CheckpointCluster(tmp_path, replace(build_job(), model=model)) as cluster:

@@ -127,6 +127,8 @@ def check_same_arithmetic(stored: Mapping[str, str], current: Mapping[str, str])
     """Raise InvalidJobError with the first setting that differs between two descriptions."""
     for key in {**stored, **current}:
         old, new = stored.get(key, "unset"), current.get(key, "unset")
+        if key == "model.kwargs":  # A commit omits the credentials in its URLs.
+            old, new = redact_text(old), redact_text(new)
         # A resumed job takes over an unrecorded value. See `id_rules`.
         if old == new or UNRECORDED_VALUES.get(key) == old:
             continue

@@ -50,11 +50,5 @@ def redact_strings(value: Any) -> Any:
 
 
 def redact_job(job: Job) -> Job:
-    """`[model]` is kept as it is, because its `kwargs` are needed to build the model again."""
-    return map_paths(job, redact_text)
-
-
-def redact_exported_job(job: Job) -> Job:
-    """An export is copied to serving machines, so the URLs in `model.kwargs` are redacted too."""
     model = replace(job.model, kwargs=redact_strings(job.model.kwargs))
-    return replace(redact_job(job), model=model)
+    return replace(map_paths(job, redact_text), model=model)

@@ -12,7 +12,7 @@ import msgspec
 
 from shardembed.config.identity import describe_arithmetic
 from shardembed.config.job import Job
-from shardembed.config.redaction import redact_exported_job, redact_text
+from shardembed.config.redaction import redact_job, redact_text
 from shardembed.errors import InvalidJobError
 from shardembed.system.threads import start_thread
 from shardembed.telemetry.outcome import Outcome
@@ -45,7 +45,7 @@ def iterate_numbers(prefix: str, value: Any) -> Iterator[tuple[str, float]]:
 
 def list_parameters(job: Job) -> dict[str, str]:
     """MLflow cannot change a parameter, so these are the settings that a resume cannot change."""
-    settings = describe_arithmetic(redact_exported_job(job))
+    settings = describe_arithmetic(redact_job(job))
     return {
         name: text[:MAX_PARAMETER_LENGTH]
         for name, text in settings.items()
