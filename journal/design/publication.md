@@ -43,8 +43,8 @@ rerun after the deadline, a late agent and the choice of a commit at `commit.url
 | An equal name alone means "already done", with status 0 | A name that stays in the job file would skip every night silently. So a name only refuses, and status 0 still needs an equal key |
 | A name may publish only once | A cold start with late rows or a corrected setting could not replace its own result, which harms nothing. It is refused only after another name has replaced it |
 | Record the end of a run at `commit.url` | A second write after the publication, and a crash between them. A named run asks the output instead. An unnamed one has ended with its `end_reason` or its deadline, because its retry cannot be told from the next night |
-| A retry that gains a name is the unnamed run | A new name is the only way to train a withdrawn day again, so the two cannot be told apart. It remains a new run |
-| After the swap, check a warm start in another location again, and roll back the own export if that was withdrawn | Two locations have no common swap, so a rollback between the last check and the swap is missed. This would repair it unless the job crashes or has no earlier export, but its marker would then refuse the job for every later warm start. Not built |
+| A retry that gains a name is a new run | It published a withdrawn model again, and the upgrade to 0.5.1 advises names. Its command equals that of a deliberate repetition, so one of them needs a further declaration. The deliberate one now sets `data.allow_repeated_files`, which no unnamed run can have had |
+| After the swap, check a warm start in another location again, and roll back the own export if that was withdrawn | Its marker would refuse the job for every later warm start. So the job [undoes its swap](../bugs/rollback-missed-by-a-publication.md) without a record |
 
 ## Identifying files
 
@@ -94,16 +94,17 @@ should be the first steps, in which nearly every register changes: 32 steps took
 lowered a register was hashed in full. Now only the lowest one of each call is.
 Each run adds 2 KiB to the lineage, so a commit now has room for about 100 ancestors.
 
-Two cases remain limits of this check. The model is still exactly the one that the job file asks for.
+Two cases are limits of this sketch.
 
-| Case | Option | Why it was not built |
+| Case | Option | Outcome |
 |---|---|---|
 | One input has over 25 times the samples of the other | More registers | Finding `m` samples among `n` needs a record that grows with `n / m`, so any size only moves the limit. Each host also sends its registers with its first commit: 4,096 would be 64 MB from 1,000 hosts |
 | | Refuse a job that cannot be compared, unless it has a `run_name` | It refuses the first ordinary night after a first run of a month |
-| The job reads other columns | A second sketch of the ancestor's columns | Works only if columns were added, and doubles the hashing for each distinct set of columns in the lineage |
+| The job reads other columns | A second sketch of the ancestor's columns, during training | Doubles the decoding and the hashing for each distinct set of columns in the lineage |
 | | A sketch of each column | A key's count in a month differs from that in a day, so it finds only inputs of equal extent. It also refuses a log with one row per user and day |
+| | One host decodes the warm start's columns before training (chosen) | We had thought that this works only for added columns, but rewritten files keep those that the job no longer reads. A random 1/25 of the input suffices, so 2^30 cells cover inputs of about 2^35. Only the warm start's job is stored, so an older ancestor with a third set of columns is missed |
 
-Both misses have strict expected-failure tests.
+The first case has a strict expected-failure test.
 
 `validate` used to accept a warm start that `train` refused, because it had its own subset of the checks. `validate --full` now
 calls `check_new_run`, the part of a run's start that writes nothing. Without `--full` it says that it has not compared the files:

@@ -12,6 +12,7 @@ from shardembed.data.listing import list_dataset
 from shardembed.data.reading.invalid_rows import SkippedRows
 from shardembed.data.statistics.sample_sketches import compress_sample_sketch
 from shardembed.errors import InvalidJobError, QualityGateError
+from shardembed.export.lineage import changed_columns
 from shardembed.export.lineage.repeated_samples import find_repeated_samples
 from shardembed.export_format.provenance import TrainedFiles
 from shardembed.reference.input_validation import decode_all_rows
@@ -92,13 +93,29 @@ def test_full_validation_decides_the_start_as_a_run_does(tmp_path):
     assert validate_job(path, output, *REPEAT_OVERRIDES) == []
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="README.md")
-def test_retry_on_rewritten_files_with_fewer_columns_is_withheld(tmp_path):
-    nights = JobSequence(tmp_path)
-    nights.run_night()
-    path = rewrite_night(nights, 0, lambda table: table)
-    with pytest.raises(QualityGateError, match="twice on the same samples"):
-        nights.run_job(path, "data.dense_features=[]", "export.max_log_loss_increase=off")
+@pytest.mark.parametrize("max_cell_count", [2**30, 5000])
+@pytest.mark.parametrize("removes_column", [False, True])
+def test_retry_on_rewritten_files_with_other_columns_is_refused(
+    tmp_path, monkeypatch, removes_column, max_cell_count
+):
+    monkeypatch.setattr(changed_columns, "MAX_CELL_COUNT", max_cell_count)
+    nights = JobSequence(tmp_path, export={"max_log_loss_increase": "off"})
+    overrides = [[], ['data.dense_features=["price", "seconds"]']]
+    first_overrides, later_overrides = overrides[::-1] if removes_column else overrides
+    nights.run_job(nights.write_job(), *first_overrides)
+    digest = nights.run_job(nights.write_job(), *first_overrides)["model_digest"]
+    for night, ancestor in (1, "the previous run"), (0, "its ancestor 2 runs back"):
+        path = rewrite_night(nights, night, lambda table: add_late_rows(table).sort_by("price"))
+        with pytest.raises(InvalidJobError, match=f"twice on the same samples.*{ancestor}"):
+            nights.run_job(path, *later_overrides)
+    assert nights.run_job(nights.write_job(), *later_overrides)["model_digest"] != digest
+
+
+def test_new_files_may_lack_a_column_of_the_warm_start(tmp_path):
+    nights = JobSequence(tmp_path, export={"max_log_loss_increase": "off"})
+    digest = nights.run_night()["model_digest"]
+    path = rewrite_night(nights, 0, lambda table: add_late_rows(table[:0]).drop_columns("price"))
+    assert nights.run_job(path, "data.dense_features=[]")["model_digest"] != digest
 
 
 def compare_inputs(directory, first, second):

@@ -2,9 +2,11 @@
 
 import pytest
 
+from shardembed import load_model
 from shardembed.config.loader import load_job
 from shardembed.errors import InvalidJobError, QualityGateError
 from shardembed.export.publishing.rollback import describe_history, restore_previous_export
+from shardembed.export_format.index import ExportError
 from shardembed.reference.trainer import run_reference
 from tests.support.candidates import (
     offer_result,
@@ -232,22 +234,58 @@ def test_published_run_is_evaluated_on_data_that_is_added(tmp_path):
     assert len(history) == 1 and describe_history(nights.output_directory) == history
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="README.md")
-def test_rollback_in_another_location_during_the_swap_withholds_the_model(nights, fault_handlers):
+@pytest.mark.parametrize(
+    ("earlier_count", "keep_count"),
+    [
+        (1, 1),
+        (2, 3),
+        pytest.param(
+            0, 3, marks=pytest.mark.xfail(raises=ExportError, strict=True, reason="README.md")
+        ),
+    ],
+)
+def test_rollback_in_another_location_during_the_swap_withholds_the_model(
+    nights, fault_handlers, earlier_count, keep_count
+):
     def roll_back_warm_start(name, file_name="", **context):
         if name == "export.rename" and file_name.endswith("index.pending"):
             fault_handlers.clear()
             restore_previous_export(nights.output_directory)
 
+    job_path = nights.write_job(sample_count=256, export={"keep_count": keep_count})
+    output, digests = nights.directory / "tuned", []
+    for _ in range(earlier_count):
+        digests.insert(0, run_stage(job_path, "model", "tuned"))
+        nights.run_night(sample_count=256)
     nights.run_night(sample_count=256)
     fault_handlers.append(roll_back_warm_start)
     with pytest.raises(QualityGateError, match="rolled back"):
-        run_stage(nights.write_job(sample_count=256), "model", "tuned")
+        run_stage(job_path, "model", "tuned")
+    assert [each["model_digest"] for each in describe_history(output)] == digests
+    assert load_model(output).summary["model_digest"] == digests[0]
+    digest = run_stage(job_path, "model", "tuned")
+    assert read_index(output).model_digest == digest not in digests
+    if keep_count > 1:
+        assert restore_previous_export(output)["model_digest"] == digests[0]
+        assert restore_previous_export(output)["model_digest"] == digests[1]
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="README.md")
 def test_retry_that_gains_its_first_name_is_still_withdrawn(nights):
-    nights.run_job(job_path := nights.write_job(sample_count=256))
+    job_path, name = nights.write_job(sample_count=256), "training.run_name=2030-01-02"
+    nights.run_job(job_path)
     restore_previous_export(nights.output_directory)
-    with pytest.raises(InvalidJobError, match="rolled back"):
-        nights.run_job(job_path, "training.run_name=2030-01-02")
+    for overrides in [], [name]:
+        with pytest.raises(InvalidJobError, match=r"rolled back.*allow_repeated_files = true"):
+            nights.run_job(job_path, *overrides)
+    summary = nights.run_job(job_path, name, "data.allow_repeated_files=true")
+    assert summary["model_digest"] == nights.read_published_digest()
+
+
+def test_next_night_does_not_replace_the_further_steps_of_its_warm_start(nights):
+    job_path = nights.write_job(sample_count=256, training=DEADLINE)
+    stopped = train_unpublished(nights, job_path, "stopped")
+    publish_other_weights(nights, stopped, "deadline", step=1)
+    next_night = train_unpublished(nights, nights.write_job(sample_count=256), "next")
+    publish_other_weights(nights, stopped, "completed", step=2)
+    decision = offer_result(nights, next_night)
+    assert decision.exit_status == 3 and "published after this job had started" in decision.message

@@ -70,6 +70,8 @@ class Provenance(Struct, frozen=True, omit_defaults=True):
     # `training_hash` that this run would have had with that code.
     released_source_hashes: dict[str, str] = {}
     released_training_hash: str | None = None
+    # The `run_key` of the same run without its name, unless it declares a repetition.
+    unnamed_run_key: str | None = None
     # Only in commits. An export has both in its lineage file.
     own_files: TrainedFiles | None = None
     inherited_files: tuple[TrainedFiles, ...] = ()

@@ -21,8 +21,16 @@ from shardembed.export.gate.quality_gate import (
 from shardembed.export.gate.whole_input import estimate_whole_input
 from shardembed.export.lineage.repeated_samples import find_repeated_samples
 from shardembed.export.lineage.run import read_optional
-from shardembed.export.lineage.run_outcome import find_run_outcome, is_run_withdrawn
-from shardembed.export.lineage.start_decision import NAME_REMEDY
+from shardembed.export.lineage.run_outcome import (
+    find_run_outcome,
+    is_run_withdrawn,
+    is_unnamed_run_withdrawn,
+)
+from shardembed.export.lineage.start_decision import (
+    NAME_REMEDY,
+    REPEAT_REMEDY,
+    select_withdrawal_remedy,
+)
 from shardembed.export.publishing.ancestry import (
     get_result_key,
     get_result_marker_name,
@@ -89,8 +97,8 @@ def keep_later_result(url: str) -> PublicationDecision:
     return PublicationDecision(False, message)
 
 
-def withhold_withdrawn_model(url: str) -> PublicationDecision:
-    reason = f"it was rolled back in {url}. To publish it again, {NAME_REMEDY}"
+def withhold_withdrawn_model(url: str, remedy: str) -> PublicationDecision:
+    reason = f"it was rolled back in {url}. To publish it again, {remedy}"
     return withhold_model(reason, is_final=False)
 
 
@@ -161,6 +169,7 @@ def is_model_withdrawn(candidate: Candidate, state: OutputState) -> bool:
     has_key = any(e.run_key and e.model_digest == digest for e in publication.publication_log)
     is_marked = not set(marker_names[has_key:]).isdisjoint(publication.marker_names)
     is_withdrawn = is_run_withdrawn(provenance.get_identity(), publication)
+    is_withdrawn |= is_unnamed_run_withdrawn(provenance, publication)
     return is_withdrawn or (is_marked and not provenance.run_name)
 
 
@@ -173,6 +182,9 @@ def is_replaceable(provenance: Provenance, step: int, state: OutputState) -> boo
         return False
     if published.provenance and published.provenance.start_time == provenance.start_time:
         return published.progress.step <= step
+    stopped_keys = [x.result_key for x in provenance.ancestors[:1] if x.stop_reason == "deadline"]
+    if get_result_key(published) in stopped_keys:
+        return False  # The warm start's run has continued after its deadline.
     output = provenance.output
     return output is not None and (
         output.published_key == get_result_key(published)
@@ -198,7 +210,9 @@ def find_conflict(candidate: Candidate, url: str, state: OutputState) -> Publica
     if not (is_repeated or is_successor) and outcome in ("published", "continued"):
         return keep_later_result(url)
     if not is_repeated and is_model_withdrawn(candidate, state):
-        return withhold_withdrawn_model(url)
+        return withhold_withdrawn_model(
+            url, select_withdrawal_remedy(provenance, state.publication)
+        )
     conflict = describe_withdrawn_ancestor(url, state, provenance)
     if not (conflict or is_repeated or is_replaceable(provenance, step, state)):
         moment = "started" if job.warm_start else "finished"
@@ -221,7 +235,7 @@ def find_finished_conflict(
         case "continued":
             return keep_later_result(url)
         case "withdrawn":
-            return withhold_withdrawn_model(url)
+            return withhold_withdrawn_model(url, NAME_REMEDY if run.run_name else REPEAT_REMEDY)
         case "replaced":
             reason = f"{url} has a model that was published after this job had finished"
             return withhold_model(f"{reason}. To replace it, {NAME_REMEDY}", is_final=False)

@@ -36,7 +36,12 @@ def find_repeated_samples(
     """Return the reason to withhold the model, or None. `runs` are its ancestors, latest first."""
     if job.data.allow_repeated_files or statistics is None or not statistics.size.sample_count:
         return None
-    sketch = compress_sample_sketch(statistics.sample_sketch)
+    repetition = describe_repetition(statistics.sample_sketch, runs)
+    return repetition and f"it has trained twice on the same samples: {repetition}"
+
+
+def describe_repetition(sample_sketch: bytes, runs: Iterable[TrainedFiles]) -> str | None:
+    sketch = compress_sample_sketch(sample_sketch)
     for index, run in enumerate(runs):
         if not run.sample_sketch:
             continue
@@ -44,8 +49,8 @@ def find_repeated_samples(
         if sketch == run.sample_sketch or is_repetition(repetition):
             ancestor = f"its ancestor {index + 1} runs back" if index else "the previous run"
             return (
-                f"it has trained twice on the same samples: about {repetition.value:.0%} of the "
-                f"smaller input are both in data.train and in that of {ancestor}, as when files "
-                f"are rewritten or compacted. If this is intended, {REPEAT_REMEDY}"
+                f"about {repetition.value:.0%} of the smaller input are both in data.train and in "
+                f"that of {ancestor}, as when files are rewritten or compacted. If this is "
+                f"intended, {REPEAT_REMEDY}"
             )
     return None

@@ -18,7 +18,9 @@ from shardembed.data.statistics.counts import EncodedCounts, add_host_counts, cr
 from shardembed.data.table_overlap import add_missing_pins
 from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
 from shardembed.export.gate.input_baselines import add_export_baselines, remove_default_coverages
+from shardembed.export.lineage.changed_columns import sketch_stored_columns
 from shardembed.export.lineage.repeated_files import find_repeated_file, identify_files
+from shardembed.export.lineage.repeated_samples import describe_repetition
 from shardembed.export.lineage.run_key import (
     RunInputs,
     build_provenance,
@@ -195,6 +197,23 @@ def check_start(
     raise InvalidJobError(message)
 
 
+def check_changed_columns(
+    inputs: RunInputs,
+    provenance: Provenance,
+    warm_start: ExportIndex,
+    on_progress: Callable[[], None],
+) -> None:
+    """Refuse rewritten files that the sketch of the run's own columns would not recognize."""
+    job, runs = inputs.job, provenance.inherited_files
+    if job.data.allow_repeated_files or not (inputs.step_count and runs and runs[0].sample_sketch):
+        return
+    if provenance.run_name and runs[0].run_name:  # The name would have shown a retry.
+        return
+    sketch = sketch_stored_columns(job, warm_start.job, inputs.listing, on_progress)
+    if sketch and (repetition := describe_repetition(sketch, runs)):
+        raise InvalidJobError(f"The job would train twice on the same samples: {repetition}.")
+
+
 def check_new_run(
     inputs: RunInputs,
     warm_start: ExportIndex | None,
@@ -216,6 +235,8 @@ def check_new_run(
     if state and state.published not in (None, warm_start):
         check_warm_start_unchanged(job, warm_start)  # The run must not replace its successor.
     result = check_start(inputs, provenance, state, warm_start, True, on_progress)
+    if warm_start and not result:
+        check_changed_columns(inputs, provenance, warm_start, on_progress)
     return result or NewRun(provenance, state.published if state else None)
 
 
@@ -287,6 +308,8 @@ def resume_run(
     is_keyed = stored and stored.run_key
     values_hash = stored.initial_values_hash if stored and is_keyed else None
     current = build_provenance(inputs, values_hash, stored.released_source_hashes if stored else {})
+    if stored and stored.run_name and not stored.unnamed_run_key:  # It was accepted without it.
+        current = replace(current, unnamed_run_key=None)
     if not (stored and is_keyed):
         stored = migrate_commit(inputs, commit, current)
     has_new_key = current.run_key != stored.run_key

@@ -77,14 +77,22 @@ def build_provenance(
         for hashes in (hash_sources(layout), released_source_hashes)
     )
     initializes = job.warm_start is not None and job.warm_start.dense_tensors == "initialize"
-    declarations = (job.training.run_name, sorted(layout.raw_labels), initializes)
-    work_key = hash_document((settings, extent, train_hash, declarations))
+    declarations = (sorted(layout.raw_labels), initializes)
+    work_keys = [
+        hash_document((settings, extent, train_hash, (name, *declarations)))
+        for name in (job.training.run_name, None)
+    ]
+    run_key, unnamed_run_key = (
+        hash_document((each, layout.code_hash, initial_values_hash)) for each in work_keys
+    )
+    may_be_retry = job.training.run_name is not None and not job.data.allow_repeated_files
     return Provenance(
         training_hash=training_hash,
         evaluation_hash=None if is_in_sample else evaluation_hash,
         start_time=time.time(),
-        run_key=hash_document((work_key, layout.code_hash, initial_values_hash)),
-        work_key=work_key,
+        run_key=run_key,
+        work_key=work_keys[0],
+        unnamed_run_key=unnamed_run_key if may_be_retry else None,
         run_name=job.training.run_name,
         initial_values_hash=initial_values_hash,
         released_source_hashes=released_source_hashes,

@@ -13,7 +13,7 @@ from shardembed.export.publishing.ancestry import (
     get_work_marker_name,
 )
 from shardembed.export_format.index import Publication
-from shardembed.export_format.provenance import Ancestor
+from shardembed.export_format.provenance import Ancestor, Provenance
 
 # The published model is the run's result, or descends from it, or neither.
 RunOutcome = Literal["published", "continued", "withdrawn", "replaced"]
@@ -27,6 +27,15 @@ def is_run_withdrawn(run: RunIdentity, publication: Publication) -> bool:
         *map(get_name_marker_name, filter(None, [run.run_name])),
     }
     return not names.isdisjoint(publication.marker_names)
+
+
+def is_unnamed_run_withdrawn(provenance: Provenance, publication: Publication) -> bool:
+    """Return whether a run differs from a withdrawn one only by its first name."""
+    return provenance.unnamed_run_key is not None and any(
+        get_result_marker_name(str(entry.result_key)) in publication.marker_names
+        for entry in publication.publication_log
+        if entry.run_key == provenance.unnamed_run_key
+    )
 
 
 def is_run_replaced(

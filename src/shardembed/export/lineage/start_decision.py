@@ -4,7 +4,11 @@ from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
 
-from shardembed.export.lineage.run_outcome import find_run_outcome, is_run_withdrawn
+from shardembed.export.lineage.run_outcome import (
+    find_run_outcome,
+    is_run_withdrawn,
+    is_unnamed_run_withdrawn,
+)
 from shardembed.export_format.index import Publication
 from shardembed.export_format.provenance import Ancestor, Provenance
 
@@ -78,7 +82,10 @@ def decide_start(facts: StartFacts) -> StartDecision:
         return "key_in_warm_start"
     if facts.has_steps and run.run_name in {each.run_name for each in run.ancestors} - {None}:
         return "name_in_warm_start"
-    if publication and is_run_withdrawn(run.get_identity(), publication):
+    if publication and (
+        is_run_withdrawn(run.get_identity(), publication)
+        or is_unnamed_run_withdrawn(run, publication)
+    ):
         return "withdrawn"
     # More steps from a run's own commit are no retry, although they keep its name.
     identity = replace(run.get_identity(), run_name=None if facts.is_resumed else run.run_name)
@@ -91,6 +98,14 @@ def decide_start(facts: StartFacts) -> StartDecision:
         return "unknown_files"
     needs_name = publication and publication.has_unkeyed_markers and facts.stops_at_deadline
     return "unknown_withdrawals" if needs_name and run.run_name is None else "train"
+
+
+def select_withdrawal_remedy(provenance: Provenance, publication: Publication | None) -> str:
+    """A name alone does not distinguish a new run from the retry of one that had none."""
+    is_unnamed = provenance.run_name is None or (
+        publication and is_unnamed_run_withdrawn(provenance, publication)
+    )
+    return REPEAT_REMEDY if is_unnamed else NAME_REMEDY
 
 
 def describe_refusal(decision: StartDecision, facts: StartFacts, output_url: str | None) -> str:
@@ -116,9 +131,11 @@ def describe_refusal(decision: StartDecision, facts: StartFacts, output_url: str
                 f"that run, {ROLLBACK_REMEDY}. To continue it, {NAME_REMEDY}."
             )
         case "withdrawn":
+            remedy = select_withdrawal_remedy(facts.provenance, facts.publication)
+            same_run = SAME_RUN if remedy == REPEAT_REMEDY else same_run
             return (
                 f"The model of {same_run} was rolled back in {output_url}. To train and publish "
-                f"it again, also with corrected model code, {NAME_REMEDY}."
+                f"it again, also with corrected model code, {remedy}."
             )
         case "replaced":
             return (

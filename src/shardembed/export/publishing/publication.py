@@ -217,6 +217,44 @@ def add_export(directory: ExportDirectory, state: OutputState, index: ExportInde
     )
 
 
+def check_export_files(directory: ExportDirectory, index: ExportIndex) -> None:
+    """Raise unless the files of `index` exist, and no writer is about to delete them."""
+    tombstones = (name for name in directory.list_files() if name.endswith(".tombstone"))
+    if (export_id := index.export_id) in map(get_export_id, tombstones):
+        raise ExportError(f"another export to {directory.url} superseded export {export_id}")
+    directory.check_file_sizes(index.get_files())
+
+
+def undo_publication(directory: ExportDirectory, replaced: OutputState, export_id: str) -> bool:
+    """Restore the export of `replaced`. Return False if it has none, or another change followed.
+
+    Unlike a rollback, this leaves no record, so the run may be published from another warm start.
+    """
+    if not ((previous := replaced.published) and replaced.content):
+        return False
+    change_id = create_change_id()
+    for swap_count in itertools.count(1):
+        state = read_output_state(directory)
+        if change_id in state.publication.change_ids:
+            break
+        if not state.published or state.published.export_id != export_id:
+            return False
+        kept = [x for x in state.publication.exports if x.export_id != previous.export_id][1:]
+        exports = (describe_stored_export(previous, None), *kept)
+        change = (
+            previous.export_id,
+            replaced.content,
+            replace(replaced.publication, exports=exports),
+        )
+        if swap_index(
+            directory, state, change_id, *change, lambda: check_export_files(directory, previous)
+        ):
+            break
+        wait_after_conflict(directory, swap_count)
+    directory.sync()
+    return True
+
+
 def publish_index(
     directory: ExportDirectory,
     index: ExportIndex,
@@ -228,21 +266,29 @@ def publish_index(
     content = encode_index(index)
 
     def check_files() -> None:
-        tombstones = (name for name in directory.list_files() if name.endswith(".tombstone"))
-        if export_id in map(get_export_id, tombstones):
-            raise ExportError(f"another export to {directory.url} superseded export {export_id}")
-        directory.check_file_sizes(index.get_files())
+        check_export_files(directory, index)
         check_writer()
 
+    replaced = None
     while True:
         state = read_output_state(directory)
         stored_ids = {export.export_id for export in state.publication.exports}
         if change_id in state.publication.change_ids or export_id in stored_ids:
             directory.sync()
-            return
+            break
         if precondition and not precondition(state):
             return
+        replaced = state
         change = (change_id, export_id, content, add_export(directory, state, index))
         if swap_index(directory, state, *change, check_files):
-            return
+            break
         wait_after_conflict(directory, swap_count := swap_count + 1)
+    # The swap compares only this output, and a rollback in another location may have preceded it.
+    has_other_location = index.job.warm_start and index.job.warm_start.path != directory.url
+    if not (precondition and replaced and has_other_location) or precondition(replaced):
+        return
+    if not undo_publication(directory, replaced, export_id):
+        raise ExportError(
+            f"export {export_id} was published in {directory.url}, but warm_start.path has changed "
+            "meanwhile. If its warm start was rolled back, do not serve it."
+        )
