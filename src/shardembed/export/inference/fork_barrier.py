@@ -5,7 +5,7 @@ import os
 import threading
 from collections.abc import Iterator
 
-from shardembed.export.serving.shared_lock import SharedLock
+from shardembed.export.inference.shared_lock import SharedLock
 
 
 class ThreadState(threading.local):
