@@ -8,6 +8,8 @@ from msgspec.structs import replace
 
 from shardembed.config.job import CommitConfig
 from shardembed.config.tables import build_table_layouts
+from shardembed.planner import search
+from shardembed.planner.cluster import LinkDescription
 from shardembed.planner.migration import compute_moved_bytes
 from shardembed.planner.snapshot_buffer import create_fitting_plan
 from tests.support.planning import (
@@ -71,3 +73,14 @@ def test_a_repair_shrinks_the_snapshot_buffer_to_retain_relocation(host_count):
 def test_survivors_keep_most_shards_if_column_shards_no_longer_fit():
     shard_bytes = [host.shard_bytes for host in plan_hosts(43).estimate.hosts]
     assert get_moved_bytes(43).sum() < 0.6 * sum(shard_bytes)
+
+
+def test_candidates_are_ranked_again_with_relocation(monkeypatch):
+    job, statistics = draw_workload("low_skew", 2_000_000_000, batch_size=32768)
+    tables = tuple(replace(table, weight_dtype="block16") for table in job.tables)
+    job = replace(job, tables=tables, commit=CommitConfig(interval_steps=40))
+    cluster = replace(build_hosts(HOST_COUNT), link=LinkDescription(175e6, 0, 240e-6, 0.9e-9))
+    inputs = (job, build_table_layouts(job, 700), statistics, cluster)
+    step_seconds = create_fitting_plan(*inputs).estimate.step_seconds
+    monkeypatch.setattr(search, "RELOCATED_CANDIDATE_COUNT", 0)
+    assert step_seconds < 0.95 * create_fitting_plan(*inputs).estimate.step_seconds

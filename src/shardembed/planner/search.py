@@ -58,6 +58,9 @@ CANDIDATE_SWAP_COUNT = 20
 # only the best candidate gets swaps in proportion to the hosts, which take most of the time.
 MAX_REFINED_HOST_COUNT = 128
 MIN_LEFTOVER_FRACTIONS = (0.0, 0.4)
+# If the best candidate gains by relocation, this many others within this ratio of its score are
+# relocated too. They must gain this much, since only the best one has been leveled.
+RELOCATED_CANDIDATE_COUNT, MAX_RELOCATED_SCORE_RATIO, MIN_CANDIDATE_GAIN = 4, 1.08, 0.015
 DIVISION_COUNT = 3
 DIVISION_TOLERANCE = 0.005
 # A host with much more work than the others is the first to delay a step when its cores are slower
@@ -155,6 +158,18 @@ def iterate_choices(costs: OptionCosts, is_thorough: bool) -> Iterator[IntArray]
                 yield costs.choose_options(strategy, limits)
 
 
+def relocate_best_candidate(
+    costs: OptionCosts, first: PlanResult, others: Sequence[PlanResult]
+) -> PlanResult:
+    """Relocated tables no longer balance the pooled ones, which can change the ranking."""
+    best = add_relocation(costs.profile, first, costs.link_weight)
+    for other in others if best is not first else ():
+        relocated = add_relocation(costs.profile, other, costs.link_weight)
+        if relocated.estimate.step_seconds < (1 - MIN_CANDIDATE_GAIN) * best.estimate.step_seconds:
+            best = min(best, relocated, key=compute_score)
+    return best
+
+
 def search_options(costs: OptionCosts, is_quick: bool) -> PlanResult | InfeasiblePlanError:
     """Return the best plan of all strategies, or with `is_quick` the first one that fits."""
     profile = costs.profile
@@ -166,9 +181,11 @@ def search_options(costs: OptionCosts, is_quick: bool) -> PlanResult | Infeasibl
             if is_quick and isinstance(outcome, PlanResult):
                 return add_relocation(profile, outcome, costs.link_weight)
     if results := [outcome for outcome in outcomes.values() if isinstance(outcome, PlanResult)]:
-        best = min(results, key=compute_score)
+        best, *others = sorted(results, key=compute_score)
+        max_score = MAX_RELOCATED_SCORE_RATIO * compute_score(best) * is_thorough
+        others = [other for other in others if compute_score(other) < max_score]
         best = level_traffic(costs, best) if profile.host_count > 1 else best
-        return add_relocation(profile, best, costs.link_weight)
+        return relocate_best_candidate(costs, best, others[:RELOCATED_CANDIDATE_COUNT])
     errors = [error for error in outcomes.values() if isinstance(error, InfeasiblePlanError)]
     return min(errors, key=lambda error: error.shortfall_bytes)
 
