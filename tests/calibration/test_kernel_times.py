@@ -1,4 +1,5 @@
 import contextlib
+import os
 
 import pytest
 
@@ -8,6 +9,7 @@ from shardembed.data.listing import list_dataset
 from shardembed.errors import AbortedError
 from shardembed.planner.statistics import collect_statistics, list_vector_rates
 from shardembed.system.arena import Arena
+from shardembed.system.prefaulted_block import PrefaultedBlock
 from shardembed.workers.pool import WorkerPool
 from tests.support.jobs import DEFAULT_TABLES, write_job
 from tests.support.stateful_models import create_model_job
@@ -79,3 +81,18 @@ def test_model_that_refuses_the_timed_lengths_has_no_measured_time(tmp_path):
     times = measure_new_workers(job, 1, [52.5])
     assert times.model_seconds is None
     assert min(*times.wide, *times.narrow) > 0
+
+
+def test_measurement_uses_prefaulted_pages_and_frees_them(tmp_path):
+    job, rates = load_inputs(tmp_path)
+    prefaulted = PrefaultedBlock(arena := Arena())
+    prefaulted.reserve_addresses(2**28)
+    prefaulted.populate_pages(2**28, lambda: True)
+    resident_bytes = 512 * os.fstat(arena.descriptor).st_blocks
+    with contextlib.closing(WorkerPool(job, arena, 1, lambda _: None)) as pool:
+        pool.describe_model()
+        assert measure_kernels(job, pool, rates, prefaulted=prefaulted).model_seconds > 0
+    assert 512 * os.fstat(arena.descriptor).st_blocks < resident_bytes + 2**25
+    prefaulted.close()
+    arena.release_free_memory()
+    assert 512 * os.fstat(arena.descriptor).st_blocks < 2**25

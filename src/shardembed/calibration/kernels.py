@@ -32,6 +32,7 @@ from shardembed.storage.pre_image_kernels import PRE_IMAGE_LOG
 from shardembed.system.addresses import ArenaOffset
 from shardembed.system.arena import Arena, Scope
 from shardembed.system.locks import initialize_locks
+from shardembed.system.prefaulted_block import PrefaultedBlock
 from shardembed.training.dense.micro_batches import GradientSums, WorkerContext, compute_gradients
 from shardembed.workers.pool import WorkerPool
 
@@ -198,18 +199,23 @@ def time_worker(
 
 
 def create_benchmark_memory(
-    scope: Scope, worker_count: int, weight_quantization_step: float
+    scope: Scope, prefaulted: PrefaultedBlock, worker_count: int, weight_quantization_step: float
 ) -> BenchmarkMemory:
-    table = scope.create_array(np.float32, TABLE_BYTES // 4)
+    def create_array(*shape: int) -> NDArray[np.float32]:
+        """New pages of a virtual machine took up to 1 s, four times the measurement."""
+        offset = prefaulted.reserve_block(byte_count := 4 * math.prod(shape))
+        scope.add_blocks([offset])
+        scope.arena.populate_pages(offset, byte_count)
+        return scope.arena.get_array(offset, np.float32, *shape)
+
+    table = create_array(TABLE_BYTES // 4)
     # Non-negative, since a part of the table serves as optimizer state.
     values = np.random.default_rng(0).integers(2 ** (WEIGHT_BIT_COUNT - 1), size=VECTOR_COUNT)
     table.reshape(-1, VECTOR_COUNT)[:] = (values * weight_quantization_step).astype(np.float32)
     value_count = VECTOR_COUNT * (REFERENCE_WIDTH + 1)
     # A message must outlast the use of the next buffer.
     buffer_count = max(BUFFER_BYTES // (4 * value_count * worker_count), 2)
-    return BenchmarkMemory(
-        table, scope.create_array(np.float32, worker_count, buffer_count, value_count)
-    )
+    return BenchmarkMemory(table, create_array(worker_count, buffer_count, value_count))
 
 
 def measure_kernels(
@@ -217,6 +223,7 @@ def measure_kernels(
     pool: WorkerPool,
     vector_rates: Sequence[float],
     check_aborted: Callable[[], None] = lambda: None,
+    prefaulted: PrefaultedBlock | None = None,
 ) -> KernelTimes:
     """Return the mean times of the idle workers of `pool`, after about 0.4 s.
 
@@ -226,7 +233,12 @@ def measure_kernels(
         weight_quantization_step = build_embedding_layout(
             job, job.tables[0]
         ).weight_quantization_step
-        memory = create_benchmark_memory(scope, pool.worker_count, weight_quantization_step)
+        memory = create_benchmark_memory(
+            scope,
+            prefaulted or PrefaultedBlock(pool.arena),
+            pool.worker_count,
+            weight_quantization_step,
+        )
         try:
             call = pool.start_call(time_worker, [], memory, vector_rates)
             while not call.is_finished:

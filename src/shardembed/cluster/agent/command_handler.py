@@ -191,11 +191,10 @@ class CommandHandler:
             case MeasureLink(host_count, stream_seconds):
                 return self._measure_link(host_count, stream_seconds)
             case MeasureKernels(vector_rates, host_count) if self.host_index < host_count:
-                pool = self.prepared.workers.pool
-                with self.prepared.store.prefaulted.pause_population():
-                    return measure_kernels(
-                        self._host.job, pool, vector_rates, self._cancellation.raise_if_canceled
-                    )
+                pool, prefaulted = self.prepared.workers.pool, self.prepared.store.prefaulted
+                check = self._cancellation.raise_if_canceled
+                with prefaulted.pause_population():
+                    return measure_kernels(self._host.job, pool, vector_rates, check, prefaulted)
             case Restore():
                 self._host.job = adopt_unrecorded_settings(
                     self._host.job, command.unrecorded_settings
