@@ -58,6 +58,7 @@ class SimulatedWorkers:
         self.prefaulted = PrefaultedBlock(self.arena)
         self.pool = types.SimpleNamespace(
             fence_workers=lambda: None,
+            set_job=lambda job: None,
             close=lambda: None,
             collect_crash=lambda: False,
             describe_model=self.describe_model,
@@ -236,5 +237,5 @@ def replace_training(steps):
     command_handler.HostTrainer = SimulatedTrainer
     command_handler.ResourceMeter = lambda *_: None
     command_handler.measure_link = lambda *_: LinkDescription()
-    host.load_agent_kernels = host.load_input_kernels = lambda *_: None
+    host.load_agent_kernels = host.load_input_kernels = host.load_listing_kernels = lambda *_: None
     memory.MIN_SNAPSHOT_BYTES = 2**16  # Each agent touches this much.

@@ -109,7 +109,6 @@ def run_agent(
     )
     from shardembed.cluster.agent.state_directory import lock_directory
     from shardembed.config.loader import load_job
-    from shardembed.data.dense_vectors import expand_dense_vectors
     from shardembed.outages import retry_during_outage
     from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME
 
@@ -151,7 +150,7 @@ def run_agent(
         ),
     )
     with ProgressDisplay() as display:
-        outcome = main.run_agent(job, settings, open_store, display.update, expand_dense_vectors)
+        outcome = main.run_agent(job, settings, open_store, display.update, expands_job=True)
     try:
         exit_status = report_outcome(outcome, RESUME_ADVICE)
     except ShardembedError as error:

@@ -66,10 +66,14 @@ def load_statistics_kernels() -> None:
     load_kernel(gather_bags, offsets, ids, weights, ids, offsets, ids, weights)
 
 
-def load_input_kernels(*listings: Listing) -> None:
-    files = (file for listing in listings for file in listing.files if not file.text_blocks)
-    if any(run[0] >= MIN_ROW_COUNT for file in files for run in file.extent_runs):
-        load_page_kernels()
+def load_input_kernels() -> None:
     load_arrow_kernels()
     load_transform_kernels()
     load_statistics_kernels()
+
+
+def load_listing_kernels(*listings: Listing) -> None:
+    """Load those that only some inputs need."""
+    files = (file for listing in listings for file in listing.files if not file.text_blocks)
+    if any(run[0] >= MIN_ROW_COUNT for file in files for run in file.extent_runs):
+        load_page_kernels()

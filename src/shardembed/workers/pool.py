@@ -44,12 +44,19 @@ REAP_TIMEOUT_SECONDS = 5.0
 
 class WorkerPool:
     def __init__(
-        self, job: Job, arena: Arena, worker_count: int, on_worker_started: Callable[[int], None]
+        self,
+        job: Job,
+        arena: Arena,
+        worker_count: int,
+        on_worker_started: Callable[[int], None],
+        awaits_job: bool = False,
     ) -> None:
+        """With `awaits_job`, the template only imports its modules until `set_job` is called."""
         self.arena, self.worker_count = arena, worker_count
         self._job, self._on_worker_started = job, on_worker_started
         self._lock = threading.RLock()
         self._is_closed = False
+        self._awaits_job = awaits_job
         self._description: ModelDescription | None
         self._model_error: Exception | None = None
         # The request that a new template must repeat, and the reply that it must give.
@@ -67,6 +74,13 @@ class WorkerPool:
         # The template is killed when the thread that started it exits, so no caller's thread may.
         self._parent_thread = ThreadPoolExecutor(1, "template-parent")
         self._start_template()
+
+    def set_job(self, job: Job) -> None:
+        """Only the first call has an effect. `job` must keep the `get_worker_environment`."""
+        with self._lock:
+            if self._awaits_job and not self._is_closed:
+                self._job, self._awaits_job = job, False
+                self._job_sender.start()
 
     def describe_model(self) -> ModelDescription:
         """Wait until the workers are running, and return what they report about the model."""
@@ -223,7 +237,8 @@ class WorkerPool:
         self._connection = Connection(own_end.detach())
         self._description = None
         self._job_sender = threading.Thread(target=self._send_job, args=(self._connection,))
-        self._job_sender.start()
+        if not self._awaits_job:
+            self._job_sender.start()
 
     def _send_job(self, connection: Connection) -> None:
         with contextlib.suppress(OSError):  # `_receive` reports a template that has exited.
@@ -233,7 +248,8 @@ class WorkerPool:
         self._kill_workers()
         self._template.kill()
         self._template.wait()
-        self._job_sender.join()
+        if self._job_sender.is_alive():
+            self._job_sender.join()
         self._connection.close()
 
     def _call_template(self, request: object) -> Any:

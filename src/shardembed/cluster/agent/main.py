@@ -11,7 +11,7 @@ from shardembed.cluster.agent.state_directory import (
     load_disk_id,
     lock_directory,
 )
-from shardembed.cluster.agent.worker_launcher import JobExpander, WorkerLauncher
+from shardembed.cluster.agent.worker_launcher import WorkerLauncher
 from shardembed.cluster.common.heap_memory import limit_malloc_arenas
 from shardembed.cluster.common.settings import AgentSettings
 from shardembed.cluster.common.size_limits import check_min_host_count, check_process_memory
@@ -37,9 +37,12 @@ def run_agent(
     settings: AgentSettings,
     open_store: Callable[[], MetadataStore],
     on_status: Callable[[JobStatus], None] = lambda _: None,
-    expand_job: JobExpander = lambda job, _: job,
+    expands_job: bool = False,
 ) -> Outcome:
-    """Take part in `job` until it ends, or until this host leaves or is refused."""
+    """Take part in `job` until it ends, or until this host leaves or is refused.
+
+    Set `expands_job` unless `job` is a result of `expand_dense_vectors`.
+    """
     check_min_host_count(settings.min_host_count)
     check_process_memory(1, settings.worker_count)
     limit_malloc_arenas()
@@ -58,7 +61,7 @@ def run_agent(
         try:
             launcher = None
             if settings.worker_count:
-                launcher = WorkerLauncher(job, settings, events, expand_job)
+                launcher = WorkerLauncher(job, settings, events, expands_job)
                 stack.callback(launcher.close)
 
             with defer_garbage_collection():

@@ -1,4 +1,4 @@
-"""Starts the workers once the input's schema has determined the job's dense features."""
+"""Starts the worker template, and sends it the job once the input's schema has completed that."""
 
 import threading
 from collections.abc import Callable
@@ -15,7 +15,7 @@ from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME
 from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import EventLog
 
-# The agent's imports wait this long for the first attempt, so that the workers start first.
+# The agent's imports wait this long for the first attempt, which they would slow down.
 MAX_LAUNCH_WAIT_SECONDS = 2.0
 
 # Takes a job and a progress callback, like `expand_dense_vectors`.
@@ -26,17 +26,22 @@ class WorkerLauncher:
     """The agent joins the job meanwhile, so an input outage does not prevent a hand-over."""
 
     def __init__(
-        self, job: Job, settings: AgentSettings, events: EventLog, expand_job: JobExpander
+        self, job: Job, settings: AgentSettings, events: EventLog, expands_job: bool
     ) -> None:
         self._job = job
         self._settings = settings
         self._events = events
-        self._expand_job = expand_job
+        self._expand_job: JobExpander = lambda job, _: job
         self._on_progress: Callable[[], None] = lambda: None
         self._lock = threading.Lock()
         self._is_closed = False
         self._workers: Workers | None = None
         self._first_attempt: Future[tuple[Job, Workers]] | None = None
+        wait([start_thread("launch", self._create_workers)])  # An attempt raises its error again.
+        if expands_job:  # The template's imports run beside this one, which takes a second.
+            from shardembed.data.dense_vectors import expand_dense_vectors
+
+            self._expand_job = expand_dense_vectors
         if not list_table_sources(job):  # The hosts first agree on their snapshots.
             self._first_attempt = start_thread("launch", self._run_attempt)
             wait([self._first_attempt], MAX_LAUNCH_WAIT_SECONDS)
@@ -56,12 +61,18 @@ class WorkerLauncher:
         if self._workers:
             self._workers.pool.close()
 
-    def _run_attempt(self) -> tuple[Job, Workers]:
-        job, settings = self._expand_job(self._job, lambda: self._on_progress()), self._settings
+    def _create_workers(self) -> Workers:
         with self._lock:
             if self._is_closed:
                 raise AbortedError("the agent has ended before the start of its workers")
-            self._workers = workers = Workers(job, settings.worker_count, self._events)
+            if self._workers is None:
+                self._workers = Workers(self._job, self._settings.worker_count, self._events)
+            return self._workers
+
+    def _run_attempt(self) -> tuple[Job, Workers]:
+        job, settings = self._expand_job(self._job, lambda: self._on_progress()), self._settings
+        workers = self._create_workers()
+        workers.pool.set_job(job)
         has_commits = any(Path(settings.state_directory).glob(f"{COMMIT_DIRECTORY_NAME}/*"))
         start_prefaulting(workers.prefaulted, job, settings, "restart" if has_commits else "launch")
         return job, workers

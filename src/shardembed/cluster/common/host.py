@@ -40,7 +40,7 @@ from shardembed.config.deadline import parse_deadline
 from shardembed.config.job import Job
 from shardembed.config.progress import FileOrder
 from shardembed.config.tables import TableLayout, build_table_layouts
-from shardembed.data.kernel_loading import load_input_kernels
+from shardembed.data.kernel_loading import load_input_kernels, load_listing_kernels
 from shardembed.data.listing import Listing, sort_listing
 from shardembed.data.reading.groups import check_group_column
 from shardembed.data.reading.schedule import StepSchedule
@@ -50,6 +50,7 @@ from shardembed.jit.cache_locks import is_compiling
 from shardembed.models.layout import DenseLayout
 from shardembed.outages import Result, retry_during_outage
 from shardembed.planner.cluster import HostDescription
+from shardembed.planner.swaps import load_planner_kernels
 from shardembed.replication.runs import REFUSAL_METHOD, KnownRun
 from shardembed.storage.key_store import load_key_store_kernels
 from shardembed.storage.shards import ShardStore
@@ -94,8 +95,10 @@ class PreparedJob:
 
 
 def load_kernels(job: Job) -> None:
+    load_input_kernels()  # The planner's sample needs them first.
     load_agent_kernels()
     load_checkpoint_kernels()
+    load_planner_kernels()
     if job.dynamic_table_indices:
         load_key_store_kernels()
 
@@ -161,13 +164,14 @@ class Host:
             self.retry_storage(lambda: check_output(output))
         local_host_count = settings.min_host_count if settings.local_agent_count else 1
         description = describe_host(settings.worker_count, self.directory, local_host_count)
+        model_task = start_thread("workers", workers.describe_model)
         listings = self.retry_storage(
             lambda: self.listing_provider.load_listings(self.timeouts, settings.min_host_count),
             self.listing_provider.get_progress,
         )
         listing = listings.train
-        input_kernels = start_thread("kernels", load_input_kernels, listing, listings.eval)
-        model = self._wait_for_kernels(start_thread("workers", workers.describe_model))
+        input_kernels = start_thread("kernels", load_listing_kernels, listing, listings.eval)
+        model = self._wait_for_kernels(model_task)
         reach_fault_point("agent.model_described")
         selection = start_thread("workers", workers.select_execution, listing.sample_count)
         program = self._wait_for_kernels(selection)

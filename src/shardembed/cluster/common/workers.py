@@ -21,10 +21,15 @@ Result = TypeVar("Result")
 
 class Workers:
     def __init__(self, job: Job, worker_count: int, events: EventLog) -> None:
+        """The workers wait for `pool.set_job`."""
         self.arena = Arena()
         self.prefaulted = PrefaultedBlock(self.arena)
         self.pool = WorkerPool(
-            job, self.arena, worker_count, lambda pid: events.append(WorkerStartedEvent(pid=pid))
+            job,
+            self.arena,
+            worker_count,
+            lambda pid: events.append(WorkerStartedEvent(pid=pid)),
+            awaits_job=True,
         )
 
     def describe_model(self) -> ModelDescription:
