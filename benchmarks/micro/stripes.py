@@ -29,6 +29,7 @@ from shardembed.checkpoint.format.names import FileName
 from shardembed.checkpoint.format.records import GenerationStart
 from shardembed.checkpoint.host import START_METHOD, HostCheckpointer
 from shardembed.checkpoint.redundancy.remote import DiskResult
+from shardembed.checkpoint.redundancy.stripes import encode_block
 from shardembed.config.job import CommitConfig
 from shardembed.launcher.namespaces import TOKEN_BUCKET_OPTIONS, create_test_hosts, run_batch
 from shardembed.planner.cluster import parse_bandwidth, parse_byte_count
@@ -58,6 +59,7 @@ def run_host(arguments: argparse.Namespace) -> None:
         slow_addresses = addresses[: arguments.slow_hosts]
         host.files.receiver_slowdowns = dict.fromkeys(slow_addresses, arguments.slowdown)
     group = assign_groups(build_groups(addresses, {}))[address]
+    encode_block(np.zeros(2, np.uint8), 2, 3)  # Loads the kernel.
     content = np.random.default_rng(0).bytes(10**6)
 
     def produce(stream):

@@ -1,7 +1,9 @@
 import contextlib
+import math
 import random
 import socket
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -10,6 +12,7 @@ import pytest
 from shardembed.errors import AbortedError, InvalidInputError, InvalidJobError, PeerError
 from shardembed.transport import rpc as rpc_module
 from shardembed.transport import server as server_module
+from shardembed.transport import tuning
 from shardembed.transport.event_loop import ACCEPT_LOOP, BULK_LOOP, get_event_loop, start_coroutine
 from shardembed.transport.frames import MAX_MESSAGE_BYTES, compute_stream_id, encode_header
 from shardembed.transport.handlers import MAX_BULK_THREAD_COUNT, MAX_THREAD_COUNT
@@ -265,3 +268,42 @@ def test_idle_bulk_connections_leave_threads_for_others(monkeypatch):
         for _ in range(MAX_BULK_THREAD_COUNT + 1):
             client = stack.enter_context(contextlib.closing(RpcClient(JOB_ID, TOKEN)))
             assert client.call(server.address, "read", b"rows")[0] == b"rows"
+
+
+def test_send_buffer_of_a_reused_connection_follows_its_lowest_round_trip(client, monkeypatch):
+    def read_buffer_sizes():
+        (channel,) = client._pools[server.address]["read"].idle_channels
+        connections = [channel.stream.connection, *server._tasks]
+        return [each.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) for each in connections]
+
+    monkeypatch.setattr(tuning, "MAX_BYTES_PER_MICROSECOND", 0)
+    monkeypatch.setattr(tuning, "read_send_buffer_limit", lambda: math.inf)
+    with start_servers(1) as (server,):
+        server.register_method("read", echo_request, is_bulk=True)
+        client.call(server.address, "read", b"")
+        initial_sizes = read_buffer_sizes()
+        monkeypatch.setattr(tuning.limit_send_buffer, "__defaults__", (2**16,))
+        client.call(server.address, "read", b"")
+        assert read_buffer_sizes() == [2**16] * 2 != initial_sizes
+
+
+def test_large_payload_arrives_although_its_last_bytes_come_alone(client):
+    class SplittingSocket:
+        def __init__(self, connection):
+            self.connection = connection
+
+        def __getattr__(self, name):
+            return getattr(self.connection, name)
+
+        def sendmsg(self, buffers, *arguments):
+            content = b"".join(buffers)
+            time.sleep(0.01)  # The receiver has then consumed the earlier bytes.
+            return self.connection.send(content[: -(-len(content) // 2)])
+
+    payload = random.Random(0).randbytes(2**20)
+    with start_servers(1) as (server,):
+        server.register_method("read", echo_request, is_bulk=True)
+        client.call(server.address, "read", b"")
+        (channel,) = client._pools[server.address]["read"].idle_channels
+        channel.stream.connection = SplittingSocket(channel.stream.connection)
+        assert client.call(server.address, "read", b"", payload)[1] == payload

@@ -1,6 +1,5 @@
 """The wire format of calls. A call is a few messages, and a message is a sequence of frames."""
 
-import socket
 import struct
 from collections.abc import Iterator, Sequence
 from typing import Any, TypeAlias
@@ -124,7 +123,7 @@ class MessageReader:
                 target[:count] = self._staged[:count]
                 self._staged = self._staged[count:]
             elif len(target) >= STAGING_BYTES:
-                count = await self._stream.receive_into(target, socket.MSG_WAITALL)
+                count = await self._stream.receive_prefix(target)
             else:
                 self._staged = self._staging[: await self._stream.receive_into(self._staging)]
             target = target[count:]

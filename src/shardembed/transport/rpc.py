@@ -152,6 +152,8 @@ class RpcClient:
                 on_stream(channel.stream)
             if idle_channel is None:
                 await self._connect_channel(channel, socket_address, timeout)
+            elif is_blocking:
+                limit_send_buffer(channel.stream.connection)
             await channel.send(request, payload)
             reply, reply_payload = await channel.receive_envelope(), await channel.receive_payload()
             is_reusable = is_pooled

@@ -231,6 +231,7 @@ class Server:
         """
         method = request.method
         while request.method == method:
+            limit_send_buffer(channel.stream.connection)
             await self._answer_call(channel, request, True)
             may_wait = pool.unfinished_count <= MAX_WAITING_THREAD_COUNT
             if not (may_wait and is_readable(channel.stream.connection, BULK_IDLE_SECONDS)):

@@ -16,6 +16,7 @@ LOSS_CHECK_SECONDS = 1
 # A shorter timeout expires before a lost connection is detected.
 MIN_CHECKED_TIMEOUT_SECONDS = 10.0
 MAX_KEEPALIVE_COUNT = 127  # The kernel's limit.
+WAKE_UP_BYTES = 2**18
 PENDING_ERROR_NUMBERS = (errno.EINPROGRESS, errno.EALREADY)  # Of `connect`.
 
 
@@ -122,6 +123,20 @@ class Stream:
         finally:
             if self._expired_wait_count:
                 self._end_stall()
+
+    async def receive_prefix(self, target: memoryview) -> int:
+        """Like `receive_into`, for bytes that the peer is known to send. It waits for most of them.
+
+        A blocked thread is woken once per WAKE_UP_BYTES instead of for each packet. That could
+        leave it waiting for the last bytes of `target`, so those need a later call.
+        """
+        if len(target) < 2 * WAKE_UP_BYTES or not self.connection.getblocking():
+            return await self.receive_into(target, socket.MSG_WAITALL)
+        self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, WAKE_UP_BYTES)
+        try:
+            return await self.receive_into(target[:-WAKE_UP_BYTES], socket.MSG_WAITALL)
+        finally:
+            self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
 
     def _count_waits(self) -> int:
         timeout = self._timeout or 0.0

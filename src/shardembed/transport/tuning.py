@@ -58,7 +58,10 @@ def read_send_buffer_limit() -> int:
 
 
 def limit_send_buffer(connection: socket.socket, queued_bytes: int = QUEUED_BYTES) -> None:
-    """Allow `queued_bytes` more than the bandwidth-delay product of an established connection."""
+    """Allow `queued_bytes` more than the bandwidth-delay product of an established connection.
+
+    The round trips of a new connection may all have waited in a queue. A later call corrects that.
+    """
     info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, MIN_ROUND_TRIP_OFFSET + 4)
     round_trip_microseconds = int.from_bytes(info[MIN_ROUND_TRIP_OFFSET:], sys.byteorder)
     buffer_bytes = queued_bytes + round_trip_microseconds * MAX_BYTES_PER_MICROSECOND

@@ -31,7 +31,7 @@ class StripeSender:
         self._data_stripe_count = data_stripe_count
         self._pacer = pacer
         self._report_sent_bytes = report_sent_bytes
-        self._buffer_count = 0
+        self._allocation_count = 0  # Each has one buffer per stripe.
         self._free_buffers: list[ByteArray] = []  # The senders' threads append to it.
         self._buffers: list[ByteArray] = []  # Those that are being filled, by stripe.
         self._part_bytes = 0
@@ -64,9 +64,10 @@ class StripeSender:
     def _take_buffers(self, byte_count: int) -> list[ByteArray]:
         count, free_buffers = len(self._senders), self._free_buffers
         while len(free_buffers) < count:
-            if self._buffer_count < (MAX_PENDING_BLOCK_COUNT + 1) * count:
-                self._buffer_count += 1
-                free_buffers.append(acquire_buffer(byte_count))
+            if self._allocation_count <= MAX_PENDING_BLOCK_COUNT:
+                self._allocation_count += 1
+                # Many small allocations would take the pool's large buffers, and then unmap them.
+                free_buffers.extend(acquire_buffer(count * byte_count).reshape(count, -1))
             elif sender := self._find_slowest_sender():
                 sender.wait_for_operation(lambda: len(free_buffers) >= count)
         return [free_buffers.pop() for _ in range(count)]
