@@ -135,3 +135,11 @@ As root, it prints the mean step of each checkout while one host is suspended, b
 When one of 5 links of 1 Gbit/s drops to 60%, a job keeps 86%, 83% and 86% of its rate from 120 to 210 s
 later, commits included. That is three runs of `python -m benchmarks.planner.link_drop` on an 8-core
 virtual machine, with `marketplace` and 6 million rows.
+
+## Questions for a cluster of 32 hosts
+
+On 64 hosts, three hosts had two to three times as much steal time as CPU time for minutes, and gave up no micro-batch.
+One machine has no such hosts, so these questions need a cluster. The variants alternate within one run.
+
+1. Does a faster rule with a smaller dead band shorten the mean step?
+2. Steal time is mostly the latency of waking an idle virtual core. Do spinning workers, or workers on fewer cores, reduce it?
