@@ -136,10 +136,52 @@ When one of 5 links of 1 Gbit/s drops to 60%, a job keeps 86%, 83% and 86% of it
 later, commits included. That is three runs of `python -m benchmarks.planner.link_drop` on an 8-core
 virtual machine, with `marketplace` and 6 million rows.
 
-## Questions for a cluster of 32 hosts
+## One reduction per host (0.5.1)
 
-On 64 hosts, three hosts had two to three times as much steal time as CPU time for minutes, and gave up no micro-batch.
-One machine has no such hosts, so these questions need a cluster. The variants alternate within one run.
+**Problem.** On 64 hosts, three hosts had two to three times as much steal time as CPU time for minutes. They were last in most
+steps, and gave up no micro-batch in the 20 steps that were recorded. With 8 micro-batches per host, the gap that moves one was 0.4 of a step,
+and a host kept half of them. One machine has no such hosts, so two questions went to a cluster:
 
 1. Does a faster rule with a smaller dead band shorten the mean step?
 2. Steal time is mostly the latency of waking an idle virtual core. Do spinning workers, or workers on fewer cores, reduce it?
+
+**Method.** 32 hosts of 8 workers (EPYC of family 25), `marketplace` with 500 million `block16` rows, batches of 16,384, relocation, no commits.
+Streams sent 357 MB/s on the median host. Variants alternated in random order within one run, in blocks of 28 steps for the rules and of 5 or 7
+steps for the others. A cell is the change of the mean step, with its standard error. The cluster took 42 core-hours.
+**These machines had no host with much steal time,** so three links were limited to 1,000, 1,300 and 1,600 Mbit/s, like the slowest of the 64.
+
+| Rule | Equal hosts: 547 steps of about 148 ms | Three slow links: 423 steps of about 225 ms | Their micro-batches |
+|---|---|---|---|
+| That of 0.5.0 | 0 | 0 | -4, -2, -1 |
+| No balancing | +1.6 ± 4.7 | +130 ± 10 | |
+| An integrator for the micro-batches, beside the old one for shared rows | -2.5 ± 4.5 | -7 ± 13 | -5, -4, -2 |
+| **One integrator: first all shared rows, then micro-batches** | -1.3 ± 5.4 | **-38 ± 6** | -6, -6, -3 |
+| The same with twice the gain and half the tolerance | +17 ± 7 | +118 ± 9 | None |
+
+The last rule ran away: noise alone, with a deviation of 0.13, made every host give up work, and then none could take it. The kept rule
+subtracts the mean excess, so noise cannot raise the sum. The two integrators of the third row worked against each other: once
+micro-batches had moved, the host was on time and took its shared rows back.
+
+| Workers, on the equal hosts: 483 steps of about 160 ms | ms |
+|---|---|
+| No spinning; 1 ms; 30 ms, instead of 0.05 | +0.4 ± 5.6; +9 ± 5; +24 ± 4 |
+| All 8 on 4 cores; on 2 | +5 ± 5; +44 ± 4 |
+
+So neither was kept. Their effect on a host with much steal time is still unknown.
+
+**Few hosts.** With one of 5 links at 60% (`link_drop`, 200 Mbit/s, 64 micro-batches of 8 samples, no commits, one run each), as the rate from
+60 to 80 s after the drop:
+
+| Rule | Rate | The slow host's micro-batches |
+|---|---|---|
+| 0.5.0 | 91% | |
+| The cluster's best | 78% | |
+| Delays relative to their median | 79% | -2 or -3 |
+| And the later of the two phases instead of their sum | 81% | -3 |
+| And the arrival of moves as part of the first phase | 80% | -2 or -3 |
+| **The sum again, and a margin of a quarter** | 91% | -5 or -6 |
+
+Wrong guess: that an early phase hid a late one, or that the others waited for the slow host's moves. A host with few vectors is simply
+on time, while its link is still full. The margin was needed in 0.5.0 for the same reason. A larger one would keep a recovered host from
+taking its work back on large clusters, where giving up 3 micro-batches made a healthy host only 0.2 early.
+The subtracted mean, the median and the margin were not part of the cluster's comparison.

@@ -19,3 +19,14 @@ def test_first_step_of_a_generation_leaves_the_means_with_the_second(tmp_path):
         assert means == [(15, 12), (1, 0), (1.5, 0.5)]
     assert recorder.totals.step_seconds == 36
     assert len(list(events.read_events(FirstStepFinishedEvent))) == 2
+
+
+def test_recent_lookups_are_those_of_the_trained_samples(tmp_path):
+    recorder = StepRecorder(EventLog(tmp_path))
+    recorder.begin_training(TrainingProgress())
+    for step in (1, 2, 3):
+        counts = (800, 0, 0, 0)
+        report = StepReport(TrainingProgress(step=step), 64, 1, 0, 0, 0, 0, *counts, False, -600)
+        recorder.record_step(report)
+    assert recorder.get_lookups_per_step() == 200
+    assert recorder.totals.lookup_count == 2400

@@ -10,9 +10,10 @@ HANDLER_REFERENCE = f"{__name__}:delay_task_and_host"
 
 def report_random_delay(point, **context):
     if point == "worker.engine":
-        load_control.SMOOTHING = load_control.SHARE_GAIN = load_control.MAX_SHARE_CHANGE = 1
+        load_control.MAX_DELAY, load_control.SMOOTHING = 1000, 1
     elif point == "worker.delay":
-        context["delay"][:] = random.Random(f"{context['host']}-{context['step']}").choice([-1, 1])
+        generator = random.Random(f"{context['host']}-{context['step']}")
+        context["delay"][:] = generator.choice([-1000, 1000])
 
 
 def delay_task_and_host(point, **context):

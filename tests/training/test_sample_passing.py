@@ -86,3 +86,8 @@ def check_passed_samples(job, monkeypatch, seed):
             assert np.count_nonzero(changes) > 20
             lookup_counts = [report.lookup_count for report in cluster.hooks[1].reports]
             assert any(lookup_counts) == (weights[1:2] != (0,))
+            passed_counts = np.array(
+                [[each.passed_lookup_count for each in hooks.reports] for hooks in cluster.hooks]
+            )
+            assert np.count_nonzero(passed_counts) > 20
+            assert not passed_counts.sum(axis=0).any()

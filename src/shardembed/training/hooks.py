@@ -38,6 +38,8 @@ class StepReport(Struct, frozen=True):
     served_row_count: int  # Rows that this host read for all requests.
     updated_row_count: int  # Distinct rows that this host updated.
     is_commit_running: bool = False  # The combined field of `CommitFlags`.
+    # The IDs of samples that other hosts passed to this one, less those that it passed on.
+    passed_lookup_count: int = 0
 
 
 class StepHooks(Protocol):

@@ -98,8 +98,11 @@ class StepRecorder:
         return sum(report.sample_count for report in reports) / seconds if seconds else 0.0
 
     def get_lookups_per_step(self) -> float:
-        reports = tuple(self._recent_reports)
-        return sum(report.lookup_count for report in reports) / (len(reports) or 1)
+        """Return the mean IDs of the samples on which this host has recently trained."""
+        counts = [
+            each.lookup_count + each.passed_lookup_count for each in tuple(self._recent_reports)
+        ]
+        return sum(counts) / (len(counts) or 1)
 
     def get_totals(self, commit_bytes: int) -> HostTotals:
         median, tail = np.percentile(self._step_durations or [0.0], (50, 99)).tolist()

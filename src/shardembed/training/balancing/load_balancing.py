@@ -57,8 +57,9 @@ class LoadBalancer:
         self._seen_delays = scope.create_zeros(np.float64, host_count)
         self._own_delay = scope.create_zeros(np.float64, 1)
         self._previous_time = scope.create_zeros(np.int64, 1)
-        self._plan_delays = scope.create_zeros(np.float64, host_count)
-        # By iteration, each host's micro-batches in addition to those of the plan.
+        self._mean_delays = scope.create_zeros(np.float64, host_count)
+        # By iteration, each host's reduction, and its micro-batches beyond those of the plan.
+        self._reductions = scope.create_zeros(np.float64, SLOT_COUNT, host_count)
         self._extra_counts = scope.create_zeros(np.int64, SLOT_COUNT, host_count)
 
     def add_node(
@@ -102,9 +103,7 @@ class LoadBalancer:
         self._seen_delays[self._is_peer] = self._measure_delays(task)
         step = task.get_result(self._input).step
         reach_fault_point("worker.delay", host=self._host_index, step=step, delay=self._own_delay)
-        if self._avoided_shares is not None:
-            load_control.adjust_shares(self._avoided_shares, delays.own)
-        self._choose_counts(task, delays.own)
+        self._assign_work(task, delays.own)
 
     def _measure_delays(self, task: Task) -> NDArray[np.float64]:
         """Return each peer's delay, or NaN. On the grid, a peer is seen in at most one phase."""
@@ -122,13 +121,18 @@ class LoadBalancer:
         phase_counts = np.where(is_seen.any(axis=0), is_seen.sum(axis=0), np.nan)
         return nanoseconds * len(times) / phase_counts / step_nanoseconds
 
-    def _choose_counts(self, task: Task, delays: NDArray[np.float64]) -> None:
+    def _assign_work(self, task: Task, delays: NDArray[np.float64]) -> None:
         step_input = task.get_result(self._input)
-        iteration = task.iteration + self.lead_step_count
-        counts = self._extra_counts[(iteration - 1) % SLOT_COUNT]
+        index = (task.iteration + self.lead_step_count) % SLOT_COUNT
+        reductions, counts = self._reductions[index - 1], self._extra_counts[index - 1]
         if step_input.sample_count == self._training.batch_size:
             planned_counts = np.diff(-(-step_input.host_bounds // self._training.micro_batch_size))
-            reported_counts = self._extra_counts[(task.iteration - REPORT_STEP_COUNT) % SLOT_COUNT]
-            load_control.average_delays(self._plan_delays, delays, planned_counts, reported_counts)
-            counts = load_control.choose_extra_counts(self._plan_delays, planned_counts, counts)
-        self._extra_counts[iteration % SLOT_COUNT] = counts
+            measured = self._reductions[(task.iteration - REPORT_STEP_COUNT) % SLOT_COUNT]
+            reductions = load_control.adjust_reductions(
+                reductions, measured, delays, planned_counts
+            )
+            load_control.average_delays(self._mean_delays, delays)
+            counts = load_control.choose_extra_counts(reductions, self._mean_delays, planned_counts)
+        self._reductions[index], self._extra_counts[index] = reductions, counts
+        if self._avoided_shares is not None:
+            self._avoided_shares[:] = load_control.get_avoided_shares(reductions)

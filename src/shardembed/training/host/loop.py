@@ -146,5 +146,6 @@ class TrainingLoop:
             served_row_count=self._owner.served_row_count,
             updated_row_count=int(self._owner.shard_row_counts[self._is_counted].sum()),
             is_commit_running=outcome.commit_flags.is_commit_running,
+            passed_lookup_count=trained_count - lookup_count,
         )
         self._hooks.report_step(report)

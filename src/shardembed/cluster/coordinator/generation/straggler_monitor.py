@@ -23,6 +23,7 @@ from shardembed.planner.cost.estimate import HostEstimate
 from shardembed.redundancy.slow_receivers import MAX_RECEIVED_FACTOR
 from shardembed.telemetry.events import EventLog, StragglerFoundEvent
 from shardembed.telemetry.resource_usage import Straggler
+from shardembed.training.balancing.load_control import MAX_DECREASE_FRACTION
 
 CHECK_INTERVAL_SECONDS = 0.5
 # One long step is evidence for at most this time, unless the previous step was long too.
@@ -32,9 +33,9 @@ MAX_EVIDENCE_SECONDS = 1.0
 CHANGE_SECONDS, CHANGE_STEP_COUNT = 5.0, 4
 # The changed rows are committed, loaded by the new member, and copied to restore their redundancy.
 CHANGED_ROW_TRANSFER_COUNT = 3
-MIN_SAMPLE_FACTOR = 0.5  # A step never passes more of a host's micro-batches to others.
 # The stripes of fewer changed bytes per host delay no step.
 MIN_REBALANCED_COMMIT_BYTES = 2**25
+MIN_SAMPLE_FACTOR = 1 - MAX_DECREASE_FRACTION
 
 
 def build_host_loads(
