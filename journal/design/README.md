@@ -50,7 +50,7 @@ Each note has the problem, the options with their measurements, and what failed.
 - [message-batching](message-batching.md): Combining small frames where a message costs more than its bytes.
 - [packing](packing.md): Lossless encoding of vectors as integers times a power of two.
 - [exchange-bits](exchange-bits.md): Rounding messages to fewer bits, with one digest under every plan.
-- [link-bytes](link-bytes.md): The account of each byte that a `marketplace` sample sends.
+- [link-bytes](link-bytes.md): The account of each byte that a `marketplace` sample sends on 4 and 64 hosts, and the cuts of pooled tables.
 - [exchange-parsers](exchange-parsers.md): Defenses against truncated frames, invalid messages and stale kernels.
 
 ## Planning

@@ -57,3 +57,100 @@ causes, not separated: an empty frame queue is no idle link, since the sockets h
 cores were 87% busy in another run, so the stripes' CPU time delays a step wherever their bytes go. The next
 attempt would send stripes as the engine's lowest-priority frames. It could gain at most 4% at a 60 s
 interval, and nothing at 1 Gbit/s, where the exchange leaves no gaps.
+
+## 4 billion rows on 64 hosts
+
+**Problem.** The [full-size job](full-size-time-table.md) is bound by its links, and its cores are 87% idle. It sent 88 kB per sample,
+and commits another 61.
+
+All figures below are the cost model's unless they are called measured. The model gives 88.7 kB for the measured 88. On 12 hosts of one
+machine, with 4 million `block16` rows, it was 2 to 3% above the engine's counters for whole, row-split and column-split tables. Its inputs here
+are hosts of 29.3 GiB, links of 153 MB/s, and a commit every 40 steps.
+
+| Traffic, kB per sample | Before | After | Why it is not less |
+|---|---|---|---|
+| Moves of single-ID rows | 25.7 | 25.7 | 94 rows of 272 bytes: the stored 260, the state, headers and an order. 88 have one user |
+| Replies and gradients of rows with several users | 21.3 | 21.3 | 32 further users: 4 of rows with 2 users, 9 with up to 8, 10 with up to 32, and 8 with more (counted on drawn IDs) |
+| Replies of the 20 pooled tables | 16.7 | 11.2 | One per bag and row block: 52.7 before, 35.1 after, and 18 without cuts |
+| Their gradients | 20.0 | 13.4 | The same count, at 24 bits per value |
+| Block sums | 0 | 0.9 | |
+| Requests | 1.3 | 2.3 | Each column shard gets all IDs |
+| Location queries and orders; samples | 1.0; 1.0 | 1.0; 1.0 | |
+| Dense gradients; parameters | 0.9; 0.6 | 0.9; 0.6 | |
+| **Exchange** | **88.7** | **78.5** | |
+| Commits; the fullest host's, in MB per step | 54.7; 35 | 56.1; 33 | Column shards repeat a row's state |
+
+A host sends about 570 messages per step with one round. At 2 kB of link time each, they equal 3% of its bytes.
+
+The encodings had nothing left. A `block16` row already travels in its stored bytes in replies, moves and pooled replies of one row, and a
+gradient of one bag in its 24 bits.
+
+### The cuts of the pooled tables
+
+The only large avoidable part was the row blocks: a bag of 8 IDs needs 4.4 vectors from 8 blocks. The planner had cut even the smallest table,
+for a reason that it saw only after the placement: **commits**. One history table changes 38 to 64 MB per step on the link, where a host's
+mean is 28. Options were priced without commits, so the only candidate with balanced commits was the one that happened to have small row blocks.
+
+| Cuts of the 20 tables, as row blocks x column blocks | kB | Fullest commit, MB per step | Shards, GB | Step, s |
+|---|---|---|---|---|
+| Before: 12x1 to 2x1 | 88.7 | 35 | 1,152 | 0.60 |
+| As few row blocks as fit: 6x1 to 1x1 | 74.9 | 65 | 1,152 | 0.70 |
+| About one row block per host: 5x1 to 2x1 | 82.8 | 32 | 1,152 | 0.56 |
+| **Columns where they cost little memory: 10x1, 8x1, 4x2, ..., 1x4** | **78.5** | 33 | 1,206 | **0.55** |
+| Columns everywhere: 3x4 to 1x4 (`MEMORY_PRICE = 0`) | 72.9 | 32 | 1,355 | 0.51 |
+
+The last row is the fastest, but takes 3 GiB more on each host than the first plan to fault in, and its shards no longer fit after the loss of a
+third of the hosts. So a further strategy prices commits, limits those of a pooled shard, and requires 1% of the step for 1% of memory.
+The third row fills about 15 hosts with one shard each, which leaves them few slots for relocated rows.
+
+| Change | Its own gain |
+|---|---|
+| Relocated rows count for the commits and disks of the hosts that use them | None by itself. The model had charged their owners |
+| The strategy, with block sums per row | 88.7 to 83 kB |
+| Block sums per bag | 83 to 78.5 kB. Measured on 12 hosts with two column blocks: 66.59 to 66.15 kB (predicted: 0.31 less), with equal digests |
+| Commits as a resource of the placement | The fullest commit falls from 39.6 to 32.7 MB. Weights of 4 and 16 were alike, and 1 gave 34.3 |
+| Shards move to make room for the relocation pool | With the new placement, one full host of the stationary plan had prevented relocation in all 13 candidates |
+| Up to four more candidates are relocated and ranked again | `low_skew` on 64 hosts: 0.256 to 0.216 s. It adds up to 0.4 s to the search |
+
+Predicted steps of new plans relative to the old ones, both by the new model: `marketplace` with the full share of each host 0.96, 0.95, 0.93 and 0.89 on
+8, 16, 32 and 128 hosts; six other workloads on 64 hosts 0.85 to 0.98. On 4 hosts `marketplace` keeps its cuts, and six others have 0.94 to 1.00
+at 1 and 5 Gbit/s, except `multihot` at 1 Gbit/s with 1.03.
+
+**The price is CPU time.** On a busy machine, the owner of a 1x4 shard spent about 100 ms per step in its tasks, and that of a 4x1 shard 30.
+Half is indexing, a step ahead. The rows that the next step reads also wait for one more hop.
+
+**Wrong guess:** that the fewest bytes would be fastest. The second row has 16% fewer, and is the slowest.
+
+### Block sums per bag
+
+A row that only one bag uses in a step has that bag's gradient, and so the same sums of squares as the bag's other such rows. The owners of a row block
+number these groups alike without a message, and compute and send one sum per group.
+
+They agree only on requests from hosts that own no column of the block. An owner lists its own lookups per bag even where its requests are per row (replicated
+rows, and bags of over 16,384 IDs), and relays merge requests. So those rows remain groups of one: 6% of the bags on 64 hosts, but all of them
+with four column blocks on 4 hosts.
+
+### Repairs
+
+Column shards were repaired badly: a lost one went to one survivor whole, and a repair that lacked memory dropped relocation or all shards.
+A repair now also tries to cut a row block with all its columns, prefers a smaller snapshot buffer to the loss of relocation, and merges the columns of
+tables before it starts over.
+
+| Hosts left | The old plan: most GB loaded by a survivor; kB per sample | The new plan |
+|---|---|---|
+| 63 | 0.4; 89 | 1.2; 80 |
+| 56 | 5.1; 90 | 3.6; 82 |
+| 52 | 5.9; 127 | 12.0; 81 |
+| 43 | 9.7; 123 | 14.6; 113. Without merging, 25.0; 140 |
+
+**After large losses, the busiest survivor therefore loads up to twice as much,** of which most is seeded, and the steps then send less.
+With columns everywhere and without the rules, one lost host put 6.6 to 15 GB on one survivor. No recovery of that size was timed.
+
+### Not built
+
+| Idea | Gain | Objection |
+|---|---|---|
+| Entropy coding | Measured on the reference's vectors: 23.1 bits per gradient value instead of 24 (`mlp`: 23.5), and 15.5 to 15.7 per weight instead of 16. No value is zero | 3% for an ideal coder. The slow links are those that lack CPU time |
+| Regenerate a row that has its seeded value, instead of moving it | 56% of the moves in 160 steps, which is 14 kB; 4% of them in 16,000 steps | It would speed up a short benchmark, and not a night |
+| Differences for the rows that over 32 hosts use | About 100 bytes for each of 8 replies | 1%. Their gradients cross in any case |
+| The factors of a `deepfm` sample instead of its gradients | None | A sample has 9 factors of 32 bits per value, but on average about one gradient per destination on 64 hosts, and under 15 on 4, of which many are summed with others |

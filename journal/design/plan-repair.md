@@ -18,6 +18,8 @@ survivor whole: on 8 hosts of 2 GB, one received 1.1 to 1.3 GB where an even sha
 Schemes, replicas and relocated tables are no longer chosen again in a recovery. If that leaves a poor
 plan, the [review](plan-changes.md) finds out within about a minute, while training runs.
 
+[link-bytes.md](link-bytes.md#repairs) has the later rules for column shards.
+
 ## Time
 
 `create_plan` for 3.8 billion rows of `marketplace` on 996 hosts. One pinned core of each of three

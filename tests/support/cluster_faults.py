@@ -175,7 +175,7 @@ def run_action(action, released_path, context):
         from shardembed.cluster.coordinator.plans import plan_search
 
         plan_search.MIN_PROCESS_HOST_COUNT = responses.MIN_TREE_AGENT_COUNT = 1
-    elif action in ("try_grid_route", "prefer_relocation"):
+    elif action in ("try_grid_route", "prefer_relocation", "prefer_row_block_cuts"):
         from tests.support import plan_reviews
 
         getattr(plan_reviews, action)()

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from shardembed.cluster.coordinator.plans import plan_reviewer
-from shardembed.planner import relocated_plan, relocation, review
+from shardembed.planner import migration, relocated_plan, relocation, review
 
 
 def propose_other_route(self, window):
@@ -28,3 +28,12 @@ def prefer_relocation():
     relocated_plan.MAX_RELOCATION_SLOWDOWN = plan_reviewer.WINDOW_STEP_COUNT = 10**6
     relocated_plan.MAX_RELOCATION_CPU_FRACTION = 10**6
     relocation.MIN_TABLE_GAIN = -100
+
+
+def prefer_row_block_cuts():
+    """A repair always cuts the row blocks that have lost a column shard, however small they are."""
+    renumber_hosts = migration.renumber_hosts
+    migration.MIN_TRANSFER_SECONDS, migration.ADDED_TRAFFIC_FRACTIONS = 0, (10.0,)
+    migration.renumber_hosts = lambda *arguments: [
+        migration.unassign_incomplete_row_blocks(table) for table in renumber_hosts(*arguments)
+    ]
