@@ -20,7 +20,7 @@ from shardembed.checkpoint.relocation.slot_permutation import (
     list_cycles,
     mark_sources,
 )
-from shardembed.checkpoint.snapshot import tracker
+from shardembed.checkpoint.snapshot import slot_contents, tracker
 from shardembed.config.tables import ROW_KEY_BITS
 from shardembed.storage.slots import NO_ROW, SlotChanges
 from shardembed.system.cancellation import Cancellation
@@ -374,6 +374,7 @@ def test_random_plans_restore_relocated_rows(tmp_path, monkeypatch, seed):
     """Plans differ in their hosts, pools, relocated tables, owners and row permutations."""
     monkeypatch.setattr(tracker, "MAX_CHUNK_SPAN", 16)
     monkeypatch.setattr(slot_map, "BLOCK_SLOT_COUNT", 50)
+    monkeypatch.setattr(slot_contents, "THREAD_SLOT_COUNT", 70)
     job = build_job(SHAPES, weight_dtype="block16" if seed >= 8 else "float32")
     with RelocatingCluster(tmp_path, job, seed) as cluster:
         rng = cluster.rng

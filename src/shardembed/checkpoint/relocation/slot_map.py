@@ -15,6 +15,7 @@ from shardembed.checkpoint.errors import CorruptFileError
 from shardembed.checkpoint.files import compute_checksum
 from shardembed.checkpoint.format.records import Segment, decode_record, encode_record
 from shardembed.checkpoint.redundancy.file_reader import FileReader
+from shardembed.checkpoint.snapshot.slot_contents import map_slot_ranges
 from shardembed.checkpoint.snapshot.tracker import SEEDED_VERSION, RowTracker, number_segments
 from shardembed.jit.compilation import kernel
 from shardembed.storage.slots import NO_ROW, SlotLayout
@@ -95,7 +96,10 @@ class SlotSnapshot:
         for source, name in enumerate(kept_segment_names, FIRST_NAMED_SOURCE):
             sources[tracker.segment_versions[name]] = source
         self._sources = np.empty(len(self._entries), np.uint8)
-        write_sources(tracker.arrays.versions, sources, self._sources)
+        map_slot_ranges(
+            lambda part: write_sources(tracker.arrays.versions[part], sources, self._sources[part]),
+            len(self._sources),
+        )
 
     def encode_map(self) -> bytes:
         entries = select_entries(self._entries, self._sources)

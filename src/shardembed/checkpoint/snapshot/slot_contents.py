@@ -1,7 +1,7 @@
 """Which relocated row each slot of a host holds, now and in the running snapshot."""
 
-from collections.abc import Iterable
-from typing import NamedTuple
+from collections.abc import Callable, Iterable
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,6 +9,13 @@ from numpy.typing import NDArray
 from shardembed.jit.compilation import kernel
 from shardembed.storage.plan import Shard
 from shardembed.storage.slots import SlotLayout
+from shardembed.system.linux import get_core_count
+from shardembed.system.threads import map_in_threads
+
+Result = TypeVar("Result")
+
+# A pass over this many slots takes several milliseconds, which repays the start of a thread.
+THREAD_SLOT_COUNT = 2**22
 
 
 class HeldRows(NamedTuple):
@@ -17,6 +24,13 @@ class HeldRows(NamedTuple):
     shard: Shard
     rows: NDArray[np.int32]
     local_slots: NDArray[np.int32]
+
+
+def map_slot_ranges(function: Callable[[slice], Result], slot_count: int) -> list[Result]:
+    """Divide a pass over all local slots among the cores, which are idle during a snapshot."""
+    starts = range(0, slot_count, THREAD_SLOT_COUNT)
+    ranges = [slice(start, min(start + THREAD_SLOT_COUNT, slot_count)) for start in starts]
+    return map_in_threads(function, ranges, get_core_count())
 
 
 @kernel

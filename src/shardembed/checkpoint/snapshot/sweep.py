@@ -20,6 +20,7 @@ from shardembed.checkpoint.snapshot.dirty_rows import SnapshotArrays, prefetch_r
 from shardembed.jit import simd
 from shardembed.jit.compilation import kernel
 from shardembed.jit.indexing import find_interval
+from shardembed.jit.simd import LANE_COUNT
 from shardembed.numerics.bit_groups import OVERRUN_BYTES
 from shardembed.numerics.codec import STREAM_PREFETCH_BYTES, prefetch_range
 from shardembed.numerics.digest import RowHasher, hash_values
@@ -56,13 +57,24 @@ class ShardSweep(NamedTuple):
 
 
 @kernel
-def list_snapshot_rows(arrays: SnapshotArrays, start: int, stop: int) -> NDArray[np.int64]:
-    """Return the rows of the snapshot in a range of `versions`, relative to `start`."""
+def list_snapshot_rows(
+    arrays: SnapshotArrays, start: int, stop: int, empty_slot_version: int
+) -> NDArray[np.int64]:
+    """Return the rows of the snapshot in a range of `versions`, relative to `start`.
+
+    A row with a copy is dirty or has left its slot, so its version suffices to exclude a row.
+    """
     versions, slots, is_pending = arrays.versions, arrays.slots, arrays.is_pending
-    rows, count = np.empty(stop - start, np.int64), 0
-    for index in range(start, stop):
-        rows[count] = index - start
-        count += (slots[index] != 0) | is_pending[versions[index]]
+    rows, count, min_version = np.empty(stop - start, np.int64), 0, is_pending.argmax()
+    for group in range(start, stop, LANE_COUNT):
+        values = simd.load_prefix(simd.get_address(versions) + 4 * group, np.int32, stop - group)
+        is_excluded = simd.extract_mask(values - min_version >> 31)
+        is_excluded &= simd.extract_mask(values ^ empty_slot_version)
+        candidates = np.int64(is_excluded) ^ 0xFFFF
+        while candidates:
+            index = group + simd.count_trailing_zeros(candidates)
+            rows[count], candidates = index - start, candidates & candidates - 1
+            count += is_pending[versions[index]] or slots[index] != 0
     return rows[:count]
 
 

@@ -34,7 +34,7 @@ from shardembed.checkpoint.snapshot.dirty_rows import (
     SnapshotArrays,
     mark_rows,
 )
-from shardembed.checkpoint.snapshot.slot_contents import SlotContents, freeze_slots
+from shardembed.checkpoint.snapshot.slot_contents import SlotContents, freeze_slots, map_slot_ranges
 from shardembed.checkpoint.snapshot.sweep import (
     ShardSweep,
     collect_rows,
@@ -329,10 +329,15 @@ class RowTracker:
             live_bytes = np.append(self.arrays.live_bytes, [0, 0])
             self.arrays = self.arrays._replace(is_pending=is_pending, live_bytes=live_bytes)
         if contents := self.slot_contents:
-            slots = contents.entries, contents.snapshot_entries, self.arrays.versions
-            hashes = self.row_hashes, self._seeded_hashes
-            removed = freeze_slots(*slots, self.empty_slot_version, *hashes)
-            self.digest = (self.digest - int(removed)) % DIGEST_MODULUS
+
+            def freeze_range(part: slice) -> int:
+                entries = contents.entries[part], contents.snapshot_entries[part]
+                versions = self.arrays.versions[part], self.empty_slot_version
+                hashes = self.row_hashes[part], self._seeded_hashes[part]
+                return int(freeze_slots(*entries, *versions, *hashes))
+
+            removed = sum(map_slot_ranges(freeze_range, len(contents.entries)))
+            self.digest = (self.digest - removed) % DIGEST_MODULUS
 
     def sweep_snapshot(self, stream: BlockStream, helper_count: int = 0) -> Iterator[ChunkEntry]:
         """Append the snapshot's rows to `stream`, one chunk at a time, and update `digest`.
@@ -394,7 +399,8 @@ class RowTracker:
         for start in range(0, row_count, MAX_CHUNK_SPAN):
             stop = min(start + MAX_CHUNK_SPAN, row_count)
             with self._lock:
-                rows = list_snapshot_rows(self.arrays, offset + start, offset + stop)
+                bounds = offset + start, offset + stop
+                rows = list_snapshot_rows(self.arrays, *bounds, self.empty_slot_version)
             rows += start
             yield rows, rows + offset
 
