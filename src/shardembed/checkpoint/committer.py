@@ -98,6 +98,13 @@ class HostCommitter:
         dirty_bytes, live_bytes = self.tracker.get_live_bytes()
         return dirty_bytes + sum(live_bytes.get(each.name, 0) for each in self._local_segments)
 
+    def get_unsent_bytes(self) -> float:
+        """Return the size of the running commit's rows that have not been passed to a link."""
+        if not self.is_commit_running or self._written_commit:
+            return 0
+        # A single host sends nothing.
+        return max(0, self.snapshot_bytes - (self.pacer.sent_row_bytes or self.tracker.swept_bytes))
+
     def get_step_delay(self) -> float:
         """Return how long a step waits: during a requested commit, and until the next request."""
         if request := self.request:
@@ -277,7 +284,7 @@ class HostCommitter:
         sequence = get_next_sequence(self.view.head)
         name = FileName(self._job_tag, sequence, self._generation, f"h{self._host_index}")
         sweep = SegmentSweep(self.tracker, retired_names, name, self._host_index, self.pacer)
-        self.snapshot_bytes = sweep.row_bytes
+        self.snapshot_bytes, self.pacer.sent_row_bytes = sweep.row_bytes, 0
         return sweep
 
     def _get_local_usages(self, live_bytes: dict[str, int]) -> list[SegmentUsage]:

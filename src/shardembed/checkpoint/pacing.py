@@ -33,6 +33,7 @@ class CommitPacer:
         self.send_wait_seconds = 0.0  # The total of `wait_for_link`.
         # The rows' size divided by their packed size, in the running sweep.
         self.packing_ratio = 1.0
+        self.sent_row_bytes = 0.0  # The size before packing of what the running commit has sent.
         self._cancellation = cancellation
         self._sweep_time = self._send_time = 0.0  # When the previous bytes were due.
 
@@ -57,7 +58,8 @@ class CommitPacer:
     def wait_for_link(self, file_bytes: float) -> None:
         """Call it after a call whose share of the file is `file_bytes`."""
         start_time = time.monotonic()
-        seconds = file_bytes * self.packing_ratio / self.pace.send_bytes_per_second
+        self.sent_row_bytes += (row_bytes := file_bytes * self.packing_ratio)
+        seconds = row_bytes / self.pace.send_bytes_per_second
         self._send_time = self._wait_after(self._send_time, seconds)
         self.send_wait_seconds += time.monotonic() - start_time
 

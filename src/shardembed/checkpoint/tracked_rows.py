@@ -104,6 +104,9 @@ class TrackedRows:
         """Return the size of the rows that the latest commit or local snapshot writes."""
         return self.get_committer().snapshot_bytes
 
+    def get_unsent_bytes(self) -> float:
+        return self.get_committer().get_unsent_bytes()
+
     def get_paced_seconds(self) -> float:
         """Return for how long the pace has delayed the stripes of this generation."""
         committer = self.committer

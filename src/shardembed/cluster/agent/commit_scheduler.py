@@ -58,6 +58,10 @@ DELAY_POLL_SECONDS = 0.01
 PACE_LEASE_STEP_COUNT = 10
 # Of a fixed interval, and of the time until the last step, for which a commit is paced at most.
 MAX_PACED_FRACTION = 1 / 2
+# A step waits at most this part of a step's time for a late commit. Further from the next snapshot
+# than these steps, the commit may still catch up. See journal/design/commit-pacing.md.
+MAX_DELAY_FRACTION, MAX_DELAYED_STEP_COUNT = 0.75, 64
+CONFIRMATION_STEP_COUNT = 2  # They remain for the fsyncs, the manifest and the head.
 # The threads that encode the chunks of an urgent commit, on a host with several workers.
 MAX_HELPER_COUNT = 4
 
@@ -92,7 +96,7 @@ class CommitScheduler:
         self._is_local_snapshot_running = False  # On any host.
         self._local_snapshot_step = 0
         self._is_periodic = False
-        self._changed_bytes = 0  # Of the latest commit.
+        self._changed_bytes = self._snapshot_step = 0  # Of the latest commit.
         self._pace = CommitPace()  # Of the latest commit or local snapshot.
         self._reset_measurements()
         self._history = CommitHistory()
@@ -131,6 +135,7 @@ class CommitScheduler:
 
     def prepare_update(self, row_keys: RowKeys) -> None:
         self._rows.prepare_update(row_keys)
+        self._wait_for_late_commit()
         get_delay = self._rows.get_step_delay
         deadline = time.monotonic() + get_delay()
         while get_delay() and not self.requires_stop and time.monotonic() < deadline:
@@ -196,6 +201,7 @@ class CommitScheduler:
             self._history = replace(self._history, interval_seconds=elapsed_seconds)
         self._snapshot_time = time.monotonic()
         self._is_periodic, self._changed_bytes = is_periodic, changed_bytes
+        self._snapshot_step = progress.step
         self._pace = self._choose_pace() if is_periodic else CommitPace()
         self._renew_pace()
         self._reset_measurements()
@@ -260,6 +266,29 @@ class CommitScheduler:
         pace = self._pace._replace(step_seconds=step_seconds, expiry_time=expiry_time)
         is_urgent = self.requires_stop or self._is_commit_requested()
         self._rows.set_pace(CommitPace() if is_urgent else pace)
+
+    def _wait_for_late_commit(self) -> None:
+        """Divide among several steps the time that a snapshot of `interval_steps` would wait."""
+        interval, step = self._config.interval_steps, self._recorder.progress.step
+        if not (interval and self._is_periodic and self._rows.get_unsent_bytes()):
+            return
+        next_step = min(self._snapshot_step // interval * interval + interval, self._step_count)
+        due_step = next_step - CONFIRMATION_STEP_COUNT
+        if due_step - self._snapshot_step <= MAX_PACED_FRACTION * (next_step - self._snapshot_step):
+            return
+        # The unsent bytes must stay below a line, which a commit at its pace never reaches.
+        line_step_count = (1 - MAX_PACED_FRACTION / 2) * (due_step - self._snapshot_step)
+        if not 0 <= due_step - step < min(line_step_count, MAX_DELAYED_STEP_COUNT):
+            return
+        max_bytes = self._rows.get_snapshot_bytes() * (due_step - step) / line_step_count
+        times = self._recorder.get_recent_times()
+        delay_seconds = MAX_DELAY_FRACTION * (times.step_seconds - times.commit_seconds)
+        deadline = time.monotonic() + delay_seconds
+        while self._rows.get_unsent_bytes() > max_bytes and time.monotonic() < deadline:
+            self._pace = CommitPace()
+            self._renew_pace()
+            reach_fault_point("commit.late", step=step, host_index=self._host_index)
+            time.sleep(min(DELAY_POLL_SECONDS, delay_seconds))
 
     def _get_unpaced_time(self) -> float:
         """Return the time on a clock that stops while the pace delays a commit."""
