@@ -134,16 +134,18 @@ with four column blocks on 4 hosts.
 
 Column shards were repaired badly: a lost one went to one survivor whole, and a repair that lacked memory dropped relocation or all shards.
 A repair now also tries to cut a row block with all its columns, prefers a smaller snapshot buffer to the loss of relocation, and merges the columns of
-tables before it starts over.
+tables before it starts over. The pool is also sized after the location tables now. It had taken their memory, so that relocation no longer fitted.
 
 | Hosts left | The old plan: most GB loaded by a survivor; kB per sample | The new plan |
 |---|---|---|
-| 63 | 0.4; 89 | 1.2; 80 |
-| 56 | 5.1; 90 | 3.6; 82 |
-| 52 | 5.9; 127 | 12.0; 81 |
-| 43 | 9.7; 123 | 14.6; 113. Without merging, 25.0; 140 |
+| 63 | 0.4; 89 | 0.4; 79 |
+| 56 | 5.1; 90 | 4.1; 82 |
+| 52 | 5.9; 127 | 4.5; 81 |
+| 48 | 7.4; 127 | 7.5; 80 |
+| 45 | 8.9; 124 | 8.1; 114 |
+| 43 | 9.7; 123 | **12.0**; 113. Without merging, 25; 140 |
 
-**After large losses, the busiest survivor therefore loads up to twice as much,** of which most is seeded, and the steps then send less.
+Only after the loss of a third does the busiest survivor load clearly more, and most of that is seeded. A repair takes 0.2 to 1.0 s to plan instead of 0.1 to 0.4.
 With columns everywhere and without the rules, one lost host put 6.6 to 15 GB on one survivor. No recovery of that size was timed.
 
 ### Not built

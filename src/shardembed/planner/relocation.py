@@ -119,15 +119,21 @@ def choose_pool_row_count(
     """
     if (required_count := count_required_slots(profile, tables)) == 0:
         return 0
-    host_free_bytes = [
-        host.memory_bytes - estimate.memory_bytes
-        for host, estimate in zip(profile.cluster.hosts, result.estimate.hosts, strict=True)
-    ]
-    free_bytes = min(host_free_bytes)
-    if moves_shards:
-        row_count = sum(table.position_boundaries[-1] for table in tables if table.is_relocated)
-        total_bytes = sum(host_free_bytes) - DIRECTORY_ENTRY_BYTES * row_count
-        free_bytes = max(free_bytes, MEAN_FREE_MEMORY_FRACTION * total_bytes / profile.host_count)
+    host_free_bytes = np.array(
+        [
+            host.memory_bytes - estimate.memory_bytes
+            for host, estimate in zip(profile.cluster.hosts, result.estimate.hosts, strict=True)
+        ]
+    )
+    # The snapshot buffer grows with the shards, which include their location tables.
+    entry_bytes = DIRECTORY_ENTRY_BYTES * (1 + profile.job.commit.buffer_fraction)
+    for table in tables:
+        if table.is_relocated:
+            table_bytes = entry_bytes * np.diff(table.position_boundaries)
+            np.subtract.at(host_free_bytes, list(table.hosts), table_bytes)
+    free_bytes = max(
+        host_free_bytes.min(), moves_shards * MEAN_FREE_MEMORY_FRACTION * host_free_bytes.mean()
+    )
     affordable_count = (
         MAX_POOL_MEMORY_FRACTION * free_bytes / memory.get_pool_bytes(profile.layouts, tables)
     )
