@@ -150,4 +150,4 @@ def test_placements_satisfy_the_loss_policy_and_bound_the_received_bytes(cluster
             usual_bytes[address] = (size - 1) / (size - group.loss_count)
             for holder in holders[1:]:
                 received_bytes[holder] += 1 / stripe_count
-        assert all(received_bytes[each] <= 1.401 * usual_bytes[each] for each in addresses)
+        assert all(received_bytes[each] <= 1.601 * usual_bytes[each] for each in addresses)

@@ -215,14 +215,15 @@ def run_monitor(
 
 @pytest.mark.parametrize(
     ("changed_bytes", "disk_bytes", "expected"),
-    [(10**8, 2 * 10**9, {"b": 3.0}), (10**6, None, {}), (10**8, 12 * 10**8, {})],
+    [(10**8, 2 * 10**9, {"b": 1.6, "d": 4.0}), (10**6, None, {}), (10**8, 12 * 10**8, {})],
 )
 def test_slow_receivers_are_published_for_large_commits_and_disks_with_free_space(
     changed_bytes, disk_bytes, expected
 ):
     usages = dict.fromkeys("abcdef", HEALTHY_USAGE)
-    usages["b"] = structs.replace(HEALTHY_USAGE, steal_slowdown=3.0)
-    usages["c"] = structs.replace(HEALTHY_USAGE, steal_slowdown=1.3)
+    usages["b"] = structs.replace(HEALTHY_USAGE, steal_slowdown=1.6)
+    usages["c"] = structs.replace(HEALTHY_USAGE, task_fraction=0.6, steal_slowdown=1.3)
+    usages["d"] = structs.replace(HEALTHY_USAGE, median_bytes_per_second=2.5e7)
     tracker = run_monitor(usages, int, changed_bytes=changed_bytes, disk_bytes=disk_bytes)
     assert tracker.receiver_slowdowns == expected
 

@@ -9,7 +9,7 @@ from collections.abc import Mapping
 from shardembed.redundancy.groups import RedundancyGroup
 
 # The other hosts receive and store at most this many times their usual stripe bytes.
-MAX_RECEIVED_FACTOR = 1.4
+MAX_RECEIVED_FACTOR = 1.6
 # Each omitted host must shorten the predicted transfer by this fraction.
 MIN_GAIN_FRACTION = 0.05
 
@@ -19,7 +19,7 @@ Slowdowns = Mapping[str, float]  # By address, relative to the median host. The 
 def select_slow_receivers(group: RedundancyGroup, slowdowns: Slowdowns) -> frozenset[str]:
     """Return the hosts to omit. They still send their own files to the whole group.
 
-    The time of a host is predicted as its slowdown times the bytes that it sends and receives.
+    The transfer takes the slowest receiver's slowdown times its sent and received bytes.
     """
     size, stripe_count = len(group.addresses), len(group.addresses) - group.loss_count
     if not slowdowns or stripe_count <= 1:
@@ -34,10 +34,7 @@ def select_slow_receivers(group: RedundancyGroup, slowdowns: Slowdowns) -> froze
         received_bytes = sent_bytes + count / stripe_count
         if received_bytes > MAX_RECEIVED_FACTOR * usual_bytes:
             break
-        time = max(
-            descending[0][0] * (usual_bytes + (count - 1) / stripe_count),
-            descending[count][0] * (sent_bytes + received_bytes),
-        )
+        time = descending[count][0] * (sent_bytes + received_bytes)
         if time <= best_time * (1 - MIN_GAIN_FRACTION) ** (count - best_count):
             best_count, best_time = count, time
     return frozenset(address for _, address in descending[:best_count])

@@ -140,7 +140,7 @@ class StragglerMonitor:
         seconds = self._measure_evidence_seconds(now)
         self._report_stragglers(self._tracker.record_measurements(members, measurements, seconds))
         is_allowed = may_omit_receivers(heartbeats, estimate.hosts)
-        self._tracker.update_receiver_slowdowns(members if is_allowed else ())
+        self._tracker.update_receiver_slowdowns(heartbeats if is_allowed else ())
         step_seconds = max(beat.times.step_seconds for beat in heartbeats)
         conditions = ChangeConditions(
             spares,

@@ -42,8 +42,10 @@ STALL_PENALTY_FRACTION = 0.1
 CHANGE_MEMORY_SECONDS = 600.0
 # A slow reader is only reported: its successor would usually read from the same storage.
 ACTION_RESOURCES: tuple[Resource, ...] = ("disk", "link", "cpu")
-# From this mean slowdown, a host may get no stripes. See journal/design/stripe-transfer.md.
-MIN_RECEIVER_SLOWDOWNS: dict[Resource, float] = {"cpu": 1.45, "link": 2.0, "disk": 2.0}
+# From these slowdowns, a host may get no stripes. Steal time delays every packet, whereas a slower
+# processor usually still fills its link. See journal/design/stripe-transfer.md.
+MIN_STEAL_SLOWDOWN = 1.45
+MIN_RECEIVER_SLOWDOWNS: dict[Resource, float] = {"cpu": 3.0, "link": 2.0, "disk": 2.0}
 MAX_SLOW_RECEIVER_COUNT = 64  # Every heartbeat's response has them.
 
 
@@ -141,17 +143,23 @@ class StragglerTracker:
         """Return the recent speed of a member's CPU, relative to the median. It is at most 1."""
         return math.exp(-self._evidence.get((agent_id, "cpu"), Evidence()).log_slowdown)
 
-    def update_receiver_slowdowns(self, members: Sequence[MemberRecord]) -> None:
-        """Keep the slowest of `members`, each with its slowest resource that a stripe uses."""
-        addresses = {member.agent_id: member.address for member in members}
-        ascending = sorted(
+    def update_receiver_slowdowns(self, heartbeats: Sequence[Heartbeat]) -> None:
+        """Keep the slowest of the members `heartbeats`, each with its greatest slowdown."""
+        addresses = {beat.member.agent_id: beat.member.address for beat in heartbeats}
+        median_slowdown = median_low([beat.usage.steal_slowdown for beat in heartbeats] or [1])
+        candidates = [
+            (slowdown, beat.member.address)
+            for beat in heartbeats
+            if (slowdown := beat.usage.steal_slowdown / median_slowdown) >= MIN_STEAL_SLOWDOWN
+        ]
+        candidates += [
             (slowdown, addresses[agent_id])
             for (agent_id, resource), evidence in self._evidence.items()
-            for slowdown in [round(math.exp(evidence.log_slowdown), 1)]
+            for slowdown in [math.exp(evidence.log_slowdown)]
             if agent_id in addresses and slowdown >= MIN_RECEIVER_SLOWDOWNS.get(resource, math.inf)
-        )
-        slowest = ascending[-MAX_SLOW_RECEIVER_COUNT:]
-        self.receiver_slowdowns = {address: slowdown for slowdown, address in slowest}
+        ]
+        slowest = sorted(candidates)[-MAX_SLOW_RECEIVER_COUNT:]
+        self.receiver_slowdowns = {address: round(slowdown, 1) for slowdown, address in slowest}
 
     def estimate_slowdowns(self, heartbeats: Sequence[Heartbeat]) -> dict[str, float]:
         """Return how suitable each agent's CPU is for a new member. Most have exactly 1."""
