@@ -33,8 +33,8 @@ resumed from it and then blocked there. The test now waits for the barrier befor
 ## A preload that did not happen
 
 In the same run, `test_generation_waits_for_a_suspended_member_while_a_spare_preloads[True]` timed out: the spare never logged `shards_preloaded`.
-**The cause is unknown**, because the run's state directories were deleted before they were read. Sixteen more runs, 14 of them at once on 8 cores,
-all had the preload. Without a preload a recovery is slower, but restores the same commit. The test is unchanged.
+Its state directories were deleted before they were read, and sixteen more runs had the preload. [A race](../bugs/preload-of-a-deleted-commit.md) that gives the same failure
+was later found by reasoning, and fixed. The test is unchanged.
 
 ## A reused process ID
 

@@ -60,6 +60,23 @@ def test_generation_waits_for_a_suspended_member_while_a_spare_preloads(harness,
     assert get_host_indices(harness) == indices
 
 
+def test_spare_preloads_for_a_member_that_is_suspended_before_its_confirmation(harness, etcd):
+    harness.faults.add_rule("views", "commit.confirmation", "block", skip_count=1)
+    agents = start_job(harness, etcd, "abcde", committed_step=0)
+    harness.wait_for_fault("views")
+    name, indices = choose_member(harness), get_host_indices(harness)
+    (spare,) = agents.keys() - indices.keys()
+    agents[name].process.send_signal(signal.SIGSTOP)
+    harness.faults.release("views")
+    wait_until(
+        lambda: harness.read_events("shards_preloaded") or harness.read_events("training_paused"),
+        "the preload",
+    )
+    assert harness.read_events("shards_preloaded", host=spare)
+    agents[name].process.send_signal(signal.SIGCONT)
+    assert finish_job(harness, agents)["recovery_count"] == 0
+
+
 def test_successor_waits_for_a_suspended_coordinator_and_continues_its_generation(harness, etcd):
     agents = start_job(harness, etcd, "abcd")
     harness.wait_for_event("step_committed", step=8)

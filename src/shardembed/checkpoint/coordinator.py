@@ -269,13 +269,17 @@ class CommitCoordinator:
         self._proposal = head, manifest, assignments
         return head
 
-    def confirm_commit(self, head: CommitHead) -> None:
-        """After the compare-and-swap: store `head` on all agents, then release its predecessor."""
+    def confirm_commit(self, head: CommitHead, on_durable: Callable[[], object] = bool) -> None:
+        """After the compare-and-swap: store `head` on all agents, then release its predecessor.
+
+        `on_durable` precedes the release, which a silent member can delay while the others delete.
+        """
         if self._proposal is None or self._proposal[0] != head:
             raise ValueError("head is not the last result of write_manifest")
         self.head, self.manifest, assignments = self._proposal
         self._manifest_file = head.manifest
         self._complete_head(head, self._call_agents(HEAD_METHOD, lambda address: head))
+        on_durable()
         reach_fault_point("commit.confirmation")
         self._send_views(assignments)
 

@@ -91,10 +91,13 @@ class SnapshotCommitter:
         self._context.cancellation.wait_until(lambda: self._publishable_head == head)
         self._records.publish_head(head)
         self._context.update_state(skipped_rows=skipped_rows, dynamic_tables=tables)
-        commits.confirm_commit(head)
+        commits.confirm_commit(
+            head,
+            lambda: self._context.update_state(
+                confirmed_head=head, confirmed_manifest=commits.manifest
+            ),
+        )
         self._context.update_state(
-            confirmed_head=head,
-            confirmed_manifest=commits.manifest,
             is_redundant=commits.is_redundant,
             committed_disk_ids=cluster_state.disk_ids,
             commit_count=self._context.state.commit_count + 1,
