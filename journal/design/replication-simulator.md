@@ -12,7 +12,7 @@ The [state machine](replication.md) reads no clock, disk or network, so it can r
 |---|---|
 | The product's code | `replication/`, `redundancy/`, the copy planner, the placement of pieces, `DegradedFiles`, `select_run`, the rules between generations and those for leaving hosts |
 | Modeled | The executor, the steps of a commit, the agents' handlers and deletions, heartbeats, elections, etcd, and links that concurrent transfers share |
-| Absent | Adoption, restores from local snapshots, the waits for silent agents, the search for peers' addresses, the bytes of files, and more than 9 members, so a second redundancy group |
+| Absent | Restores from local snapshots, the waits for silent agents, the search for peers' addresses, broken links between members, the bytes of files, and a third redundancy group |
 
 A schedule has 3 to 9 members, up to 2 spares and 3 racks, and up to 6 faults of 22 kinds. The oracle imports nothing of
 the product. It sees the true contents of all disks, and tries every set of losses.
@@ -171,6 +171,34 @@ Of 19,701 schedules from seed 10,000, two failed `publication` (11150, 22857). A
 had the stored commit anyway. It is now withheld after any failure. Then none of 34,301 schedules from that seed failed.
 
 Not simulated, and tested only with real files or agents: a truncated object, a lost line of the log, and the addresses of restarted agents.
+
+## Adoption, the choice of members and two groups
+
+`--membership` changes the cluster of an ordinary or extended schedule, and adds lost coordinators and disks that stay full.
+
+| Subject | The product's code | Model |
+|---|---|---|
+| Adoption | `decide_adoption`, and all rules during a generation | The members' parts of a commit outlive their driver, which may itself still run. A successor fences it, repeats the confirmation, and writes its own manifest |
+| Members | `select_members`, `FailedDisks`, the exchange for another domain | Uneven racks, and a dedicated coordinator in half of the schedules. The earlier model knew of each full disk, and never chose it |
+| Groups | `update_groups` with the previous groups, and the copies to a group's new host | A tenth has 25 to 32 members, of which single hosts or a contiguous third are destroyed first |
+
+The new check `members` fails if the commit still needs one rack 300 s after the last fault, although as many working hosts could protect it. Above 24 members, the oracle
+tries every contiguous third, every rack and any 4 hosts. It no longer enumerates choices among disks that each have one stripe, which would take 735,471 sets for 24 members.
+
+Of the first 1,000 seeds, 339 have an adoption and 91 two groups, and none fails. Each edit removes one fix or rule:
+
+| Edit | Failing schedules |
+|---|---|
+| [Members are chosen without their domains](../bugs/unsafe-choice-of-members.md) | 10 `members` |
+| A later spare of another domain replaces no member | 6 `members` |
+| Hosts with failed disks stay members | 17 `progress` |
+| A refilled group gets no more parity | 31 `tolerance` |
+| Groups are assigned round robin | 7 `tolerance` |
+| The policy omits contiguous thirds | 11 `tolerance` |
+| An adoption waits for absent members, or for a stalled store, although hosts are leaving | None. The copies do not wait for the adoption, so only the release is later |
+| The modeled adoption omits its fence, or its comparison of the heads | None. These are edits of the model, so `tests/cluster/test_adoption.py` remains the evidence for the fence |
+
+One of 5,701 further schedules failed `notice`: [a coordinator did not look for other receivers](../bugs/blocked-receiver-hides-peers.md). It needed none of the additions, only more seeds with two coordinators.
 
 ## Wrong guesses
 

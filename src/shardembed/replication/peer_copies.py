@@ -49,7 +49,8 @@ class PeerCopies:
         )
         attempt = state.decommission
         has_failed = state.failure_count or (attempt and attempt.error_message)
-        if not (holder_ids and (self.request or has_failed or not event.remaining_ids)):
+        has_receiver = any(not (host.is_leaving or host.is_disk_blocked) for host in event.hosts)
+        if not (holder_ids and (self.request or has_failed or not has_receiver)):
             self.request, self.result, self.delays_exit = None, None, False
             return event
         pending_head = event.generation.pending_head if event.generation else None

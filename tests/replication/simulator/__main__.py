@@ -13,6 +13,7 @@ from tests.replication.simulator.schedules import (
     Fault,
     Schedule,
     generate_extended_schedule,
+    generate_membership_schedule,
     generate_schedule,
     generate_slow_notice,
 )
@@ -69,9 +70,11 @@ def main():
     parser.add_argument("--replay", help="a seed, or a printed Schedule(...)")
     parser.add_argument("--slow-notices", action="store_true", help="revoke hosts with slow links")
     parser.add_argument("--extended", action="store_true", help="add URLs, snapshots, partitions")
+    parser.add_argument("--membership", action="store_true", help="add adoption, racks, groups")
     options = parser.parse_args()
     generate = generate_slow_notice if options.slow_notices else generate_schedule
     generate = generate_extended_schedule if options.extended else generate
+    generate = generate_membership_schedule if options.membership else generate
     if options.replay:
         return bool(print_trace(generate, options.replay))
     seeds = range(options.first_seed, options.first_seed + options.count)

@@ -7,6 +7,7 @@ from shardembed.config.run_record import RunRecord
 from tests.replication.simulator.agents import Agent, Disk
 from tests.replication.simulator.coordinator import HOST_SECONDS, Coordinator
 from tests.replication.simulator.event_loop import EventLoop
+from tests.replication.simulator.membership import MembershipCoordinator
 from tests.replication.simulator.network import LATENCY_SECONDS, POLL_SECONDS, Network
 from tests.replication.simulator.oracle import Commit, Oracle, PromiseExceeded
 from tests.replication.simulator.peers import PeerDecommission
@@ -30,6 +31,7 @@ class Cluster:
         self.network = Network(self.loop, self.generator, self.find_location)
         self.coordinator, self.receiver_address = None, get_address(0)
         self.replaced_coordinator = None  # It has no route to etcd, and so no lease.
+        self.member_state = None  # Of the latest generation that has trained.
         self.peers = PeerDecommission(self)
         self.url, self.locations = None, Locations("", None, None, None)  # `url` is an `Agent`.
         self.awaited_points = {}  # A `Future` by fault point.
@@ -109,7 +111,8 @@ class Cluster:
     def add_host(self):
         index, rack_count = self.host_count, self.schedule.rack_count
         self.host_count += 1
-        rack = f"rack{index % rack_count}" if rack_count else None
+        racks = self.schedule.host_racks or range(rack_count)
+        rack = f"rack{racks[index % len(racks)]}" if racks else None
         return self.start_agent(Disk(get_address(index), rack))
 
     def start_agent(self, disk):
@@ -170,17 +173,22 @@ class Cluster:
             if agent.is_reachable:
                 self.restart_agent(agent)
 
+    def abort_members(self):
+        """End a generation that has outlived its coordinator."""
+        if self.member_state and self.member_state.driver.task.is_done:
+            self.member_state.abort_tasks()
+
     def end_own_term(self, coordinator):
         if coordinator is self.coordinator:
             self.end_term()
         elif coordinator:
-            coordinator.end_generation("the term has ended")
+            coordinator.end_term()
             self.replaced_coordinator, self.peer_time = None, self.loop.now + 2 * HOST_SECONDS
 
     def end_term(self, lease_seconds=LATENCY_SECONDS):
         """The requests and the writes that the coordinator has sent are still delivered."""
         if self.coordinator:
-            self.coordinator.end_generation("the term has ended")
+            self.coordinator.end_term()
             self.coordinator = None
             self.loop.start_task(self._elect_coordinator(lease_seconds))
 
@@ -198,5 +206,6 @@ class Cluster:
         has_other_run = self.oracle.other_run_files or (self.get_url_head() and not self.url)
         if has_other_run and not (self.store.state.run or any(each.run for each in candidates)):
             raise PromiseExceeded("only disks know either of two runs")
-        self.coordinator, self.change_time = Coordinator(self, agent), self.loop.now
+        coordinator_type = MembershipCoordinator if self.schedule.has_membership else Coordinator
+        self.coordinator, self.change_time = coordinator_type(self, agent), self.loop.now
         self.peers.poll_agents()

@@ -63,6 +63,9 @@ class Coordinator:
             self._pass_time = time
             self._loop.call_later(seconds, self._run_pass, time)
 
+    def end_term(self):
+        self.end_generation("the term has ended")
+
     def end_generation(self, reason):
         if self.generation:
             self._cluster.log(f"the generation ends: {reason}")
@@ -87,10 +90,7 @@ class Coordinator:
         observation = dataclasses.replace(
             observation, awaits_peer_copies=self.peer_copies.delays_exit
         )
-        if self.generation:
-            decision = self._decide_during_generation(observation, connected)
-        else:
-            decision = action.decide_job_action(observation, policy)
+        decision = self._decide_action(observation, connected)
         self._apply_decision(decision, connected)
         if released_ids := leaving.select_released_ids(observation, policy, decision):
             self._cluster.release_agents([self._agents[each] for each in sorted(released_ids)])
@@ -236,11 +236,16 @@ class Coordinator:
                 case LogDecommission():
                     self._cluster.reach_fault_point("decommissioned")
 
-    def _decide_during_generation(self, observation, connected):
-        generation = observation.generation
+    def _decide_action(self, observation, connected):
+        if not (generation := observation.generation):
+            return action.decide_job_action(observation, self._policy)
         ages = {view.agent_id: view.heartbeat_age_seconds for view in observation.agents}
         if any(ages.get(each, math.inf) >= HOST_SECONDS for each in generation.agent_ids):
             return decisions.Pause("a member is silent")
+        return self._decide_during_generation(observation, connected)
+
+    def _decide_during_generation(self, observation, connected):
+        generation = observation.generation
         if decision := leaving.handle_leaving_hosts(observation, generation, self._policy):
             return decision
         ready_count = sum(not view.is_backing_off for view in select_ready(connected))

@@ -48,7 +48,8 @@ class FaultInjector:
             getattr(self, fault.kind)(self._select_agents(fault.hosts), fault.seconds)
             cluster.request_pass()
         yield max(0, self._end_time - self._loop.now)
-        agents, other_disks = cluster.agents.values(), cluster.oracle.other_run_files
+        agents = [agent for agent in cluster.agents.values() if not agent.has_fault("full_disk")]
+        other_disks = cluster.oracle.other_run_files
         for _ in range(3 - sum(not (a.is_leaving or a.disk in other_disks) for a in agents)):
             cluster.add_host()
 
@@ -205,6 +206,15 @@ class FaultInjector:
     def fill_disks(self, agents, seconds):
         self._set_fault("full_disk", agents, seconds)
 
+    def fail_disks(self, agents, seconds):
+        """They stay full for as long as their agents run."""
+        for agent in agents:
+            agent.fault_end_times["full_disk"] = math.inf
+
+    def end_term(self, agents, seconds):
+        """The coordinator loses its lease, and remains an agent."""
+        self._cluster.end_term(HOST_SECONDS)
+
     def corrupt_pieces(self, agents, seconds):
         """The background verification finds the piece after `seconds`."""
         for agent in agents:
@@ -249,6 +259,7 @@ class FaultInjector:
         self._cluster.url_head = self._build_head_of_other_run("commit.url")
         self._cluster.url_end_time = self._extend_faults(seconds)
         self._cluster.end_term()
+        self._cluster.abort_members()
 
     def set_url(self, agents, seconds):
         """The job restarts with a new `commit.url`, which is slow for `seconds`."""
@@ -260,6 +271,7 @@ class FaultInjector:
             cluster.oracle.url_disks.append(disk)
             for coordinator in cluster.list_coordinators():
                 cluster.end_own_term(coordinator)
+            self._cluster.abort_members()
         self._set_fault("slow_link", [cluster.url], seconds)
 
     def fill_disks_with_snapshots(self, agents, seconds):

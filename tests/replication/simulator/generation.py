@@ -3,6 +3,7 @@
 The selection of the head, the placement of pieces and the choice of repairs are the product's.
 """
 
+import copy
 from types import SimpleNamespace
 
 from msgspec import Struct
@@ -44,6 +45,7 @@ LOCATIONS = Locations("", None, None, None)
 class Manifest(Struct):
     segments: tuple
     plan: SimpleNamespace
+    redundancy_groups: tuple = ()
     listing_file: None = None
 
 
@@ -72,6 +74,20 @@ def build_file(sequence, generation, label, group, byte_count, is_striped, locat
     return StoredFile(byte_count, 0, stripe_count, pieces, "cauchy")
 
 
+class MemberState:
+    """What the members keep if their coordinator is lost. `driver` is the latest `Generation`."""
+
+    def __init__(self, driver):
+        self.driver, self.record, self.is_aborted = driver, None, False
+        self.was_redundant = False  # When training began.
+        self.parts, self.writes = {}, []  # Tasks. The first are by sequence.
+
+    def abort_tasks(self):
+        self.is_aborted = True
+        for task in [*self.parts.values(), *self.writes]:
+            task.set_result()
+
+
 class Generation:
     def __init__(self, cluster, coordinator, key, members, spares, is_repair_urgent):
         self._cluster, self._coordinator, self._loop = cluster, coordinator, cluster.loop
@@ -84,8 +100,23 @@ class Generation:
         self.publication, self.commit_request = Future(), Future()
         self._inventories = dict.fromkeys(agent.address for agent in [*members, *spares])
         self._manifest, self._repaired_files = Manifest((), None), None
-        self._writes = []
-        self.task = self._loop.start_task(self._run_generation(is_repair_urgent))
+        self.member_state, self.is_adopting, self.start_time = (
+            MemberState(self),
+            False,
+            self._loop.now,
+        )
+        self.task = self._loop.start_task(self._run_driver(self._begin_training(is_repair_urgent)))
+
+    def start_adoption(self, coordinator, key, spares):
+        """Return the driver of `coordinator`. This one may still be running."""
+        driver = copy.copy(self)
+        driver._coordinator, driver.key, driver.start_time = coordinator, key, self._loop.now
+        driver.is_adopting, driver.is_redundant, driver.error = True, False, None
+        driver.head = driver.pending_head = driver.store_call_time = None
+        driver._inventories = dict.fromkeys([*self.members, *(each.address for each in spares)])
+        self.member_state.driver = driver
+        driver.task = self._loop.start_task(driver._run_driver(driver._adopt_training()))
+        return driver
 
     def request_stop(self):
         if self.stop_time is None:
@@ -93,21 +124,14 @@ class Generation:
             self._loop.call_later(LATENCY_SECONDS, self.commit_request.set_result)
 
     def abort_tasks(self):
-        for task in [self.task, *self._writes]:
-            task.set_result()
+        self.task.set_result()
+        if self.member_state.driver is self:
+            self.member_state.abort_tasks()
 
-    def _run_generation(self, is_repair_urgent):
+    def _run_driver(self, preparation):
+        """`preparation` returns whether a commit is due at once."""
         try:
-            yield from self._select_head()
-            yield from self._restore_head()
-            self.phase = "training"
-            self._coordinator.request_pass()
-            self._cluster.reach_fault_point("generation")
-            is_due, is_last = is_repair_urgent or self.head is None, False
-            is_due = is_due or (self._url and not self.is_redundant)
-            if not (is_due or self.is_redundant):
-                repair_head = self._degraded_files.repair_kept_segments
-                yield from self._run_repair(repair_head, self._manifest)
+            is_due, is_last = (yield from preparation), False
             while not is_last:
                 self.commit_request = Future()
                 if not (is_due or self.stop_time is not None or self._cluster.is_commit_due):
@@ -118,6 +142,52 @@ class Generation:
         except (RecoverableError, CommitUnavailableError, InvalidJobError, OSError) as error:
             self.error = error.with_traceback(None)
         self._coordinator.request_pass()
+
+    def _begin_training(self, is_repair_urgent):
+        yield from self._select_head()
+        yield from self._restore_head()
+        self.phase, self._cluster.member_state = "training", self.member_state
+        self.member_state.record, self.member_state.was_redundant = self._record, self.is_redundant
+        self._coordinator.request_pass()
+        self._cluster.reach_fault_point("generation")
+        is_due = is_repair_urgent or self.head is None or (self._url and not self.is_redundant)
+        if not (is_due or self.is_redundant):
+            yield from self._run_repair(self._degraded_files.repair_kept_segments, self._manifest)
+        return is_due
+
+    def _adopt_training(self):
+        """Mirrors `AdoptingDriver`."""
+        cluster, store = self._cluster, self._cluster.store
+        yield from self._wait_for_route()
+        yield from store.wait_for_reply()
+        if store.state.generation != self.member_state.record:
+            raise PeerError("the store no longer has the generation")
+        self._record = self.member_state.record = store.raise_generation(increment=0)
+        head = self.head = store.state.head
+        cluster.reach_fault_point("adoption")
+        replies = yield from self._call_agents(lambda agent: agent.get_inventory())
+        yield from self._put_records()
+        selection = select_run(
+            store.state, [*replies.values()], cluster.get_url_head(), "url", False
+        )
+        for address in selection.refusals:
+            self._loop.call_later(0, cluster.refuse_agent, replies[address].instance_id)
+        self._inventories = {
+            each.address: each for each in selection.inventories if each.generation == self.number
+        }
+        is_outdated = any(each.generation > self.number for each in selection.inventories)
+        if selection.head != head or is_outdated or self.members.keys() - self._inventories.keys():
+            raise PeerError("the hosts have a newer head or generation than the store")
+        self._read_manifest()
+        if head and head.generation == self.number:
+            replies = yield from self._call_agents(lambda agent: agent.handle_head(head))
+            yield from self._confirm_head(replies, is_first=False)
+        else:
+            self.is_redundant = self.member_state.was_redundant
+        self.is_adopting = False
+        self._coordinator.request_pass()
+        cluster.reach_fault_point("adopted")
+        return True
 
     def _select_head(self):
         cluster, store = self._cluster, self._cluster.store
@@ -146,18 +216,20 @@ class Generation:
         if selection.head != self.head:
             yield from self._publish_head(selection.head)
 
-    def _restore_head(self):
-        head, inventories, (number, _) = self.head, dict(self._inventories), self._record
-        addresses = list(self.members)
+    def _read_manifest(self):
+        head, inventories, addresses = self.head, self._inventories, list(self.members)
         domains = {a: i.failure_domain for a, i in inventories.items() if i.failure_domain}
         self._corrupt_names = set().union(*(each.corrupt_files for each in inventories.values()))
-        self._groups = assign_groups(update_groups(addresses, domains, ()))
+        previous = self._cluster.manifests.get(head, self._manifest).redundancy_groups
+        self._groups = tuple(update_groups(addresses, domains, previous))
+        self._host_groups = assign_groups(self._groups)
         self._degraded_files = DegradedFiles(
             self._coordinator.checkpointer,
             addresses,
             domains,
             self._corrupt_names,
             self._get_repaired_files,
+            self._groups,
         )
         names = {name for each in inventories.values() for name in each.files}
         if get_proven_sequence(map(parse_file_name, names)) >= get_next_sequence(head):
@@ -170,6 +242,11 @@ class Generation:
             self._manifest_file = index.locate_file(head.manifest)
             if not all(map(self._coordinator.agent.read_file, self._list_files())):
                 raise CommitUnavailableError(f"step {head.step} cannot be restored")
+
+    def _restore_head(self):
+        head, inventories, (number, _) = self.head, dict(self._inventories), self._record
+        self._read_manifest()
+        if head:
             self._manifest = self._degraded_files.drop_surplus_copies(self._manifest)
         replies = yield from self._call_agents(
             lambda agent: agent.handle_start(inventories[agent.address].instance_id, number, head)
@@ -182,9 +259,9 @@ class Generation:
         cluster, generator, parent = self._cluster, self._cluster.generator, self.head
         sequence, (number, nonce) = get_next_sequence(parent), self._record
         cluster.reach_fault_point("commit")
-        segments = yield from self._write_segments(sequence)
+        segments = yield from self._collect_segments(sequence)
         address = self._coordinator.agent.address
-        group = self._groups.get(address) or self._groups[next(iter(self.members))]
+        group = self._host_groups.get(address) or self._host_groups[next(iter(self.members))]
         label = f"manifest-{nonce}"
         file = build_file(sequence, number, label, group, MANIFEST_BYTES, False, cluster.locations)
         yield LATENCY_SECONDS
@@ -198,7 +275,9 @@ class Generation:
         else:  # The upgrade converts the head in etcd.
             self._run = cluster.run = build_run_record(head)
             cluster.store.put_records(run=self._run)
-        manifest = Manifest(tuple(segments), SimpleNamespace(host_count=len(self.members)))
+        manifest = Manifest(
+            tuple(segments), SimpleNamespace(host_count=len(self.members)), self._groups
+        )
         cluster.record_commit(head, parent, manifest, self.members.values())
         self.pending_head, self.publication = head, Future()
         self._coordinator.request_pass()
@@ -208,8 +287,23 @@ class Generation:
         replies = yield from self._call_agents(lambda agent: agent.handle_head(head))
         yield from self._confirm_head(replies, is_first=False)
 
+    def _collect_segments(self, sequence):
+        """Return those of the next commit, which the members may have begun for another driver."""
+        parts = self.member_state.parts
+        if sequence not in parts:
+            parts[sequence] = self._loop.start_task(self._write_segments(sequence))
+        if not isinstance(result := (yield parts[sequence]), tuple):
+            raise result or PeerError("the members have aborted the generation")
+        kept_names, new = result
+        kept = [each for each in self._manifest.segments if each.name in kept_names]
+        self._corrupt_names.update(*(a.collect_corruption() for a in self.members.values()))
+        is_first = self.head and self.head.generation != self.number
+        if self.head and (self._corrupt_names or not self.is_redundant or is_first):
+            kept = yield from self._run_repair(self._degraded_files.repair_segments, kept)
+        return kept + new
+
     def _write_segments(self, sequence):
-        """Return those of the next commit. Its new rows replace a random part of the old ones."""
+        """Return an error, or the kept names and the new segments, which replace a random part."""
         generator, (number, nonce) = self._cluster.generator, self._record
         kept = [each for each in self._manifest.segments if generator.random() < 0.7]
         if kept and not self.is_redundant:
@@ -219,17 +313,15 @@ class Generation:
         writer_count = min(len(self.members), generator.randint(1, 2))
         for address in generator.sample(list(self.members), writer_count):
             size = int(BYTES_PER_SECOND * generator.uniform(0.1, 2))
-            label, group = f"rows-{nonce}-{len(new)}", self._groups[address]
+            label, group = f"rows-{nonce}-{len(new)}", self._host_groups[address]
             file = build_file(sequence, number, label, group, size, True, self._cluster.locations)
             new.append(Segment(file, sequence, number, 0, 0, 0, size, generator.randint(1, size)))
-        self._writes = [self._loop.start_task(self._write_file(each.file)) for each in new]
-        for write in self._writes:
+        writes = [self._loop.start_task(self._write_file(each.file)) for each in new]
+        self.member_state.writes = writes
+        for write in writes:
             if error := (yield write):
-                raise error
-        self._corrupt_names.update(*(a.collect_corruption() for a in self.members.values()))
-        if self.head and (self._corrupt_names or not self.is_redundant):
-            kept = yield from self._run_repair(self._degraded_files.repair_segments, kept)
-        return kept + new
+                return error
+        return {each.name for each in kept}, new
 
     def _run_repair(self, repair, subject):
         try:
@@ -241,26 +333,30 @@ class Generation:
 
     def _get_repaired_files(self, head, files, corrupt_names):
         if self._repaired_files is None:
-            addresses = tuple(self.members)
-            raise RepairNeeded(RepairRequested(self.key, head, files, addresses, corrupt_names))
+            arguments = (head, files, tuple(self.members), corrupt_names, self._groups)
+            raise RepairNeeded(RepairRequested(self.key, *arguments))
         return self._repaired_files
 
     def _write_file(self, file):
         """Return the error, if any. A suspended commit writes its full copy, but no stripe."""
-        writer, executor = self.members[file.pieces[0].address], self._coordinator.executor
+        writer = self.members[file.pieces[0].address]
         try:
             for index, piece in enumerate(file.pieces):
                 transfer = self._cluster.network.transfer_bytes(
                     writer,
                     self.members.get(piece.address, self._url),
                     get_piece_size(file, index) if index else 0,
-                    is_suspended=lambda: executor.state.is_commit_suspended,
+                    is_suspended=self._is_commit_suspended,
                 )
                 if not (yield from transfer):
                     return PeerError(f"cannot send {piece.name}")
                 yield from self._write_piece(file, index)
         except OSError as error:
             return error
+
+    def _is_commit_suspended(self):
+        driver = self.member_state.driver
+        return not driver.task.is_done and driver._coordinator.executor.state.is_commit_suspended
 
     def _write_piece(self, file, index):
         agent = self.members.get(file.pieces[index].address, self._url)

@@ -9,7 +9,8 @@ from shardembed.checkpoint.degraded_files import DegradedFiles
 from shardembed.checkpoint.directory import DurableFile
 from shardembed.checkpoint.format import ancestry
 from shardembed.cluster.agent import peer_decommission
-from shardembed.cluster.coordinator.rules import leaving
+from shardembed.cluster.coordinator.rules import leaving, members, running
+from shardembed.redundancy import groups, regrouping
 from shardembed.replication import (
     commit_point,
     decommission,
@@ -148,6 +149,28 @@ EXTENDED_BUGS = {
         "elif cluster.awaits_peer_copies",
         "elif False",
     ),
+}
+
+
+# They need `generate_membership_schedule`.
+MEMBERSHIP_BUGS = {
+    "members-in-one-domain": Bug(
+        "members", 90, members.select_members, "if not policy.has_shared_storage:", "if False:"
+    ),
+    "later-spare-protects-no-domain": Bug(
+        "members", 265, running.decide_during_generation, " and not protects_domain", ""
+    ),
+    "failed-disks-stay-members": Bug(
+        "progress",
+        11,
+        members.select_members,
+        "len(working) >= policy.required_host_count",
+        "False",
+    ),
+    "refilled-group-is-unsafe": Bug(
+        "tolerance", 28, regrouping.refill_groups, "if is_safe(option, policy)", "if True"
+    ),
+    "round-robin-groups": Bug("tolerance", 47, groups.build_groups, "% period %", "%"),
 }
 
 

@@ -3,12 +3,16 @@
 import functools
 import itertools
 import math
+import re
+from collections import Counter
 from typing import NamedTuple
 
 # A coordinator may count a lost disk for the host timeout.
 DETECTION_SECONDS = 4
 # For an election or a hedge, and the requests before the first copy.
 REACTION_SECONDS = 7
+# More hosts survive a contiguous third, and a third of their smallest group, which has at least 10.
+MAX_SINGLE_GROUP_SIZE, MIN_LOSS_COUNT_OF_GROUPS = 24, 4
 
 
 class Violation(AssertionError):
@@ -41,16 +45,41 @@ def is_file_readable(file, disks, corruption_time=math.inf):
     return False
 
 
+def is_rack_protected(rack_size, member_count):
+    """A rack is protected if that takes at most 3 bytes on the link per byte of a file."""
+    return member_count - 1 <= 3 * (member_count - rack_size)
+
+
+def list_contiguous_thirds(disks):
+    ordered = sorted(disks, key=lambda d: (d.rack or "", int(re.search(r"\d+", d.address)[0])))
+    return [ordered[start:][: math.ceil(len(disks) / 3)] for start in range(len(disks))]
+
+
 def count_promised_losses(member_count):
+    if member_count > MAX_SINGLE_GROUP_SIZE:
+        return MIN_LOSS_COUNT_OF_GROUPS
     return min(member_count - 1, max(2, math.ceil(member_count / 3)))
 
 
 @functools.lru_cache(2**16)
 def find_fatal_mask(stripe_count, piece_masks, loss_count, rack_masks):
-    """Try every loss. Each bit of a mask is one disk."""
+    """Try every loss. Each bit of a mask is one disk.
+
+    Disks that have one stripe, which no other disk has, are equivalent, so one choice suffices.
+    """
     holders = functools.reduce(int.__or__, piece_masks)
     bits = [1 << index for index in range(holders.bit_length()) if holders >> index & 1]
-    for loss in (*rack_masks, *map(sum, itertools.combinations(bits, min(loss_count, len(bits))))):
+    equivalent = [
+        b for b in bits if [m for m in piece_masks if m & b] == [b] and b != piece_masks[0]
+    ]
+    others = [bit for bit in bits if bit not in equivalent and not bit & piece_masks[0]]
+    free_count = loss_count - piece_masks[0].bit_count()  # A fatal loss has every full copy.
+    losses = (
+        piece_masks[0] + sum(chosen) + sum(equivalent[: free_count - count])
+        for count in range(free_count + 1)
+        for chosen in itertools.combinations(others, count)
+    )
+    for loss in itertools.chain(rack_masks, losses):
         remaining_count = sum(1 for mask in piece_masks if mask & ~loss)
         if not piece_masks[0] & ~loss and remaining_count < max(1, stripe_count):
             return loss
@@ -125,10 +154,20 @@ class Oracle:
         self._omitted_disks = [d for d in self.disks if d.loss_time < math.inf and d not in members]
         racks = sorted({disk.rack for disk in members if disk.rack})
         groups = ([disk for disk in members if disk.rack == rack] for rack in racks)
-        # A rack is protected if that takes at most 3 bytes on the link per byte of a file.
-        groups = [each for each in groups if len(members) - 1 <= 3 * (len(members) - len(each))]
+        groups = [each for each in groups if is_rack_protected(len(each), len(members))]
+        groups += list_contiguous_thirds(members) if len(members) > MAX_SINGLE_GROUP_SIZE else []
         masks = tuple(sum(1 << self.disks.index(disk) for disk in each) for each in groups)
         self._check_tolerance("tolerance", head, self._loss_count, masks)
+
+    def has_safe_members(self, working_disks):
+        """Return False if as many of `working_disks` would protect a rack that the commit needs."""
+        members = self.commits[self.reported_head].member_disks
+        sizes = Counter(disk.rack for disk in members if disk.rack)
+        if self.url_disks or all(is_rack_protected(n, len(members)) for n in sizes.values()):
+            return True
+        max_size = max(n for n in range(len(members)) if is_rack_protected(n, len(members)))
+        sizes = Counter(disk.rack for disk in working_disks if disk not in self.other_run_files)
+        return sum(min(size, max_size) for size in sizes.values()) < len(members)
 
     def _check_tolerance(self, promise, head, loss_count, rack_masks):
         """A later loss, or a corrupt piece, is one of those promised, so it counts as present."""

@@ -34,6 +34,7 @@ SOURCE_FAULTS = (
     *("lose_replies", "corrupt_pieces", "add_host"),
 )
 EXTENDED_FAULTS = ("set_url", "fill_disks_with_snapshots", "cut_store_routes")
+MEMBERSHIP_FAULTS = ("end_term", "cut_store_routes", "crash_hosts", "revoke_hosts", "fail_disks")
 # A random time would rarely be within the milliseconds that follow these points.
 FAULT_POINTS = ("commit", "publication", "report", "copy", "copied", "decommissioned", "generation")
 
@@ -55,6 +56,9 @@ class Schedule(NamedTuple):
     deletion_seconds: float = 0
     has_legacy_heads: bool = False  # Whether release 0.4.0, without run IDs, began the runs.
     faults: tuple[Fault, ...] = ()
+    has_membership: bool = False  # See `MembershipCoordinator`, which the next two fields need.
+    host_racks: tuple[int, ...] = ()  # Replaces `rack_count`. Later hosts repeat it.
+    coordinator_host_count: int = 0
 
 
 def generate_hosts(generator, kind, host_count, rack_count):
@@ -141,6 +145,44 @@ def generate_extended_schedule(seed):
         fault = generate_fault(generator, kind, hosts, (3, 12, 60, 120, 120))
         faults.insert(generator.choice([0, generator.randint(0, len(faults))]), fault)
     return schedule._replace(faults=tuple(faults))
+
+
+def generate_membership_schedule(seed):
+    """Add uneven racks, failed disks and lost coordinators. A tenth has two redundancy groups."""
+    generator = random.Random(seed + 2**34)
+    schedule = (generate_schedule if seed % 3 else generate_extended_schedule)(seed)
+    spare_count, faults = generator.choice([0, 1, 1, 2, 3]), list(schedule.faults)
+    member_count = generator.randint(25, 32) if generator.random() < 0.1 else schedule.member_count
+    hosts = range(member_count + spare_count)
+    if member_count > schedule.member_count:  # Spread the faults, and replace some hosts first.
+        indices = generator.sample(hosts, 11)
+        faults = [
+            fault._replace(hosts=tuple(indices[i] if i >= 0 else i for i in fault.hosts))
+            for fault in faults
+        ]
+        for _ in range(generator.randint(1, 3)):
+            start, count = generator.choice(hosts), generator.choice([1, 1, 2, member_count // 3])
+            lost_hosts = tuple(hosts[start : start + count])
+            faults.insert(0, Fault("destroy_hosts", lost_hosts, 120, delay_seconds=20))
+    for kind in generator.choices(MEMBERSHIP_FAULTS, k=generator.choice([0, 1, 1, 2])):
+        targets = generator.sample(hosts, generator.choice([1, 1, 2]))
+        fault = generate_fault(
+            generator, kind, (*targets,) if kind == "fail_disks" else (COORDINATOR,)
+        )
+        index = generator.randint(0, len(faults))
+        if index < len(faults) and kind != "fail_disks" and generator.random() < 0.5:
+            faults[index] = faults[index]._replace(point=generator.choice(["adoption", "adopted"]))
+        faults.insert(index, fault)
+    weights = generator.choice([[1, 1, 1], [6, 2, 1], [3, 1, 0], None])
+    return schedule._replace(
+        member_count=member_count,
+        spare_count=spare_count,
+        rack_count=0,
+        faults=tuple(faults),
+        has_membership=True,
+        host_racks=tuple(generator.choices(range(3), weights, k=len(hosts) + 2)) if weights else (),
+        coordinator_host_count=int(spare_count > 0 and generator.random() < 0.6),
+    )
 
 
 def iterate_simpler_schedules(schedule):

@@ -42,7 +42,17 @@ def run_faults(cluster):
             and generation.confirmed_head == oracle.reported_head
         )
 
+    def has_safe_members():
+        if not cluster.schedule.has_membership:
+            return True
+        agents = (a for a in cluster.agents.values() if not a.has_fault("full_disk"))
+        return oracle.has_safe_members([agent.disk for agent in agents])
+
     def raise_timeout(_):
+        if is_redundant() and not has_safe_members():
+            raise Violation(
+                "members", "the commit needs one rack, although other hosts could train"
+            )
         raise Violation("progress", f"no recovery {PROGRESS_SECONDS} s after the last fault")
 
     run_until(cluster, is_redundant)
@@ -55,7 +65,9 @@ def run_faults(cluster):
     if cluster.coordinator and cluster.coordinator.generation:
         cluster.coordinator.generation.commit_request.set_result()
     end_time = loop.now
-    run_until(cluster, lambda: oracle.report_time > end_time and is_redundant())
+    run_until(
+        cluster, lambda: oracle.report_time > end_time and is_redundant() and has_safe_members()
+    )
 
 
 def run_schedule(schedule, trace=None):

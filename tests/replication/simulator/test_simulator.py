@@ -1,12 +1,21 @@
 """The product passes fixed schedules, and fails others with each reintroduced bug."""
 
+from collections import Counter
+
 import pytest
 
-from tests.replication.simulator.injected_bugs import BUGS, EXTENDED_BUGS, inject_bug
+from shardembed.cluster.coordinator.rules.adoption import Adoption
+from tests.replication.simulator.injected_bugs import (
+    BUGS,
+    EXTENDED_BUGS,
+    MEMBERSHIP_BUGS,
+    inject_bug,
+)
 from tests.replication.simulator.schedules import (
     Fault,
     Schedule,
     generate_extended_schedule,
+    generate_membership_schedule,
     generate_schedule,
 )
 from tests.replication.simulator.simulation import (
@@ -45,10 +54,31 @@ def test_schedules_that_once_failed_violate_no_promise(seed):
     assert run_schedule(generate_schedule(seed)).error_message is None
 
 
-@pytest.mark.parametrize("name", BUGS | EXTENDED_BUGS)
+def test_schedules_with_adoption_uneven_racks_and_two_groups_violate_no_promise():
+    counts = Counter()
+    for schedule in map(generate_membership_schedule, range(BATCH_SIZE)):
+        result = run_schedule(schedule, trace := [])
+        assert result.error_message is None, describe_failure(schedule)
+        if result.outcome == "recovered":
+            counts["adoption"] += any(isinstance(entry, Adoption) for _, entry in trace)
+            counts["groups"] += schedule.member_count > 24
+    assert counts["adoption"] > BATCH_SIZE / 4 and counts["groups"] > BATCH_SIZE / 20
+
+
+def test_coordinator_whose_only_receiver_has_a_blocked_disk_copies_to_other_agents():
+    faults = (
+        Fault("cut_store_routes", (1, 3, 5, 6, 7), 120),
+        Fault("block_disks", (6,), 30),
+        Fault("restart_hosts", (1, 3, 5, 7), 120, "generation"),
+    )
+    assert run_schedule(Schedule(7956, 6, 3, faults=faults)).outcome == "recovered"
+
+
+@pytest.mark.parametrize("name", BUGS | EXTENDED_BUGS | MEMBERSHIP_BUGS)
 def test_reintroduced_bug_is_found_and_minimized(name):
-    bug = (BUGS | EXTENDED_BUGS)[name]
+    bug = (BUGS | EXTENDED_BUGS | MEMBERSHIP_BUGS)[name]
     generate = generate_schedule if name in BUGS else generate_extended_schedule
+    generate = generate_membership_schedule if name in MEMBERSHIP_BUGS else generate
     schedule = find_bug(bug, range(bug.first_seed, bug.first_seed + BATCH_SIZE), generate)
     assert schedule, f"`find_bug` needs another first_seed for {name}, or a check no longer fails"
     with inject_bug(bug):
@@ -57,7 +87,8 @@ def test_reintroduced_bug_is_found_and_minimized(name):
         for index in range(len(minimal.faults)):
             faults = minimal.faults[:index] + minimal.faults[index + 1 :]
             assert run_schedule(minimal._replace(faults=faults)).outcome != bug.promise
-    assert minimal.faults and run_schedule(minimal).error_message is None
+    assert minimal.faults or name in ("members-in-one-domain", "round-robin-groups")
+    assert run_schedule(minimal).error_message is None
 
 
 def test_printed_schedule_replays_the_same_trace():
