@@ -10,8 +10,8 @@ then replaced the run that the members knew, even if the new run had no commit.
 
 **Fix.** A coordinator that has seen an outage waits the restart timeout before it begins a job in an empty store. And a run that was created
 from nothing yields to the trained run of a running agent, until it has a commit after step 0 (`find_superseding_run`).
-A disk that already has its step 0 is refused. See [the options](../design/commit-histories.md#newcomers-at-an-emptied-etcd).
+After that, it yields only to enough running members of the same job with a later step (`find_longer_run`). A disk that already has its commits is refused. See [the options](../design/commit-histories.md#newcomers-at-an-emptied-etcd).
 
-**Cost.** A new job whose agents started more than 2 s before etcd begins up to 20 s later.
+**Cost.** A new job whose agents started more than 2 s before etcd begins up to 20 s later. A running agent of a longer run that stays alone is refused 20 s later.
 
 **Test.** `tests/cluster/test_emptied_store.py`.

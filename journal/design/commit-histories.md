@@ -65,6 +65,15 @@ Agents with empty disks may reach an emptied etcd before the running members, wh
 | Reuse the disks that have step 0 of the abandoned run | Each check of a disk would need an exception, for agents that only need an empty directory |
 | **Wait 20 s only after an outage, and let a run without a trained commit yield** | Chosen. The wait prevents the second run in the common case. Yielding loses nothing, and covers agents that saw no outage |
 
+That left members which were paused or cut off for longer than the newcomers' first commit interval. They exited with status 2, and the job trained all their steps again.
+The objection to the higher step was the single stale agent, so a trained run now also yields, under three conditions (`find_longer_run`):
+
+- The other run has the same job fingerprint and a later reported step. Training is deterministic, so it has every step of the shorter one.
+- Its connected members can restore their commit, and are enough to train: all but the tolerated losses, and at least 3 unless it had fewer.
+- Those agents are still running. A restarted one knows no run, and its disk alone may be stale.
+
+Members connect at different times, and a generation would refuse the first before the others arrive. So each is left out for 20 s, and keeps its own run meanwhile.
+
 ## What the record omits
 
 The first design copied the record to each disk and to `commit.url`, and included the warm start's export ID. Heads
@@ -77,7 +86,7 @@ continues, and would silently start again on another CPU type, where the compari
 
 ## Limits
 
-- An emptied etcd with only empty disks is a new job, for good once it has committed a trained step. The earlier disks are then refused, and the user chooses.
+- An emptied etcd with only empty disks is a new job, for good once it has committed a trained step, unless running members have a later one. The earlier disks are then refused, and the user chooses.
 - A backup of etcd [cannot know later commits on absent disks](../bugs/unsynced-report-log.md#later-commits-on-absent-disks).
 - A backup from before `resume --from-commit` has the earlier run, which refuses the disks of the new one. Adopting the run
   of a head that continues the backup's would not help if the chosen commit was older than that, so the command is repeated.

@@ -6,7 +6,7 @@ import signal
 import pytest
 
 from shardembed.config.run_record import RunRecord
-from shardembed.replication.runs import KnownRun, find_superseding_run
+from shardembed.replication.runs import KnownRun, find_longer_run
 from shardembed.telemetry.status import read_latest_status
 from tests.support.clusters import wait_until
 from tests.support.job_control import delete_records
@@ -71,7 +71,59 @@ def test_run_without_a_trained_commit_yields_to_that_of_a_running_member(harness
         harness.check_result(newcomer)
 
 
-@pytest.mark.xfail(strict=True, reason="a new run is final once it has committed a trained step")
-def test_trained_new_run_yields_to_a_running_member_with_a_later_step():
-    new_run, earlier_run = (RunRecord(run_id=name, job_fingerprint="job") for name in "ab")
-    assert find_superseding_run(new_run, 4, [KnownRun(earlier_run, 2304)])
+def test_trained_new_run_yields_to_running_members_with_a_later_step(harness, etcd):
+    harness.write_job(410, commit={"interval_steps": 50})
+    harness.add_step_barrier(404)
+    harness.faults.add_rule("trained", "cluster.step", "delay", step=52, after_rule="emptied")
+    harness.faults.add_rule(
+        "delay", "cluster.step", "delay", is_repeated=True, after_rule="trained"
+    )
+    harness.faults.add_rule(
+        "waits", "cluster.control_loop", "extend_restart_timeout", after_rule="emptied"
+    )
+    members = {name: harness.start_agent(name, etcd, 3) for name in "abc"}
+    harness.wait_for_fault("barrier")
+    for name in members:
+        harness.wait_for_event("step_committed", step=400, host=name)
+    for member in members.values():
+        member.process.send_signal(signal.SIGSTOP)
+    first_name = harness.get_coordinator_name()
+    delete_records(etcd)
+    harness.faults.mark_fired("emptied")
+    newcomer = harness.start_agent("d", etcd, 1)
+    harness.wait_for_event("step_committed", step=50, host="d")
+    members[first_name].process.send_signal(signal.SIGCONT)
+    wait_until(
+        lambda: "more of its members" in newcomer.stderr or members[first_name].process.poll(),
+        "the decision on the first member",
+    )
+    assert members[first_name].process.poll() is None
+    for member in members.values():
+        member.process.send_signal(signal.SIGCONT)
+    harness.faults.release("barrier")
+    assert "of another run" in newcomer.wait_for_exit(2).stderr
+    harness.faults.release("delay")
+    for member in members.values():
+        harness.check_result(member)
+
+
+@pytest.mark.parametrize(
+    ("host_count", "agent_count", "step", "fingerprint", "is_replaced"),
+    [
+        (1, 1, 4, "job", True),
+        (3, 2, 4, "job", False),  # They could restore their commit, but not train.
+        (3, 3, 4, "job", True),
+        (9, 5, 4, "job", False),
+        (9, 6, 4, "job", True),
+        (9, 9, 2304, "job", False),
+        (9, 9, 4, "other job", False),
+        (9, 9, 4, "", False),  # That of `resume --from-commit`.
+    ],
+)
+def test_longer_run_needs_the_same_job_and_enough_members(
+    host_count, agent_count, step, fingerprint, is_replaced
+):
+    earlier = KnownRun(RunRecord(run_id="earlier", job_fingerprint="job"), 2304)
+    run = RunRecord(run_id="new", job_fingerprint=fingerprint)
+    longer = find_longer_run(run, step, [(earlier, host_count)] * agent_count)
+    assert longer == (earlier if is_replaced else None)

@@ -191,6 +191,10 @@ def run_action(action, released_path, context):
         from shardembed.cluster.common.settings import Timeouts
 
         Timeouts.wait_seconds = property(lambda _: 5.0)
+    elif action == "extend_restart_timeout":
+        from shardembed.cluster.common.settings import Timeouts
+
+        Timeouts.restart_seconds = property(lambda _: 300.0)
     elif action == "await_restarts":
         from shardembed.cluster.coordinator.rules import returning
 

@@ -5,7 +5,9 @@ from typing import NamedTuple
 
 from shardembed.checkpoint.format.ancestry import is_location_usable
 from shardembed.checkpoint.format.records import CommitHead, Inventory
+from shardembed.checkpoint.redundancy.locations import REDUNDANT_HOST_COUNT
 from shardembed.config.run_record import RunRecord
+from shardembed.redundancy.groups import get_cluster_loss_count
 
 REFUSAL_METHOD = "refuse_disk"
 FROM_COMMIT_COMMAND = "`shardembed resume --from-commit COMMIT_ID`"
@@ -37,6 +39,34 @@ def find_superseding_run(
     trained = (each for each in others if each and each.reported_step > 0)
     latest = max(trained, key=lambda each: each.reported_step, default=None)
     return latest if latest and latest.run.run_id != run.run_id else None
+
+
+def is_longer_run(other: KnownRun | None, run: RunRecord, step: int) -> bool:
+    """Return whether `other` is another run of the same job, and has reported more than `step`."""
+    if other is None or other.run.run_id == run.run_id or other.reported_step <= step:
+        return False
+    return other.run.job_fingerprint == run.job_fingerprint != ""
+
+
+def find_longer_run(
+    run: RunRecord, step: int, members: Iterable[tuple[KnownRun | None, int]]
+) -> KnownRun | None:
+    """Return the run that replaces the trained `run`, since enough `members` can continue it.
+
+    They are running agents with commit files, each with the number of members of its own run.
+    Training is deterministic, so the longer run has every step of `run`.
+    """
+    longer = [
+        (known, count) for known, count in members if known and is_longer_run(known, run, step)
+    ]
+    if step <= 0 or not longer:
+        return None
+    latest, host_count = max(longer, key=lambda each: each[0].reported_step)
+    min_count = max(
+        host_count - get_cluster_loss_count(host_count), min(host_count, REDUNDANT_HOST_COUNT)
+    )
+    count = sum(known.run.run_id == latest.run.run_id for known, _ in longer)
+    return latest if count >= min_count else None
 
 
 def merge_known_runs(own: KnownRun | None, others: Iterable[KnownRun | None]) -> KnownRun | None:

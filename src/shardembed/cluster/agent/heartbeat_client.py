@@ -32,7 +32,6 @@ from shardembed.cluster.common.settings import Timeouts
 from shardembed.cluster.common.summary import ReportedCommit
 from shardembed.errors import InvalidJobError, PeerError, RecoverableError
 from shardembed.faults import reach_fault_point
-from shardembed.replication.runs import find_superseding_run
 from shardembed.telemetry.outcome import Outcome, build_error_outcome
 from shardembed.transport.handshake import RefusedError
 
@@ -313,9 +312,7 @@ class HeartbeatClient:
         self._host.checkpointer.files.receiver_slowdowns = heartbeat_response.receiver_slowdowns
         checkpointer, step = self._host.checkpointer, heartbeat_response.status.committed_step
         if known := heartbeat_response.run:
-            run_step = max(known.reported_step, step or 0)
-            if not find_superseding_run(known.run, run_step, [self._host.get_known_run()]):
-                checkpointer.join_run(*known)
+            self._host.follow_run(known, step or 0)
         checkpointer.reported_step = max(checkpointer.reported_step, -1 if step is None else step)
         self._membership.report_heartbeat(is_answered=True, has_lease=heartbeat_response.has_lease)
         standby_ids, agent_id = heartbeat_response.standby_ids, self._host.member.agent_id

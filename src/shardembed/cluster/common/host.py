@@ -51,7 +51,12 @@ from shardembed.models.layout import DenseLayout
 from shardembed.outages import Result, retry_during_outage
 from shardembed.planner.cluster import HostDescription
 from shardembed.planner.swaps import load_planner_kernels
-from shardembed.replication.runs import REFUSAL_METHOD, KnownRun
+from shardembed.replication.runs import (
+    REFUSAL_METHOD,
+    KnownRun,
+    find_superseding_run,
+    is_longer_run,
+)
 from shardembed.storage.key_store import load_key_store_kernels
 from shardembed.storage.shards import ShardStore
 from shardembed.system.threads import start_thread
@@ -223,6 +228,15 @@ class Host:
     def get_known_run(self) -> KnownRun | None:
         run = self.checkpointer.run
         return KnownRun(run, self.checkpointer.reported_step) if run else None
+
+    def follow_run(self, known: KnownRun, step: int) -> None:
+        """Join the coordinator's run, which is at `step`, unless this host's may replace it."""
+        own, head = self.get_known_run(), self.checkpointer.confirmed_head
+        has_own_head = own and head and head.run_id == own.run.run_id
+        step = max(step, known.reported_step)
+        is_longer = has_own_head and is_longer_run(own, known.run, step)
+        if not (is_longer or find_superseding_run(known.run, step, [own])):
+            self.checkpointer.join_run(*known)
 
     def refuse_disks(self, messages: Mapping[str, str]) -> Future[dict[str, object]]:
         """Make the agents at the addresses of `messages` exit. Their disks have another run."""

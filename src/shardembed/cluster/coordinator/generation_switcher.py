@@ -59,6 +59,7 @@ class GenerationSwitcher:
         omitted_ids = member_ids | (
             set() if needs_all_files else registry.unreachable_ids | slow_ids
         )
+        omitted_ids |= state.withheld_ids
         spares = (beat for beat in connected if beat.member.agent_id not in omitted_ids)
         request = GenerationRequest(
             members=members,

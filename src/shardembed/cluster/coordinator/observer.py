@@ -31,7 +31,13 @@ from shardembed.cluster.coordinator.rules.returning import (
 from shardembed.cluster.coordinator.rules.stragglers import select_spares
 from shardembed.cluster.coordinator.term import STORE_READ_TIMEOUT_COUNT, Term
 from shardembed.config.redaction import redact_text
-from shardembed.replication.runs import KnownRun, find_superseding_run, merge_known_runs
+from shardembed.replication.runs import (
+    KnownRun,
+    find_longer_run,
+    find_superseding_run,
+    is_longer_run,
+    merge_known_runs,
+)
 from shardembed.telemetry.events import (
     WaitingEvent,
 )
@@ -63,6 +69,7 @@ class ClusterObserver:
             agent.agent_id for agent in select_connected(observation, policy)
         )
         self._join_run(connected)
+        observation = self._compare_runs(observation, policy, connected)
         observation = self._apply_exclusions(observation, policy, connected)
         self._term.stragglers.remove_recovered(connected, time.time())
         self._spares = [
@@ -79,7 +86,7 @@ class ClusterObserver:
             head=head,
             is_head_missing_at_url=head is not None and self._is_missing_at_url(head),
             store_return_seconds=time.monotonic() - self._term.membership.store_return_time,
-            is_run_superseded=self._is_run_superseded(),
+            is_run_superseded=observation.is_run_superseded or self._is_run_superseded(),
             is_store_unreadable=self._is_store_unreadable(policy, connected),
             stop=self._stop_confirmation.build_view(
                 state.snapshot, observation, policy, has_ready_agent, self._term.tick_time
@@ -107,8 +114,41 @@ class ClusterObserver:
             runs = [beat.known_run for beat in connected if beat.fingerprint == fingerprint]
             superseding = find_superseding_run(known.run, step, [host.get_known_run(), *runs])
             self._term.known_run = superseding or known
-        if self._term.known_run:
-            host.checkpointer.join_run(*self._term.known_run)
+            if superseding:
+                host.checkpointer.join_run(*superseding)
+            else:
+                host.follow_run(known, step)
+
+    def _compare_runs(
+        self, observation: Observation, policy: Policy, connected: Sequence[Heartbeat]
+    ) -> Observation:
+        """A generation would refuse each member of a longer run before the others connect."""
+        assert self._state.snapshot
+        run, head = self._state.snapshot.state.run, self._state.snapshot.state.head
+        self._state.withheld_ids = frozenset()
+        if not (run and head and head.step > 0):
+            return observation
+        if not (longer := [b for b in connected if is_longer_run(b.known_run, run, head.step)]):
+            return observation
+        members = ((b.known_run, b.generation.host_count) for b in longer if b.generation)
+        if find_longer_run(run, head.step, members):
+            monitor = self._state.monitor
+            is_superseded = monitor is not None and monitor.state.run == run
+            return dataclasses.replace(observation, is_run_superseded=is_superseded)
+        longer_ids = {beat.member.agent_id for beat in longer}
+        self._state.withheld_ids = withheld_ids = frozenset(
+            agent.agent_id
+            for agent in observation.agents
+            if agent.agent_id in longer_ids and agent.age_seconds < policy.timeouts.restart_seconds
+        )
+        reason = "its run has a later commit, and waits for more of its members"
+        agents = tuple(
+            dataclasses.replace(agent, is_backing_off=True, exclusion_reason=reason)
+            if agent.agent_id in withheld_ids
+            else agent
+            for agent in observation.agents
+        )
+        return dataclasses.replace(observation, agents=agents)
 
     def _is_missing_at_url(self, head: CommitHead) -> bool:
         """A head names the URL at which its files were found before its commit point."""

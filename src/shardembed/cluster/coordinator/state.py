@@ -98,6 +98,8 @@ class CoordinatorState:
     refusals: dict[str, str] = field(default_factory=dict)
     # The agents that were connected when the latest generation started.
     available_ids: frozenset[str] = frozenset()
+    # The agents of a longer run, which no generation may refuse until its other members connect.
+    withheld_ids: frozenset[str] = frozenset()
     committed_step: int = -1
     committed_disk_ids: tuple[str, ...] = ()
     confirmed_state: GenerationState | None = None  # The latest that has a confirmed manifest.

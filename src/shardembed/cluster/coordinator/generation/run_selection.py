@@ -14,6 +14,7 @@ from shardembed.checkpoint.format.ancestry import (
     is_obsolete,
     select_latest_head,
 )
+from shardembed.checkpoint.format.names import HEAD_LABEL
 from shardembed.checkpoint.format.records import CommitHead, Inventory, collect_reported_steps
 from shardembed.cluster.common.job_metadata import JobState
 from shardembed.config.run_record import RunRecord
@@ -23,6 +24,7 @@ from shardembed.replication.runs import (
     FROM_COMMIT_COMMAND,
     KnownRun,
     find_disk_refusal,
+    find_longer_run,
     find_superseding_run,
     find_unique_run,
 )
@@ -43,10 +45,18 @@ def has_commit(run: RunRecord, inventories: Sequence[Inventory], shared_head: Co
 
 
 def replace_superseded_run(stored: JobState, inventories: Sequence[Inventory]) -> JobState:
-    """Return `stored` without an untrained run, if a running agent knows a trained one."""
-    runs = (KnownRun(each.run, each.reported_step) for each in inventories if each.run)
-    step = stored.head.step if stored.head else -1
-    if stored.run and (known := find_superseding_run(stored.run, step, runs)):
+    """Return `stored` without its run, if running agents have one that replaces it."""
+    runs = [KnownRun(each.run, each.reported_step) if each.run else None for each in inventories]
+    members = (
+        (known, each.head.host_count)
+        for known, each in zip(runs, inventories, strict=True)
+        if each.run and each.head and is_head_of_run(each.head, each.run)
+        if not all(name.endswith(HEAD_LABEL) for name in each.files)
+    )
+    run, step = stored.run, stored.head.step if stored.head else -1
+    if run and (
+        known := find_superseding_run(run, step, runs) or find_longer_run(run, step, members)
+    ):
         return dataclasses.replace(stored, run=known.run, head=None, reported_head=None)
     return stored
 
