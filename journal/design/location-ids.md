@@ -15,10 +15,9 @@ Now absence never means that nothing was rolled back. It is an outage, so the ex
 | A host without the output | Leaving it out of training | It only stops being the coordinator, and is left out after an export has failed |
 | A `commit.url` whose ID no host reads | Waiting: the hosts have the model, and each minute without a commit risks it | It gets a new ID and is filled again, unless the head records another mount |
 | A host that reads no ID at `commit.url` | Excluding it at once: its periodic read may precede the creation | Its heartbeat also has the ID that it expected before that read |
-| A deleted output | Always waiting breaks the documented rerun that exports a finished job again | That rerun restores the ID if the output had no earlier export, so that no rollback was possible |
+| A deleted output | Always waiting breaks the documented rerun that exports a finished job again | That rerun restores the ID if the output had no earlier export, so that no rollback was possible, and [its mount is still there](../bugs/rerun-below-a-mount-point.md) |
 
-The last row is a limit: a rerun of such a first job on hosts that all lack the mount exports below the mount point.
-So does a new run there, since nothing has been recorded yet. A copy of an output has its ID, so the check for the
+A new run on hosts that all lack the mount exports below the mount point, since nothing has been recorded yet. A copy of an output has its ID, so the check for the
 coordinator's attempt file stays.
 
 ## Details of the implementation in 0.5.0
@@ -30,5 +29,5 @@ A new run records the ID that the largest group of its first members reads. `war
 
 A host that finds another ID, or none, is named in `status`. It does not stay the coordinator. Without the output
 it does not export, and without `commit.url` it does not train. If no host finds the location, the job waits as in an outage, and its message says how to continue without it.
-A rerun creates a deleted output again only if the job is finished and the output had no earlier export.
+A rerun creates a deleted output again only if the job is finished, the output had no earlier export, and its mount is there.
 A `commit.url` that was emptied on the same mount is filled again.

@@ -1,6 +1,7 @@
 """Hosts that each have a bare mount point do not share one directory."""
 
 import contextlib
+import re
 import shutil
 import subprocess
 from dataclasses import replace
@@ -102,6 +103,20 @@ def test_survey_of_only_bare_mount_points_does_not_exclude_later_hosts(harness, 
     agents = [harness.start_agent(name, etcd, 2, *SHORT_TIMEOUT) for name in "cd"]
     harness.check_result(agents[0])
     assert harness.read_events("training_started", host="c")[0]["step"] == 4
+
+
+def test_rerun_of_a_trained_job_exports_nothing_below_a_bare_mount_point(harness):
+    if not shutil.which("unshare") or subprocess.run([*UNSHARE_COMMAND, "true"]).returncode:
+        pytest.skip("cannot create a mount namespace")
+    harness.write_job(4)
+    (output := harness.output_directory).mkdir()
+    prefix = (*UNSHARE_COMMAND, "sh", "-c", 'mount -t tmpfs none "$0" && exec "$@"', output)
+    harness.start_train(1, command_prefix=prefix).wait_for_exit()
+    rerun = harness.start_train(1)
+    wait_until(lambda: "not mounted" in rerun.stderr or rerun.process.poll() is not None, "a wait")
+    assert rerun.process.poll() is None and not (output / "model.json").exists()
+    (output / "location.json").write_text(re.search(r'\{"location_id".*?\}', rerun.stderr)[0])
+    harness.check_result(rerun)
 
 
 def test_running_agents_identify_commit_url_for_an_emptied_store(tmp_path):

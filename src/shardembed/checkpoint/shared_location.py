@@ -7,7 +7,6 @@ import stat
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 
-import psutil
 from msgspec import Struct
 
 from shardembed.checkpoint.directory import CommitDirectory
@@ -25,6 +24,7 @@ from shardembed.export_format.location import (
     encode_location_id,
 )
 from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME, SNAPSHOT_DIRECTORY_NAME
+from shardembed.system.mounts import find_mount_point
 
 
 class LocationView(Struct, frozen=True, array_like=True):
@@ -67,9 +67,7 @@ def find_mount(store: ManagedFileStore | None) -> tuple[str, str] | None:
     """Return the path of a directory and its mount point. See `CommitHead.shared_mount`."""
     if not isinstance(store, CommitDirectory):
         return None
-    path = Path(os.path.realpath(store.path))
-    mount_points = (each.mountpoint for each in psutil.disk_partitions(all=True))
-    return store.location, max(filter(path.is_relative_to, mount_points), key=len, default="/")
+    return store.location, find_mount_point(store.path)
 
 
 def check_mount(

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import secrets
+from pathlib import Path
 from typing import NoReturn
 
 import msgspec
@@ -10,6 +11,7 @@ import msgspec
 from shardembed.errors import RESUMABLE_EXIT_STATUS
 from shardembed.export_format.directory import ExportDirectory
 from shardembed.export_format.index import ExportError
+from shardembed.system.mounts import find_mount_point
 
 LOCATION_FILE_NAME = "location.json"
 LOCATION_FILE_BYTES = len('{"location_id":"0123456789abcdef"}')
@@ -62,6 +64,11 @@ def create_location_id(directory: ExportDirectory, location_id: str | None = Non
         with contextlib.suppress(FileExistsError):  # Another run was faster.
             directory.write_file(LOCATION_FILE_NAME, content)
         directory.sync()
+
+
+def measure_mount_depth(directory: ExportDirectory) -> int:
+    """Return the number of components of its mount point, which falls if that is unmounted."""
+    return len(Path(find_mount_point(directory.path)).parts) if directory.is_local else 0
 
 
 def check_output_location(url: str, expected_id: str) -> None:

@@ -46,6 +46,7 @@ class OutputRecord(Struct, frozen=True):
     location_id: str
     published_key: str | None  # The `result_key` of the export to replace. None if it had none.
     earlier_export_ids: tuple[str, ...] = ()  # Those that a rollback can publish instead.
+    mount_depth: int = 0  # See `measure_mount_depth`. 0 before release 0.5.1.
 
 
 class Provenance(Struct, frozen=True, omit_defaults=True):

@@ -46,7 +46,11 @@ from shardembed.export.publishing.writer import translate_write_errors
 from shardembed.export_format.directory import ExportDirectory
 from shardembed.export_format.index import INDEX_FILE_NAME, ExportIndex, InvalidExportError
 from shardembed.export_format.inspection import has_model
-from shardembed.export_format.location import check_output_location, create_location_id
+from shardembed.export_format.location import (
+    check_output_location,
+    create_location_id,
+    measure_mount_depth,
+)
 from shardembed.export_format.provenance import (
     Ancestor,
     EndReason,
@@ -118,13 +122,14 @@ def hash_url(url: str) -> str:
 
 def record_output(url: str, published: ExportIndex | None) -> OutputRecord:
     with translate_write_errors(url):
-        location_id = create_location_id(ExportDirectory(url))
+        location_id = create_location_id(directory := ExportDirectory(url))
+    record = OutputRecord(hash_url(url), location_id, None, (), measure_mount_depth(directory))
     if published is None:
-        return OutputRecord(hash_url(url), location_id, None)
+        return record
     exports = published.publication.exports if published.publication else ()
     export_ids = (export.export_id for export in reversed(exports))
     earlier_ids = tuple(itertools.takewhile(lambda each: each != published.export_id, export_ids))
-    return OutputRecord(hash_url(url), location_id, get_result_key(published), earlier_ids)
+    return replace(record, published_key=get_result_key(published), earlier_export_ids=earlier_ids)
 
 
 def record_warm_start(job: Job, provenance: Provenance, index: ExportIndex) -> Provenance:
@@ -295,6 +300,7 @@ def restore_deleted_output(stored: Provenance, url: str) -> None:
         and output
         and output.url_hash == hash_url(url)
         and not output.published_key
+        and measure_mount_depth(ExportDirectory(url)) >= output.mount_depth
     ):
         with translate_write_errors(url):
             create_location_id(ExportDirectory(url), output.location_id)
