@@ -97,6 +97,7 @@ Each note has the problem, the options with their measurements, and what failed.
 - [commit-histories](commit-histories.md): Run IDs and ancestry, which order commits after the loss of etcd.
 - [run-fencing](run-fencing.md): Excluding a superseded run from a shared `commit.url`.
 - [location-ids](location-ids.md): Distinguishing a missing mount from an empty or deleted location.
+- [remaining-limits](remaining-limits.md): The limits of the guarantees that no design removes, and those that are only not fixed.
 
 ## Recovery
 
