@@ -67,26 +67,28 @@ def test_finished_listing_ends_the_reading_of_footers(slow_listing, monkeypatch)
     assert [type(error) for error in errors] == [AbortedError]
 
 
+@pytest.fixture
 def wait_for_planner_process():
+    earlier_children = set(psutil.Process().children())  # A search may outlive its test.
+
     def find_process():
-        for child in psutil.Process().children():
-            with contextlib.suppress(psutil.NoSuchProcess):  # Earlier tests may have left zombies.
+        for child in set(psutil.Process().children()) - earlier_children:
+            with contextlib.suppress(psutil.NoSuchProcess):
                 if plan_search.__name__ in child.cmdline():
                     return child
         return None
 
-    wait_until(find_process, "the planner process")
-    return find_process()
+    return lambda: wait_until(find_process, "the planner process")
 
 
-def test_search_runs_in_the_process_that_waits_for_it():
+def test_search_runs_in_the_process_that_waits_for_it(wait_for_planner_process):
     search = plan_search.PlanSearch(None, uses_process=True)
     process = wait_for_planner_process()
     search.set_search(os.getpid)
     assert search.task.result() == process.pid
 
 
-def test_killed_waiting_process_fails_the_search_recoverably():
+def test_killed_waiting_process_fails_the_search_recoverably(wait_for_planner_process):
     search = plan_search.PlanSearch(None, uses_process=True)
     wait_for_planner_process().kill()
     search.set_search(functools.partial(len, bytes(2**20)))
@@ -94,7 +96,7 @@ def test_killed_waiting_process_fails_the_search_recoverably():
         search.task.result()
 
 
-def test_failed_measurement_ends_the_waiting_process():
+def test_failed_measurement_ends_the_waiting_process(wait_for_planner_process):
     context = planning.Planning(Mock()).start_search_process(64, has_commit=False)
     with pytest.raises(AbortedError), context:
         process = wait_for_planner_process()

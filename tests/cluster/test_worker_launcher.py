@@ -13,6 +13,7 @@ from shardembed.cluster.common.settings import AgentSettings
 from shardembed.data import dense_vectors
 from shardembed.data.input_files.files import InputUnavailableError
 from shardembed.models.execution.runner import DenseRunner
+from tests.support.clusters import wait_until
 from tests.support.jobs import create_job
 
 
@@ -52,7 +53,8 @@ def waiting_launcher(tmp_path, monkeypatch):
     ) as launcher:
         with pytest.raises(InputUnavailableError):
             launcher.start_workers(job, lambda: None)
-        (template,) = list_templates() - other_templates
+        # The command line of a process is empty until its `exec` has finished.
+        (template,) = wait_until(lambda: list_templates() - other_templates, "the template")
         yield launcher, job, template
 
 
