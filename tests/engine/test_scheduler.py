@@ -2,10 +2,11 @@
 
 import functools
 
+import numba
 import numpy as np
 import pytest
 
-from shardembed.engine.graph import Graph
+from shardembed.engine.graph import Graph, TaskKernel
 from shardembed.errors import ShardembedError
 from tests.support.engines import start_engines
 
@@ -68,3 +69,29 @@ def test_error_of_a_task_reaches_the_agent():
         pytest.raises(ShardembedError, match="ZeroDivisionError"),
     ):
         engine.take_request("output")
+
+
+@numba.njit
+def count_no_tasks(instance_address):
+    return np.int64(0)
+
+
+@numba.njit
+def fail_to_count(instance_address):
+    return len(np.empty(instance_address << 10, np.uint8))  # It exceeds the address space.
+
+
+def test_error_of_a_count_kernel_does_not_finish_its_node():
+    for function in count_no_tasks, fail_to_count:
+        function.compile((numba.int64,))
+
+    def run_graph(count_tasks):
+        graph = Graph(open_iteration_count=1)
+        action = TaskKernel(count_no_tasks, count_tasks, np.zeros(1), None)
+        graph.add_node("output", [graph.add_node("update", [], action)], "output")
+        with start_engines([graph]) as ((engine,), _, _):
+            engine.take_request("output")
+
+    run_graph(count_no_tasks)
+    with pytest.raises(ShardembedError, match="task update ran out of memory"):
+        run_graph(fail_to_count)

@@ -5,6 +5,7 @@ import functools
 import os
 import threading
 import time
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -21,6 +22,7 @@ from shardembed.engine.layout import RETIRE_NODE_NAME
 from shardembed.engine.task import Task
 from shardembed.errors import PeerError, WorkerError
 from shardembed.faults import reach_fault_point
+from shardembed.jit.checked_calls import get_checked_address
 from shardembed.jit.compilation import load_kernel
 from shardembed.jit.records import get_function_address
 from shardembed.system.addresses import Address
@@ -70,15 +72,15 @@ def link_kernels(setup: WorkerSetup) -> None:
     """Every worker writes the same addresses, since the kernels were loaded before the fork."""
 
     @functools.cache
-    def locate_kernel(function: Any) -> int:
+    def locate_kernel(function: Any, get_address: Callable[[Any], int]) -> int:
         assert function.signatures, f"the worker template has not loaded {function.__name__}"
-        return get_function_address(function)
+        return get_address(function)
 
     for node, record in zip(setup.nodes, setup.node_records, strict=True):
         if function := get_run_kernel(node):
-            record["run_function"] = locate_kernel(function)
+            record["run_function"] = locate_kernel(function, get_function_address)
         if isinstance(node.action, TaskKernel):
-            record["count_function"] = locate_kernel(node.action.count_tasks)
+            record["count_function"] = locate_kernel(node.action.count_tasks, get_checked_address)
 
 
 def build_connection_error(task: Task, connection: Address, addresses: list[str]) -> Exception:

@@ -19,8 +19,9 @@ from shardembed.engine.kernels.state import (
 )
 from shardembed.jit import simd
 from shardembed.jit.atomics import acquire_lock, release_lock
+from shardembed.jit.checked_calls import call_checked_function
 from shardembed.jit.compilation import inline_kernel, kernel
-from shardembed.jit.records import Record, call_function, locate_field, locate_record, view_record
+from shardembed.jit.records import Record, locate_field, locate_record, view_record
 from shardembed.jit.system_calls import call_eventfd_write
 from shardembed.system.addresses import Address
 
@@ -42,7 +43,7 @@ def release_if_ready(worker: Record, instance: Record, finished: int) -> int:
     instance.release_time = worker.start_time
     instance.task_count += node.task_count
     if node.count_function:
-        instance.task_count = call_function(node.count_function, locate_record(instance))
+        instance.task_count = call_checked_function(node.count_function, locate_record(instance))
     if not instance.task_count:
         instance.next = finished
         return locate_record(instance)

@@ -12,6 +12,7 @@ from shardembed.engine.kernels.state import (
     set_task_resumable,
 )
 from shardembed.engine.kernels.timing import end_span
+from shardembed.jit.checked_calls import FAILED_CALL
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.records import Record, call_function, view_record
 from shardembed.jit.system_calls import call_eventfd_write, call_usleep
@@ -73,6 +74,10 @@ def run_tasks(worker_address: Address) -> int:
         worker.instance = 0
         if not wait_for_task(worker):
             return ENGINE_ENDED
+        if view_record(worker.instance, INSTANCE).task_count == FAILED_CALL:
+            set_task_resumable(worker, False)
+            worker.task_result = 0
+            return FAILED_TASK
         function = get_claimed_node(worker).run_function
         if not function or view_record(worker.engine, ENGINE).returns_every_task:
             return PYTHON_TASK
