@@ -16,8 +16,15 @@ had already changed, and `x ** -0.5` differed at negative infinity.
 The first version refused `out=` for an operator that the program calls, which a second model-run test found. A pointwise one is now
 called without it, and its result is copied. Others remain refused, since `out` selects the precision of a reduction.
 
-**Cost.** The benchmark's programs have the same bytes as before. A call of ATen is not fused, and ends a subgraph. In microseconds of thread
-time per sample, in three alternating runs on a loaded Xeon, HSTU with logarithmic time buckets went from 187, 190 and 240 to 192, 210 and 258. It still skips
-its padding. HSTU with shared requests, which gains only a check of its indices, went from 73, 72 and 69 to 82, 77 and 73.
+**Cost.** The benchmark's programs have the same bytes as before. A call of ATen is not fused, and ends a subgraph. Two processes, of 0.5.0 and of
+this code, alternately ran the step of `benchmarks.micro.ranker_passes` on one core of a busy Xeon, 60 times each (DCN: 20). These are the median ratios of their thread
+times, for three pairs of processes:
+
+| DCN | Attention | DIN | HSTU | HSTU with shared requests | HSTU with logarithmic time buckets |
+|---|---|---|---|---|---|
+| 0.98, 1.00, 1.00 | 1.01, 1.00, 1.00 | 0.95, 0.99, 1.01 | 1.03, 0.98, 1.01 | 1.01, 1.00, 1.03 | 1.03, 1.04, 1.05 |
+
+The last one is not a benchmark model. It calls ATen for the logarithm and the conversion to integers of 64 x 64 values per sample. Generating the conversion,
+with a guard for the overflow, gave ATen's results but no gain (1.05, 0.96, 1.05): Inductor then repeats it in the backward pass.
 
 **Tests.** `tests/models/compilation/test_operators.py`.

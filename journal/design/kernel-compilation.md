@@ -82,8 +82,8 @@ signs: 16 lanes, one iteration, and a result of `poison` after inlining.
 | `-addr-sink-using-gep=false`, with which the pass keeps integer sums | Chosen |
 
 With that option and code for `znver3`, 27 jobs on 3 hosts had the digest of the reference with AVX-512. They covered 16 widths from 1 to 256,
-five optimizers, both weight formats, packed and unpacked messages, relocation, column shards and `exchange_bits`. The tests
-still run no cluster with AVX2 code, whose compilation takes 5 minutes of a core.
+five optimizers, both weight formats, packed and unpacked messages, relocation, column shards and `exchange_bits`. `tests/avx2` runs
+16 random plans with such code against the native reference, and fails without the option. Its compilation takes 5.5 minutes of a core.
 
 Its cost is within the noise of a busy machine. On 2 hosts of one worker, in microseconds of tasks per sample and alternating
 runs, `marketplace` took 73, 75 and 72 before, and 65, 74 and 103 after; `narrow` took 26, 21 and 39, and then 27, 26 and 28.
