@@ -12,12 +12,14 @@ Both were found by an independent model-run test of 0.5.0. The tests are `tests/
 
 **Fix.** A module that is imported by a computed name becomes a source before its import. A source file that is opened or run
 directly is an input. So are the files below the first argument of a library's function that is named like a reader, and
-those of `safe_open`, `sqlite3.connect` and `/dev/shm`. Recording each directory that any function receives was rejected:
+those of `safe_open`, `sqlite3.connect`, `torch.from_file`, `pyarrow.memory_map` and `/dev/shm`. Recording each directory that any function receives was rejected:
 a column named like a directory, or a logger's output, would then refuse valid loads.
 
 A record of 0.5.0 lacks these inputs. `InputDetails.indirect_names` lists them, and they do not count as new against it.
 
-**Not fixed.** Other native code that opens a path by itself. Only tracing system calls would show it.
+**Not fixed.** Other native code that opens a path by itself. Python 3.11 shows no hook the arguments of a native call. inotify does not say which
+process opened a file. Tracing system calls needs a second process, since the caller may hold the GIL. Recording every string that names a file
+would refuse a model that only names its log. None of these was built.
 
 **Cost.** These files are hashed at each construction. A model with such inputs has another run key than in 0.5.0.
 

@@ -18,8 +18,9 @@ from tests.support.stateful_models import create_model_job
 
 FORWARD = "dense = dense.clamp(max=self.cap)"
 IMPORTS = """
-import importlib.util, runpy, sqlite3
-import pyarrow.parquet as pq
+import ctypes, importlib.util, runpy, sqlite3
+import pyarrow as pa, pyarrow.parquet as pq
+from pyarrow.csv import read_csv
 from safetensors import safe_open
 DIRECTORY = Path(__file__).parent
 
@@ -27,6 +28,12 @@ def load_settings():
     module_spec = importlib.util.spec_from_file_location("any", DIRECTORY / "cap_settings.py")
     module_spec.loader.exec_module(module := importlib.util.module_from_spec(module_spec))
     return module
+
+def read_with_libc(path):
+    libc, value = ctypes.CDLL(None), ctypes.c_float()
+    libc.read(descriptor := libc.open(path.encode(), 0), ctypes.byref(value), 4)
+    libc.close(descriptor)
+    return value.value
 
 def read_cache():
     if not (path := DIRECTORY / "cap.cache").exists():
@@ -44,6 +51,9 @@ READS = {
         "sqlite3.connect(DIRECTORY / 'cap.db').execute('select cap from caps').fetchone()[0]",
         "cap.db",
     ),
+    "from_file": ("torch.from_file(f'{DIRECTORY}/cap.bin', size=1).item()", "cap.bin"),
+    "memory_map": ("float(pa.memory_map(f'{DIRECTORY}/cap.txt').read())", "cap.txt"),
+    "read_csv": ("read_csv(f'{DIRECTORY}/cap.csv')['cap'][0].as_py()", "cap.csv"),
     "import_module": ("importlib.import_module('cap_settings').CAP", "cap_settings.py"),
     "__import__": ("__import__('cap_settings').CAP", "cap_settings.py"),
     "plugin": ("importlib.import_module('cap_plugin').Layer().cap", "cap.txt"),
@@ -70,6 +80,8 @@ def write_caps(directory, cap):
     (directory / "cap_settings.py").write_text(f"CAP = {cap}")
     (directory / "cap_plugin.py").write_text(PLUGIN)
     (directory / "cap.txt").write_text(str(cap))
+    (directory / "cap.csv").write_text(f"cap\n{cap}\n")
+    np.float32([cap]).tofile(directory / "cap.bin")
     if cap == LATER_CAP:
         (directory / "cap.cache").write_text(str(cap))
 
@@ -106,8 +118,7 @@ def test_new_process_loads_a_model_with_all_kinds_of_inputs(tmp_path):
     strict=True, raises=pytest.fail.Exception, reason="Only native code receives the path"
 )
 def test_load_refuses_a_changed_file_of_any_native_reader(tmp_path):
-    np.float32([TRAINED_CAP]).tofile(tmp_path / "cap.bin")
-    expression = "torch.from_file(f'{DIRECTORY}/cap.bin', size=1).item()"
+    expression = "read_with_libc(f'{DIRECTORY}/cap.bin')"
     run_reference(create_reading_job(tmp_path, [expression]), tmp_path / "model")
     np.float32([LATER_CAP]).tofile(tmp_path / "cap.bin")
     with pytest.raises(InvalidJobError, match=r"cap\.bin"):

@@ -12,12 +12,14 @@ import re
 import sys
 import threading
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import PurePath
 from types import FrameType, ModuleType
 from typing import Any
 
+import pyarrow
 import safetensors
+import torch
 
 from shardembed.config.job import Job
 from shardembed.models.layout import InputDetails
@@ -56,6 +58,8 @@ READER_PATTERN = re.compile(
 # Instead of the hash of a file. The code computes what it writes from its other inputs.
 WRITTEN = "written"
 NATIVE_SAFE_OPEN = safetensors.safe_open
+# The functions of this package's dependencies whose call raises no event with its arguments.
+NATIVE_READERS = ((pyarrow, "memory_map"), (torch, "from_file"))
 
 # By module of the user's code, the hash of each input at its latest read.
 recorded_inputs = weakref.WeakKeyDictionary[ModuleType, dict[str, str]]()
@@ -212,6 +216,27 @@ class RecordingSafeOpen(metaclass=abc.ABCMeta):  # noqa: B024
 RecordingSafeOpen.register(NATIVE_SAFE_OPEN)  # For `isinstance`.
 
 
+def wrap_native_reader(reader: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(reader)
+    def read_file(*arguments: Any, **keywords: Any) -> Any:
+        if state.is_active and (frame := find_user_frame(sys._getframe().f_back)):
+            record_location(next(iter((*arguments, *keywords.values())), None), frame)
+        return reader(*arguments, **keywords)
+
+    return read_file
+
+
+@contextlib.contextmanager
+def replace_native_readers() -> Iterator[None]:
+    with contextlib.ExitStack() as stack:
+        stack.callback(setattr, safetensors, "safe_open", NATIVE_SAFE_OPEN)
+        vars(safetensors)["safe_open"] = RecordingSafeOpen
+        for module, name in NATIVE_READERS:
+            stack.callback(setattr, module, name, reader := getattr(module, name))
+            setattr(module, name, wrap_native_reader(reader))
+        yield
+
+
 @functools.cache
 def install_audit_hook() -> None:
     sys.addaudithook(handle_audit_event)
@@ -253,13 +278,12 @@ def record_inputs(job: Job, imports_again: bool = True) -> Iterator[None]:
         return read_variable(environment, name)
 
     install_audit_hook()
-    with recording_lock, set_recording(True):
+    with recording_lock, set_recording(True), replace_native_readers():
         state.base_directory, state.entry_modules = job.base_directory, get_entry_modules(job)
         if imports_again:
             discard_unrecorded_modules(job.base_directory)
         environment_type: Any = type(os.environ)
         read_variable, environment_type.__getitem__ = environment_type.__getitem__, record_variable
-        vars(safetensors)["safe_open"] = RecordingSafeOpen
         is_profiled = sys.getprofile() is not None  # A native profiler could not be restored.
         if not is_profiled:
             sys.setprofile(handle_call)
@@ -269,7 +293,6 @@ def record_inputs(job: Job, imports_again: bool = True) -> Iterator[None]:
             if not is_profiled:
                 sys.setprofile(None)
             environment_type.__getitem__ = read_variable
-            vars(safetensors)["safe_open"] = NATIVE_SAFE_OPEN
             for module in list_user_modules():
                 recorded_inputs.setdefault(module, {})
 
