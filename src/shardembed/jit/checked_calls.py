@@ -4,9 +4,8 @@ from collections.abc import Callable
 from typing import Any
 
 from numba import types
-from numba.extending import intrinsic
 
-from shardembed.jit.records import Lowering
+from shardembed.jit.simd import Lowering, intrinsic
 
 FAILED_CALL = -1
 
