@@ -167,7 +167,7 @@ micro-batches had moved, the host was on time and took its shared rows back.
 | No spinning; 1 ms; 30 ms, instead of 0.05 | +0.4 ± 5.6; +9 ± 5; +24 ± 4 |
 | All 8 on 4 cores; on 2 | +5 ± 5; +44 ± 4 |
 
-So neither was kept. Their effect on a host with much steal time is still unknown.
+So neither was kept.
 
 **Few hosts.** With one of 5 links at 60% (`link_drop`, 200 Mbit/s, 64 micro-batches of 8 samples, no commits, one run each), as the rate from
 60 to 80 s after the drop:
@@ -185,3 +185,29 @@ Wrong guess: that an early phase hid a late one, or that the others waited for t
 on time, while its link is still full. The margin was needed in 0.5.0 for the same reason. A larger one would keep a recovered host from
 taking its work back on large clusters, where giving up 3 micro-batches made a healthy host only 0.2 early.
 The subtracted mean, the median and the margin were not part of the cluster's comparison.
+
+**On 64 hosts with real steal time** (14% on average, and about 50% on ten of them), with 4 billion rows and no commits, blocks of 22 steps
+alternated for 405 steps of about 420 ms. Without any balancing a step took 63 ± 20 ms longer than with the kept rule. Twice the gain with a smaller
+tolerance took 12 ± 20 ms longer. The rule of 0.5.0 was not among the variants. Another run of 307 steps answered the second question:
+
+| Workers | ms |
+|---|---|
+| No spinning; 2 ms, instead of 0.05 | +15 ± 17; +40 ± 12 |
+| All 8 on 4 cores; on 3 | -1 ± 14; +7 ± 12 |
+
+**What remains** is not one slow link. The slowest hosts then sent 20 MB per step instead of 40, and were no later than the others. The last host
+changed in nearly every step, and a host's lateness had a correlation of 0.4 with that of the step before. A step of 370 ms was a chain of such tails.
+Milliseconds after the median host had the previous step's summaries, as medians of 200 steps:
+
+| Event | First host | Median | Last |
+|---|---|---|---|
+| Rows updated, with the block sums of column shards | -9 | 40 | 134 |
+| Replies sent | -1 | 55 | 178 |
+| Replies received | 140 | 197 | 268 |
+| Gradients sent | 160 | 218 | 317 |
+| Gradients received | 306 | 357 | 411 |
+| Whole rows updated | 339 | 379 | 464 |
+| Dense parameters installed, beside the next replies | 422 | 463 | 539 |
+
+The median host has a phase's last message 20 to 40 ms after the last host has sent it. The dense parameters arrive 100 ms before the
+next replies, so their hop is not on the critical path, and removing it would gain nothing.

@@ -89,6 +89,10 @@ The reason is in the traces of the interfaces. The fast hosts have gaps, but the
 busy in every tenth of the step, so the order of its bytes does not matter. Smaller socket buffers
 (`TCP_NOTSENT_LOWAT` of 64 kB, with 200 and 400 kB) gave 223 and 196 ms against 195.
 
+In 0.5.1 the window is 1 MiB from 64 hosts on, and 4 MiB below 32. On 64 hosts with 14% steal time, windows alternated every 3 or 5 steps
+within two runs with relocation. Against 4 MiB, and steps of about 390 and 430 ms, 512 KiB gave -30 ± 12 ms in the first run. In the second, 1 MiB gave
+-12 ± 12 and 256 KiB -14 ± 19. That is about 4%, at two standard errors. The windows of 32 to 63 hosts, and of the grid, were not measured.
+
 ## Paired comparisons
 
 Separate runs cannot resolve a few percent. A prototype therefore switched each design on and off within

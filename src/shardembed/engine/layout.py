@@ -96,7 +96,7 @@ class EngineLayout:
         engine["heap_start"] = engine["heap_cursor"] = self._base + heap.offset
         engine["free_blocks"] = self._allocate_rows(np.int64, 1, SIZE_CLASS_COUNT)
         engine["ready_instances"], engine["held_frames"] = self._allocate_rows(state.QUEUE, 2)
-        engine["window_bytes"] = window_bytes = mesh.tuning.background_bytes
+        engine["window_bytes"] = window_bytes = mesh.tuning.get_window_bytes(mesh.host_count)
         engine["min_background_bytes"] = mesh.tuning.min_background_bytes
         # A slow peer cannot take the whole window.
         engine["peer_window_bytes"] = -(-2 * window_bytes // mesh.host_count)

@@ -13,6 +13,7 @@ MIN_ROUND_TRIP_OFFSET = 148
 MAX_BYTES_PER_MICROSECOND = 3125
 TCP_NOTSENT_LOWAT = 25  # The socket module of conda-forge's Python lacks it.
 QUEUED_BYTES = 3 * 2**18
+HOSTS_PER_WINDOW_DIVISOR, MAX_WINDOW_DIVISOR = 16, 4
 MAX_CONNECTION_COUNT = 16  # Between two hosts.
 SEND_BUFFER_LIMIT_PATH = Path("/proc/sys/net/core/wmem_max")
 
@@ -24,7 +25,7 @@ class MeshTuning:
     # The unacknowledged bytes of a connection, in addition to its bandwidth-delay product. Equal
     # limits keep the link's queue short and give each peer an equal share. None is no limit.
     queued_bytes: int | None = QUEUED_BYTES
-    # The bytes of background frames that a host may have on all its connections together.
+    # The bytes of background frames that one of few hosts may have on all its connections together.
     background_bytes: int = 2**22
     # A smaller frame is never held, since its acknowledgment would cost about as much as the frame.
     # It must be positive, and equal on all hosts.
@@ -34,6 +35,14 @@ class MeshTuning:
     congestion_control: str | None = None
     # The connections to each peer that this host dials. None is `count_connections`.
     connection_count: int | None = None
+
+    def get_window_bytes(self, host_count: int) -> int:
+        """Return the limit on the background frames of one of `host_count` hosts.
+
+        Those of all peers can queue at one slow receiver. See journal/design/lookahead.md.
+        """
+        divisor = min(max(host_count // HOSTS_PER_WINDOW_DIVISOR, 1), MAX_WINDOW_DIVISOR)
+        return -(-self.background_bytes // divisor)
 
 
 def count_connections(worker_count: int, peer_count: int) -> int:
