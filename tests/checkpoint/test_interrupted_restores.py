@@ -13,6 +13,7 @@ from shardembed.checkpoint.relocation import slot_loader, slot_map
 from shardembed.checkpoint.snapshot import tracker
 from shardembed.errors import AbortedError
 from shardembed.storage.shards import ShardStore
+from shardembed.system import threads
 from tests.checkpoint.test_relocated_rows import SHAPES, RelocatingCluster
 from tests.support.checkpoints import build_job, draw_plan, inject_faults
 
@@ -21,6 +22,7 @@ from tests.support.checkpoints import build_job, draw_plan, inject_faults
 def small_tasks(monkeypatch):
     monkeypatch.setattr(tracker, "MAX_CHUNK_SPAN", 16)
     monkeypatch.setattr(slot_map, "BLOCK_SLOT_COUNT", 50)
+    monkeypatch.setattr(threads, "BLOCK_ELEMENT_COUNT", 70)
     monkeypatch.setattr(restore, "RANGE_BYTES", 2**11)
     monkeypatch.setattr(chunk_reads, "MAX_COALESCED_CHUNK_COUNT", 2)
 

@@ -145,7 +145,10 @@ def test_vacated_slot_is_not_reused_while_its_move_may_be_undone():
 )
 def test_loaded_locations_have_one_slot_per_row(monkeypatch, own_entries, other_entry, is_valid):
     monkeypatch.setattr(location_table, "EXCHANGED_SLOT_COUNT", 4)
-    (table, scope), other_messages = create_manager(8, 2), [np.int32(other_entry).tobytes()]
+    (table, scope), other_messages = (
+        create_manager(8, 2),
+        [b"\x80" + np.int32(other_entry).tobytes()],
+    )
 
     def load_locations():
         table.load_locations(

@@ -13,16 +13,18 @@ from shardembed.checkpoint.relocation.slot_assignment import SLOT, fill_slots
 from shardembed.checkpoint.relocation.slot_loader import copy_rows_to_slots
 from shardembed.checkpoint.relocation.slot_map import select_entries, write_sources
 from shardembed.checkpoint.relocation.slot_permutation import load_permutation_kernels
+from shardembed.checkpoint.restore_kernels import load_restore_kernels
 from shardembed.checkpoint.snapshot.slot_contents import freeze_slots
-from shardembed.checkpoint.snapshot.tracker import RowTracker, hash_local_rows
+from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.config.job import DataConfig, Job, TableConfig
 from shardembed.config.tables import build_table_layouts
 from shardembed.export.initialization.rounding import round_chunk
 from shardembed.export_format.rows import RowChunk
 from shardembed.jit.compilation import load_kernel
 from shardembed.jit.simd import LANE_COUNT
+from shardembed.numerics.digest import create_row_hasher, hash_rows
 from shardembed.numerics.row_format import decode_block16_rows, store_block16_rows
-from shardembed.numerics.seeding import seed_block16_rows
+from shardembed.numerics.seeding import hash_stored_rows
 from shardembed.storage.plan import Shard
 from shardembed.storage.row_keys import build_row_keys
 from shardembed.storage.shards import LocalShard
@@ -60,9 +62,12 @@ def load_checkpoint_kernels() -> None:
     round_chunk(layout, RowChunk(0, 0, rows, weights, state), "")
     load_kernel(decode_block16_rows, weights, rows, weights)
     load_kernel(store_block16_rows, weights, weights, rows, 0, 0.0)
-    seed_block16_rows(layout, weights, rows[:0], rows[:0], 0, weights)
+    local.reset_rows(rows)
     decode_rows(dict(enumerate(encode_block(output[:2], 2, 3)[:2])), 0, output[:2])
     no_versions, no_holders = np.zeros(0, np.uint16), np.zeros(0, np.int16)
     fill_slots(np.zeros((1, 2), np.int64), no_versions, no_holders, np.zeros(0, SLOT))
     load_permutation_kernels(tracker.arrays.shards)
-    hash_local_rows(local, rows, weights, state)
+    hash_rows(layout, 0, rows, 0, weights, state)
+    hasher = create_row_hasher(layout, 0, 0, LANE_COUNT)
+    hash_stored_rows(local.describe_rows(), rows, hasher, tracker.row_hashes)
+    load_restore_kernels()

@@ -1,10 +1,10 @@
 """Loading the rows of a commit into shards of any plan."""
 
 import itertools
-import threading
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from concurrent.futures import Future
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,25 +24,33 @@ from shardembed.checkpoint.format.chunks import (
 )
 from shardembed.checkpoint.format.records import Segment
 from shardembed.checkpoint.redundancy.file_reader import FileReader
+from shardembed.checkpoint.restore_kernels import (
+    add_row_totals,
+    has_stale_row,
+    list_flagged_rows,
+    retain_rows,
+)
 from shardembed.checkpoint.retained_state import LoadProgress, RetainedState
 from shardembed.checkpoint.snapshot.buffer_sizes import get_shard_row_bytes
-from shardembed.checkpoint.snapshot.tracker import (
-    SEEDED_VERSION,
-    RowTracker,
-    hash_local_rows,
-)
+from shardembed.checkpoint.snapshot.tracker import SEEDED_VERSION, RowTracker
 from shardembed.config.tables import TableLayout
-from shardembed.numerics.digest import DIGEST_MODULUS
+from shardembed.numerics.digest import DIGEST_MODULUS, create_row_hasher
+from shardembed.numerics.seeding import hash_stored_rows
 from shardembed.storage.plan import Shard
 from shardembed.storage.shards import LocalShard
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.linux import get_core_count
-from shardembed.system.threads import map_in_threads, start_thread
+from shardembed.system.threads import map_in_threads, start_thread, visit_in_threads
 
 CORE_COUNT = get_core_count()
 # The threads that load chunks wait for disks and peers about as long as they compute.
 THREAD_COUNT = min(max(8, 2 * CORE_COUNT), 32)
 RANGE_BYTES = 2**24
+
+
+class RowTotals(NamedTuple):
+    digest: int
+    live_bytes: NDArray[np.int64]  # By version.
 
 
 def translate_versions(previous: RowTracker, tracker: RowTracker) -> NDArray[np.int32]:
@@ -64,6 +72,20 @@ def list_row_ranges(
         for stride in [RANGE_BYTES // get_shard_row_bytes(local)]
         for start in range(0, local.shard.row_count, stride)
     ]
+
+
+def sum_range(tracker: RowTracker, index: int, rows: slice) -> RowTotals:
+    """Return the totals of the `rows` of `tracker.held_shards[index]`."""
+    live_bytes = np.zeros(len(tracker.arrays.live_bytes), np.int64)
+    row_bytes = get_shard_row_bytes(tracker.held_shards[index])
+    arrays = tracker.versions[index][rows], tracker.hashes[index][rows]
+    return RowTotals(int(add_row_totals(*arrays, row_bytes, live_bytes)), live_bytes)
+
+
+def add_totals(tracker: RowTracker, totals: Iterable[RowTotals]) -> None:
+    for digest, live_bytes in totals:
+        tracker.arrays.live_bytes[:] += live_bytes
+        tracker.digest = (tracker.digest + digest) % DIGEST_MODULUS
 
 
 def may_overlap(first: Shard, second: Shard) -> bool:
@@ -152,13 +174,16 @@ class RowLoader:
             i: set(progress.loaded_chunks.get(local, ()) if has_same_segments else ())
             for i, local in shards.items()
         }
-        self._unfinished_counts = {i: local.shard.row_count for i, local in shards.items()}
-        self._uninitialized_counts = [
-            0 if local in previous_shards else local.shard.row_count for local in tracker.shards
-        ]
+        # By shard, the work that remains. Threads remove their elements without a lock.
+        self._unfinished_starts = {
+            i: {rows.start for _, rows in list_row_ranges(tracker.shards, [i])} for i in shards
+        }
+        self._unseeded_starts = {
+            i: set() if i in self._retained else self._unfinished_starts[i].copy() for i in shards
+        }
+        self._pending_chunks: dict[int, set[tuple[str, int]]] = {i: set() for i in shards}
+        self._totals: list[RowTotals] = []
         self._overwritten: set[int] = set()
-        self._pending_chunk_counts: Counter[int] = Counter()
-        self._lock = threading.Lock()
         self._shard_indices: defaultdict[int, list[int]] = defaultdict(list)
         for index, local in shards.items():
             self._shard_indices[local.shard.table_index].append(index)
@@ -204,15 +229,13 @@ class RowLoader:
         groups = self._group_reads(pairs[::-1], self._is_stale.keys() - self._overwritten)
         groups += self._group_reads(pairs, self._overwritten) if self._overwritten else []
         for task in itertools.chain.from_iterable(itertools.chain(*groups)):
-            self._pending_chunk_counts.update(task.shard_indices)
+            for index in task.shard_indices:
+                self._pending_chunks[index].add((task.segment.name, task.entry.offset))
         completion = self._start_phase(self._finish_range, self._is_stale, self._is_loaded)
-        try:
-            for group_reads in groups:
-                map_in_threads(self._load_chunks, group_reads, THREAD_COUNT, self._cancellation)
-        except BaseException as error:
-            self._cancellation.cancel(error)  # `completion` is waiting for these chunks.
-            raise
+        for group_reads in groups:
+            visit_in_threads(self._load_chunks, group_reads, THREAD_COUNT, self._cancellation)
         self._cancellation.get_result(completion)
+        add_totals(self._tracker, self._totals)
 
     def save_progress(self, progress: LoadProgress) -> list[LocalShard]:
         """After a fenced `load_segments`, give each row the version that it has in memory.
@@ -232,8 +255,8 @@ class RowLoader:
             if index in self._is_undefined:
                 versions[self._is_undefined[index][rows] & is_seeded] = tracker.dirty_version
 
-        uninitialized = {i for i in self._is_stale if self._uninitialized_counts[i]}
-        unfinished = {i for i, count in self._unfinished_counts.items() if count} - uninitialized
+        uninitialized = {i for i, starts in self._unseeded_starts.items() if starts}
+        unfinished = {i for i, starts in self._unfinished_starts.items() if starts} - uninitialized
         self._process_ranges(save_range, unfinished, cancellation)
         progress.incomplete_shards.update(tracker.shards[i] for i in unfinished & self._incomplete)
         for index in unfinished - self._overwritten:
@@ -260,24 +283,17 @@ class RowLoader:
         """Process shards in the background, the smallest first like the chunks of a segment."""
         shards = self._tracker.shards
         ordered_indices = sorted(shard_indices, key=lambda index: shards[index].shard.row_count)
-
-        def run_phase() -> None:
-            try:
-                self._process_ranges(process, ordered_indices, self._cancellation, is_ready)
-            except BaseException as error:
-                self._cancellation.cancel(error)  # Other phases may be waiting for this one.
-                raise
-
-        return start_thread("restore", run_phase)
+        arguments = process, ordered_indices, self._cancellation, is_ready
+        return start_thread("restore", self._process_ranges, *arguments)
 
     def _is_loaded(self, index: int) -> bool:
-        return not self._uninitialized_counts[index] and not self._pending_chunk_counts[index]
+        return not self._unseeded_starts[index] and not self._pending_chunks[index]
 
     def _seed_range(self, index: int, rows: slice) -> None:
         self._initialize_range(self._tracker.shards[index], rows.start, rows.stop)
-        with self._lock:
-            self._uninitialized_counts[index] -= rows.stop - rows.start
-        self._cancellation.notify()
+        self._unseeded_starts[index].remove(rows.start)
+        if not self._unseeded_starts[index]:
+            self._cancellation.notify()
 
     def _process_ranges(
         self,
@@ -293,7 +309,7 @@ class RowLoader:
             self._report_activity()
 
         tasks = list_row_ranges(self._tracker.shards, shard_indices)
-        map_in_threads(process_range, tasks, CORE_COUNT, cancellation)
+        visit_in_threads(process_range, tasks, CORE_COUNT, cancellation)
 
     def _apply_retained_state(self, previous: RowTracker, cancellation: Cancellation) -> None:
         """Keep rows that are seeded or in a segment of both commits, and mark the others stale."""
@@ -305,20 +321,17 @@ class RowLoader:
 
         def copy_range(index: int, rows: slice) -> None:
             previous_index = previous_indices[tracker.shards[index]]
-            versions = new_versions.take(previous.versions[previous_index][rows])
-            is_stale = self._is_undefined[index][rows] = versions < 0
-            if index in self._incomplete:
-                is_stale = self._is_stale[index][rows] = versions <= SEEDED_VERSION
-            tracker.versions[index][rows] = np.maximum(versions, SEEDED_VERSION)
-            tracker.hashes[index][rows] = previous.hashes[previous_index][rows] * ~is_stale
+            old = previous.versions[previous_index][rows], previous.hashes[previous_index][rows]
+            new = tracker.versions[index][rows], tracker.hashes[index][rows]
+            flags = self._is_undefined[index][rows], self._is_stale[index][rows]
+            retain_rows(new_versions, old, new, *flags, index in self._incomplete)
 
         self._process_ranges(copy_range, self._is_undefined, cancellation)
         self._has_retained_versions = True
 
     def _reset_range(self, index: int, rows: slice) -> None:
-        is_seeded = self._tracker.versions[index][rows] == SEEDED_VERSION
-        reset = np.flatnonzero(self._is_undefined[index][rows] & is_seeded) + rows.start
-        self._tracker.shards[index].reset_rows(reset)
+        arrays = self._is_undefined[index][rows], self._tracker.versions[index][rows]
+        self._tracker.shards[index].reset_rows(list_flagged_rows(*arrays, True, rows.start))
 
     def _is_after_retained_state(self, segment: Segment) -> bool:
         if (state := self._retained_state) is None:
@@ -351,10 +364,8 @@ class RowLoader:
         if region.row_multiplier == shard.row_multiplier:
             start = max(0, region.position_start - shard.position_start)
             rows = slice(start, region.position_stop - shard.position_start)
-        is_needed = self._is_stale[index][rows]
-        if index not in self._overwritten and is_needed.any():
-            is_needed = is_needed & (self._tracker.versions[index][rows] == SEEDED_VERSION)
-        return bool(is_needed.any())
+        arrays = self._is_stale[index][rows], self._tracker.versions[index][rows]
+        return has_stale_row(*arrays, index not in self._overwritten)
 
     def _load_chunks(self, tasks: list[ChunkTask]) -> None:
         is_needed = any(
@@ -368,15 +379,15 @@ class RowLoader:
 
     def _load_chunk(self, task: ChunkTask, content: memoryview | None) -> None:
         segment, entry, shard_indices = task
-        counts = self._uninitialized_counts
-        self._cancellation.wait_until(lambda: not any(counts[index] for index in shard_indices))
+        starts = self._unseeded_starts
+        self._cancellation.wait_until(lambda: not any(starts[index] for index in shard_indices))
         with self._cancellation.access_rows():
             for index in shard_indices:
                 if content is not None:
                     self._copy_chunk(index, segment, entry, content)
                 self._loaded_chunks[index].add((segment.name, entry.offset))
-        with self._lock:
-            self._pending_chunk_counts.subtract(shard_indices)
+        for index in shard_indices:
+            self._pending_chunks[index].discard((segment.name, entry.offset))
         if any(map(self._is_loaded, shard_indices)):
             self._cancellation.notify()
         self._report_activity()
@@ -411,24 +422,16 @@ class RowLoader:
             place_rows(rows, target, version)
 
     def _hash_loaded_rows(self, index: int, rows: slice) -> None:
-        tracker = self._tracker
-        local, versions = tracker.shards[index], tracker.versions[index][rows]
-        is_loaded = self._is_stale[index][rows] & (versions != SEEDED_VERSION)
-        if len(loaded := np.flatnonzero(is_loaded) + rows.start):
-            is_range = loaded[-1] - loaded[0] == len(loaded) - 1  # It needs no copy.
-            selection = slice(loaded[0], loaded[-1] + 1) if is_range else loaded
-            weights, state = local.read_weights(selection), local.state[selection]
-            tracker.hashes[index][loaded] = hash_local_rows(local, loaded, weights, state)
+        tracker, local = self._tracker, self._tracker.shards[index]
+        arrays = self._is_stale[index][rows], tracker.versions[index][rows]
+        if len(loaded := list_flagged_rows(*arrays, False, rows.start)):
+            columns = local.shard.column_start, local.shard.column_count
+            hasher = create_row_hasher(local.layout, local.shard.table_index, *columns)
+            hash_stored_rows(local.describe_rows(), loaded, hasher, tracker.hashes[index])
 
     def _finish_range(self, index: int, rows: slice) -> None:
         if index in self._retained:
             self._reset_range(index, rows)
         self._hash_loaded_rows(index, rows)
-        tracker = self._tracker
-        row_bytes = get_shard_row_bytes(tracker.shards[index])
-        live_bytes = np.bincount(tracker.versions[index][rows]) * row_bytes
-        digest = int(tracker.hashes[index][rows].sum())
-        with self._lock:
-            tracker.arrays.live_bytes[: len(live_bytes)] += live_bytes
-            tracker.digest = (tracker.digest + digest) % DIGEST_MODULUS
-            self._unfinished_counts[index] -= rows.stop - rows.start
+        self._totals.append(sum_range(self._tracker, index, rows))
+        self._unfinished_starts[index].remove(rows.start)

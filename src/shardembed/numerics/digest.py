@@ -14,7 +14,7 @@ from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.simd import LANE_COUNT, WIDE_LANE_COUNT
 from shardembed.numerics.codec import STREAM_PREFETCH_BYTES, prefetch_range
-from shardembed.numerics.rows import INITIALIZER_CODES, mix_bits, write_initial_rows
+from shardembed.numerics.rows import describe_initializer, mix_bits, write_initial_rows
 from shardembed.system.addresses import Address
 
 DIGEST_MODULUS = 2**64
@@ -62,12 +62,7 @@ def create_row_hasher(
         column_start=column_start,
         slot_count=0 if is_state_row_wise else layout.get_state_width(width) // width,
         is_state_row_wise=is_state_row_wise,
-        initializer=(
-            layout.initializer_key,
-            INITIALIZER_CODES[layout.initializer],
-            float(layout.initializer_scale),
-            layout.seeded_quantization_step,
-        ),
+        initializer=describe_initializer(layout),
         seeded_weights=np.empty((max(1, SEEDED_VALUE_COUNT // width), width), np.float32),
         multipliers=MULTIPLIERS,
     )

@@ -101,16 +101,14 @@ def write_initial_rows(
             states += column_increment * np.uint64(LANE_COUNT)
 
 
+def describe_initializer(layout: TableLayout) -> tuple[int, int, float, float]:
+    """Return the last arguments of `write_initial_rows`."""
+    code, scale = INITIALIZER_CODES[layout.initializer], float(layout.initializer_scale)
+    return layout.initializer_key, code, scale, layout.seeded_quantization_step
+
+
 def initialize_rows(
     layout: TableLayout, rows: NDArray[np.int64], column_start: int, output: NDArray[np.float32]
 ) -> None:
     """Write the seeded values of `rows`, from `column_start`, to the C-contiguous 2-D `output`."""
-    write_initial_rows(
-        output,
-        rows,
-        column_start,
-        layout.initializer_key,
-        INITIALIZER_CODES[layout.initializer],
-        layout.initializer_scale,
-        layout.seeded_quantization_step,
-    )
+    write_initial_rows(output, rows, column_start, *describe_initializer(layout))

@@ -13,8 +13,8 @@ from shardembed.config.tables import ROW_KEY_BITS as ROW_KEY_BITS
 from shardembed.numerics.codec import FLOAT32_HEADER
 from shardembed.numerics.key_directory.buckets import USAGE_FIELD_COUNT, TableUsage, add_usage
 from shardembed.numerics.row_format import decode_block16_rows, store_block16_rows
-from shardembed.numerics.rows import initialize_rows, permute_rows
-from shardembed.numerics.seeding import seed_block16_rows
+from shardembed.numerics.rows import describe_initializer, permute_rows
+from shardembed.numerics.seeding import StoredRows, seed_rows
 from shardembed.storage.key_store import KeyStore
 from shardembed.storage.plan import Plan, Shard
 from shardembed.storage.pre_images import PreImageLog
@@ -27,7 +27,6 @@ from shardembed.system.prefaulted_block import PrefaultedBlock
 from shardembed.system.threads import map_in_threads
 
 INITIALIZATION_CHUNK_BYTES = 2**25
-SEEDED_VALUE_COUNT = 2**10  # Of block16 rows that are generated at once, and stay in the L1 cache.
 
 
 @dataclass(frozen=True, eq=False)
@@ -77,29 +76,22 @@ class LocalShard:
         positions = permute_rows(row_ids, self.shard.row_multiplier, self.layout.row_count)
         return positions - self.shard.position_start
 
+    def describe_rows(self) -> StoredRows:
+        shard, row_count = self.shard, self.layout.row_count
+        columns = shard.column_start, shard.column_count, self.weight_header
+        positions = shard.position_start, pow(shard.row_multiplier, -1, row_count), row_count
+        return StoredRows(self.weights, self.state, *columns, *positions)
+
     def initialize_range(self, start: int, stop: int) -> None:
         """Reset the local rows in `[start, stop)` to their seeded values."""
-        if self.weight_header == FLOAT32_HEADER:
-            row_ids = self.get_row_ids(np.arange(start, stop))
-            initialize_rows(self.layout, row_ids, self.shard.column_start, self.weights[start:stop])
-            self.state[start:stop] = 0
-        else:
-            self.reset_rows(np.arange(start, stop))
+        self.reset_rows(np.arange(start, stop))
 
     def reset_rows(self, rows: NDArray[np.int64]) -> None:
         """Give local rows their seeded values."""
-        if not len(rows):
-            return
-        shard, rows, row_ids = self.shard, self._list_rows(rows), self.get_row_ids(rows)
-        if self.weight_header == FLOAT32_HEADER:
-            values = np.empty((len(rows), shard.column_count), np.float32)
-            initialize_rows(self.layout, row_ids, shard.column_start, values)
-            self.weights[rows] = values
-        else:
-            stride = min(len(rows), max(1, SEEDED_VALUE_COUNT // shard.column_count))
-            scratch = np.empty((stride, shard.column_count), np.float32)
-            seed_block16_rows(self.layout, self.weights, rows, row_ids, shard.column_start, scratch)
-        self.state[rows] = 0
+        layout, rows = self.layout, np.require(rows, np.int64, ["C", "W"])
+        arguments = describe_initializer(layout), layout.weight_quantization_step
+        if len(rows) and not seed_rows(self.describe_rows(), rows, *arguments):
+            raise IndexError(f"a row is outside {self.shard}")
 
     def _list_rows(self, rows: slice | NDArray[np.int64]) -> NDArray[np.int64]:
         """The kernels use raw addresses."""

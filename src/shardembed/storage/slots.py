@@ -17,6 +17,7 @@ from shardembed.config.tables import TableLayout, get_relocation_class
 from shardembed.errors import PeerError
 from shardembed.storage.plan import MAX_POOL_ROW_COUNT, MAX_RELOCATED_ROW_COUNT, Plan, Shard
 from shardembed.storage.row_keys import RowKeys
+from shardembed.system.threads import map_blocks
 
 BLOCKS_PER_RANGE = 64
 NO_ROW = -1
@@ -123,10 +124,18 @@ class SlotLayout:
             for index in np.flatnonzero(hosts == host_index)
         }
 
-    def list_initial_entries(self) -> NDArray[np.int32]:
+    def list_initial_entries(self, block: slice = slice(None)) -> NDArray[np.int32]:
         """Return the manager's index of each local slot, which is the entry of its first row."""
-        slots = np.arange(self.first_slot, self.first_slot + self.local_slot_count)
-        return (slots // self.host_count).astype(np.int32)
+        start, stop, _ = block.indices(self.local_slot_count)
+        entries = np.empty(stop - start, np.int32)
+
+        def fill_block(part: slice) -> None:
+            slots = np.arange(start + part.start, start + part.stop, dtype=np.uint32)
+            slots //= self.host_count
+            np.add(slots, self.first_slot // self.host_count, entries[part], casting="unsafe")
+
+        map_blocks(fill_block, len(entries))
+        return entries
 
     def get_owner_slots(
         self, local_slots: NDArray[np.int32], entries: NDArray[np.int32]

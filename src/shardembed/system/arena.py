@@ -20,13 +20,15 @@ from shardembed.errors import InvalidJobError
 from shardembed.system.addresses import Address, ArenaOffset
 from shardembed.system.buffer_budget import MAX_BUFFER_BYTES, MAX_BUFFER_COUNT, BufferBudget
 from shardembed.system.buffers import HUGE_PAGE_BYTES
-from shardembed.system.linux import create_memfd, libc
+from shardembed.system.linux import create_memfd, get_core_count, libc
+from shardembed.system.threads import map_in_threads
 
 # Virtual size. A page uses memory only after its first access.
 ARENA_BYTES = MAX_BUFFER_COUNT * MAX_BUFFER_BYTES
 MIN_BLOCK_BYTES = 256
 # Vector kernels may access this many bytes past the end of a block's contents.
 PADDING_BYTES = 64
+POPULATED_PART_BYTES = 2**25  # Of a large block, per thread and call.
 MAP_FIXED = 0x10
 MADV_POPULATE_WRITE = 23
 MADV_COLLAPSE = 25
@@ -95,7 +97,16 @@ class Arena:
     def allocate(self, byte_count: int) -> ArenaOffset:
         """Return the offset of a resident, 256-byte-aligned block with undefined contents."""
         offset = self.reserve(byte_count)
-        self.populate_pages(offset, byte_count)
+        stop = offset + byte_count
+
+        def populate_part(start: int) -> None:
+            self.populate_pages(ArenaOffset(start), min(POPULATED_PART_BYTES, stop - start))
+
+        if byte_count <= POPULATED_PART_BYTES:
+            populate_part(offset)
+        else:
+            starts = range(offset, stop, POPULATED_PART_BYTES)
+            map_in_threads(populate_part, starts, get_core_count())
         return offset
 
     def reserve(self, byte_count: int) -> ArenaOffset:

@@ -16,13 +16,16 @@ class Cancellation:
 
     A thread that is blocked on a disk or a peer is abandoned rather than joined. It cannot affect
     the next generation, because it accesses rows only inside `access_rows`.
+
+    Until it is canceled, no method takes a shared lock, whose holder could wait for the GIL. Each
+    side instead writes its own state, in one atomic operation, before it reads that of the other.
     """
 
     def __init__(self) -> None:
         self._condition = threading.Condition()
         self._error: BaseException | None = None
         self.canceled = threading.Event()
-        self._accessor_count = 0
+        self._accessors: set[object] = set()
         # Each waiter has its own lock, so that `notify` wakes only those that can continue.
         self._waiters: dict[threading.Lock, Callable[[], object]] = {}
 
@@ -31,7 +34,7 @@ class Cancellation:
         with self._condition:
             self._error = self._error or error or AbortedError("the generation has ended")
             self.canceled.set()
-            self.notify()
+        self.notify()
 
     def raise_if_canceled(self) -> None:
         if self._error:
@@ -39,21 +42,23 @@ class Cancellation:
 
     def notify(self) -> None:
         """Wake the callers of `wait_until` whose predicates have become true."""
-        with self._condition:
-            for waiter, predicate in list(self._waiters.items()):
-                if self._error or predicate():
-                    del self._waiters[waiter]
-                    waiter.release()
+        for waiter, predicate in self._waiters.copy().items():
+            if (self._error or predicate()) and self._waiters.pop(waiter, None):
+                waiter.release()
 
     def wait_until(self, predicate: Callable[[], object], timeout: float | None = None) -> None:
-        """Return once `predicate` has been true. It also runs in the threads that call `notify`."""
-        waiter = threading.Lock()
-        with self._condition:
-            if not (self._error or predicate()):
-                waiter.acquire()
-                self._waiters[waiter] = predicate
-        if not waiter.acquire(timeout=-1 if timeout is None else timeout):
-            with self._condition:
+        """Return once `predicate` has been true.
+
+        It also runs in the threads that call `notify`, concurrently and even after this returns.
+        """
+        if not (self._error or predicate()):
+            waiter = threading.Lock()
+            waiter.acquire()
+            self._waiters[waiter] = predicate
+            try:
+                if not (self._error or predicate()):
+                    waiter.acquire(timeout=-1 if timeout is None else timeout)
+            finally:
                 self._waiters.pop(waiter, None)
         self.raise_if_canceled()
 
@@ -65,19 +70,18 @@ class Cancellation:
 
     @contextlib.contextmanager
     def access_rows(self) -> Iterator[None]:
-        with self._condition:
-            self.raise_if_canceled()
-            self._accessor_count += 1
+        self._accessors.add(accessor := object())
         try:
+            self.raise_if_canceled()
             yield
         finally:
-            with self._condition:
-                self._accessor_count -= 1
-                if self._error:
+            self._accessors.remove(accessor)
+            if self._error:
+                with self._condition:
                     self._condition.notify_all()
 
     def fence_accessors(self) -> None:
         """Cancel, and return when no thread accesses rows or will do so."""
         self.cancel()
         with self._condition:
-            self._condition.wait_for(lambda: self._accessor_count == 0)
+            self._condition.wait_for(lambda: not self._accessors)

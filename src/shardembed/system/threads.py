@@ -4,7 +4,7 @@ import contextlib
 import os
 import threading
 from collections import deque
-from collections.abc import Callable, Generator, Iterable
+from collections.abc import Callable, Generator, Iterable, Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from typing import TypeVar
 
@@ -16,6 +16,8 @@ Result = TypeVar("Result")
 
 # More threads than this do not read, copy or hash faster.
 MAX_LAZY_THREAD_COUNT = 8
+# A NumPy call for this many elements outlasts a handoff of the GIL, and reuses its temporaries.
+BLOCK_ELEMENT_COUNT = 2**19
 
 
 def set_niceness(niceness: int) -> None:
@@ -61,6 +63,37 @@ def map_in_threads(
         ]
     finally:
         executor.shutdown(wait=cancellation is None, cancel_futures=True)
+
+
+def map_blocks(function: Callable[[slice], Result], count: int) -> list[Result]:
+    """Call `function` on all cores for the slices that cover `range(count)`, and wait for all."""
+    starts = range(0, count, BLOCK_ELEMENT_COUNT)
+    blocks = [slice(start, min(start + BLOCK_ELEMENT_COUNT, count)) for start in starts]
+    return map_in_threads(function, blocks, get_core_count())
+
+
+def visit_in_threads(
+    function: Callable[[Item], object],
+    items: Sequence[Item],
+    thread_count: int,
+    cancellation: Cancellation,
+) -> None:
+    """Call `function` for many short `items`, which begin in order. An error cancels all work.
+
+    Unlike `map_in_threads`, it takes no lock and wakes no thread for an item.
+    """
+    remaining_items = iter(items)
+
+    def visit_items(_: int) -> None:
+        try:
+            for item in remaining_items:
+                cancellation.raise_if_canceled()
+                function(item)
+        except BaseException as error:
+            cancellation.cancel(error)
+            raise
+
+    map_in_threads(visit_items, range(min(thread_count, len(items))), thread_count, cancellation)
 
 
 def map_bounded(

@@ -23,29 +23,32 @@ from shardembed.checkpoint.relocation.slot_assignment import split_by_key
 from shardembed.checkpoint.relocation.slot_map import (
     SlotMap,
     compute_layout_checksum,
+    list_blocks,
 )
 from shardembed.checkpoint.relocation.slot_permutation import SlotPermutation
 from shardembed.checkpoint.restore import (
     CORE_COUNT,
     THREAD_COUNT,
+    add_totals,
     list_row_ranges,
     read_index,
+    sum_range,
     translate_versions,
 )
+from shardembed.checkpoint.restore_kernels import list_flagged_rows
 from shardembed.checkpoint.retained_state import LoadProgress, RetainedState
-from shardembed.checkpoint.snapshot.buffer_sizes import get_shard_row_bytes
 from shardembed.checkpoint.snapshot.dirty_rows import prefetch_row
 from shardembed.checkpoint.snapshot.tracker import SEEDED_VERSION, RowTracker
 from shardembed.faults import reach_fault_point
 from shardembed.jit import simd
 from shardembed.jit.compilation import kernel
-from shardembed.numerics.digest import DIGEST_MODULUS, hash_rows
+from shardembed.numerics.digest import hash_rows
 from shardembed.numerics.row_format import encode_weights
 from shardembed.numerics.rows import permute_rows
 from shardembed.storage.shards import LocalShard, ShardStore
 from shardembed.storage.slots import NO_ROW
 from shardembed.system.cancellation import Cancellation
-from shardembed.system.threads import map_in_threads, start_thread
+from shardembed.system.threads import map_blocks, map_in_threads, start_thread, visit_in_threads
 
 PREFETCH_DISTANCE = 8
 
@@ -79,6 +82,12 @@ def copy_rows_to_slots(
         target = shard["state_address"] + 4 * row * state_width
         copy_words(target, state + 4 * index * state_width, state_width)
     return True
+
+
+def translate_in_blocks(table: NDArray[np.int32], values: NDArray[np.int32]) -> NDArray[np.int32]:
+    result = np.empty_like(values)
+    map_blocks(lambda block: np.copyto(result[block], table.take(values[block])), len(values))
+    return result
 
 
 class SlotLoader:
@@ -126,7 +135,7 @@ class SlotLoader:
             usable &= retained_state.list_shards()
             new_versions = translate_versions(previous, tracker)
             self._old_versions = {
-                local: new_versions.take(versions)
+                local: translate_in_blocks(new_versions, versions)
                 for local, versions in zip(previous.held_shards, previous.versions, strict=True)
                 if local in usable
             }
@@ -183,21 +192,20 @@ class SlotLoader:
             self._report_activity()
 
         seeding = start_thread("restore", prepare_slots)
-        slots = np.flatnonzero(self._is_stale & (versions != SEEDED_VERSION)).astype(np.int32)
+        slots = list_flagged_rows(self._is_stale, versions, False, 0).astype(np.int32)
         _, *segment_slots = split_by_key(slots, versions[slots], 1 + len(segments))
         tasks = [task for task in zip(segments, segment_slots, strict=True) if len(task[1])]
         reads = interleave_reads(map_in_threads(list_reads, tasks, THREAD_COUNT, cancellation))
-        map_in_threads(load_chunks, reads, THREAD_COUNT, cancellation)
+        visit_in_threads(load_chunks, reads, THREAD_COUNT, cancellation)
         cancellation.get_result(seeding)
 
     def add_totals(self) -> None:
         """Add the loaded rows to the tracker's digest and live bytes."""
         tracker = self._tracker
-        for index in self.slot_ranges:
-            row_bytes = get_shard_row_bytes(tracker.held_shards[index])
-            live_bytes = np.bincount(tracker.versions[index]) * row_bytes
-            tracker.arrays.live_bytes[: len(live_bytes)] += live_bytes
-            tracker.digest = (tracker.digest + int(tracker.hashes[index].sum())) % DIGEST_MODULUS
+        totals = map_in_threads(
+            lambda index: sum_range(tracker, index, slice(None)), self.slot_ranges, CORE_COUNT
+        )
+        add_totals(tracker, totals)
 
     def save_progress(self, progress: LoadProgress) -> list[LocalShard]:
         """Like `RowLoader.save_progress`, after a fenced `load_rows`."""
@@ -226,12 +234,16 @@ class SlotLoader:
         """Give the tracker the entries and versions of `slot_map`. Return `_is_missing`."""
         tracker, contents = self._tracker, self._tracker.slot_contents
         assert contents
-        self._slot_map, is_empty = slot_map, slot_map.entries == NO_ROW
-        contents.load_entries(np.where(is_empty, contents.entries, slot_map.entries))
-        for index, slots in self.slot_ranges.items():
-            tracker.versions[index][:] = slot_map.versions[slots]
-            tracker.versions[index][is_empty[slots]] = tracker.empty_slot_version
-        self._is_stale = ~is_empty
+        self._slot_map, self._is_stale = slot_map, slot_map.entries != NO_ROW
+        map_blocks(
+            lambda slots: contents.load_entries(slots, slot_map.entries[slots]), len(self._is_stale)
+        )
+
+        def load_versions(index: int, rows: slice, slots: slice) -> None:
+            versions = slot_map.versions[slots], np.int32(tracker.empty_slot_version)
+            tracker.versions[index][rows] = np.where(self._is_stale[slots], *versions)
+
+        self._visit_blocks(load_versions, self.slot_ranges)
         if self._previous:
             self._retain_slots(self._previous)
         self._is_missing = self._is_stale.copy()
@@ -244,18 +256,32 @@ class SlotLoader:
         previous_indices = {local: index for index, local in enumerate(previous.held_shards)}
         is_foreign = None if self._has_same_slots else new.find_foreign_rows()
         was_foreign = old.find_foreign_rows() if old and not self._has_same_slots else None
-        for index in self._retained:
-            local, slots = tracker.held_shards[index], self.slot_ranges[index]
-            old_index = previous_indices[local]
-            is_kept = self._old_versions[local] == tracker.versions[index]
+
+        def retain_block(index: int, rows: slice, slots: slice) -> None:
+            old_index = previous_indices[local := tracker.held_shards[index]]
+            is_kept = self._old_versions[local][rows] == tracker.versions[index][rows]
             if old and self._has_same_slots:
                 is_kept &= old.entries[slots] == new.entries[slots]
             if is_foreign is not None:
                 is_kept &= ~is_foreign[slots]
             if old and was_foreign is not None and old_index in old.layout.local_starts:
-                is_kept &= ~was_foreign[old.layout.local_starts[old_index] :][: len(is_kept)]
+                is_kept &= ~was_foreign[old.layout.local_starts[old_index] :][rows]
             self._is_stale[slots] &= ~is_kept
-            np.multiply(previous.hashes[old_index], is_kept, tracker.hashes[index])
+            np.multiply(previous.hashes[old_index][rows], is_kept, tracker.hashes[index][rows])
+
+        self._visit_blocks(retain_block, self._retained)
+
+    def _visit_blocks(
+        self, visit: Callable[[int, slice, slice], None], indices: Iterable[int]
+    ) -> None:
+        """Pass each block's shard index, rows and local slots. No cancellation interrupts it."""
+        blocks = [
+            (index, rows, slice(slots.start + rows.start, slots.start + rows.stop))
+            for index in indices
+            for slots in [self.slot_ranges[index]]
+            for rows in list_blocks(slots.stop - slots.start)
+        ]
+        map_in_threads(lambda block: visit(*block), blocks, CORE_COUNT)
 
     def _visit_ranges(self, visit: Callable[[int, slice], None], indices: Iterable[int]) -> None:
         def visit_range(task: tuple[int, slice]) -> None:
@@ -264,7 +290,7 @@ class SlotLoader:
             self._report_activity()
 
         ranges = list_row_ranges(self._tracker.held_shards, indices)
-        map_in_threads(visit_range, ranges, CORE_COUNT, self._cancellation)
+        visit_in_threads(visit_range, ranges, CORE_COUNT, self._cancellation)
 
     def _initialize_range(self, index: int, rows: slice) -> None:
         is_pool = index >= len(self._tracker.shards)
@@ -272,11 +298,12 @@ class SlotLoader:
         initialize(self._tracker.held_shards[index], rows.start, rows.stop)
 
     def _reset_range(self, index: int, rows: slice) -> None:
-        is_reset = self._tracker.versions[index][rows] == SEEDED_VERSION
-        is_reset &= self._is_stale[self.slot_ranges[index]][rows]
-        self._tracker.held_shards[index].reset_rows(rows.start + np.flatnonzero(is_reset))
+        arrays = self._is_stale[self.slot_ranges[index]][rows], self._tracker.versions[index][rows]
+        self._tracker.held_shards[index].reset_rows(
+            reset := list_flagged_rows(*arrays, True, rows.start)
+        )
         assert self._is_missing is not None
-        self._is_missing[self.slot_ranges[index]][rows] &= ~is_reset
+        self._is_missing[self.slot_ranges[index]][reset] = False
 
     def _find_chunks(
         self, segment: Segment, slots: NDArray[np.int32], reader: FileReader

@@ -20,7 +20,7 @@ from shardembed.checkpoint.snapshot.tracker import SEEDED_VERSION, RowTracker, n
 from shardembed.jit.compilation import kernel
 from shardembed.storage.slots import NO_ROW, SlotLayout
 from shardembed.system.compression import compress_bytes, decompress_bytes
-from shardembed.system.threads import start_thread
+from shardembed.system.threads import map_blocks, start_thread
 
 # The source of a slot's row. FIRST_NAMED_SOURCE + i is `StoredSlotMap.segment_names[i]`.
 EMPTY_SOURCE, SEEDED_SOURCE, OWN_SEGMENT_SOURCE, FIRST_NAMED_SOURCE = range(4)
@@ -129,11 +129,25 @@ def read_slot_map(
         or not versions.keys() >= set(names)
     ):
         raise CorruptFileError(f"the slot map of {segment.name} does not match the manifest")
-    entries = layout.list_initial_entries()
-    entries[sources == EMPTY_SOURCE] = NO_ROW
-    entries[is_stored] = np.frombuffer(stored.entries, "<i4")
     source_versions = [SEEDED_VERSION] * OWN_SEGMENT_SOURCE + [versions[name] for name in names]
-    return SlotMap(entries, np.array(source_versions, np.int32)[sources])
+    version_table, stored_entries = (
+        np.array(source_versions, np.int32),
+        np.frombuffer(stored.entries, "<i4"),
+    )
+    slot_map = SlotMap(layout.list_initial_entries(), np.empty(len(sources), np.int32))
+    counts = dict(
+        map_blocks(lambda slots: (slots.start, np.count_nonzero(is_stored[slots])), len(sources))
+    )
+    starts = dict(zip(counts, np.cumsum([0, *counts.values()]), strict=False))
+
+    def decode_block(slots: slice) -> None:
+        entries, indices = slot_map.entries[slots], np.flatnonzero(is_stored[slots])
+        np.putmask(entries, sources[slots] == EMPTY_SOURCE, NO_ROW)
+        entries[indices] = stored_entries[starts[slots.start] :][: len(indices)]
+        slot_map.versions[slots] = version_table.take(sources[slots])
+
+    map_blocks(decode_block, len(sources))
+    return slot_map
 
 
 def read_own_slot_map(

@@ -8,9 +8,9 @@ from numpy.typing import NDArray
 
 from shardembed.jit.compilation import kernel
 from shardembed.storage.plan import Shard
-from shardembed.storage.slots import SlotLayout
+from shardembed.storage.slots import NO_ROW, SlotLayout
 from shardembed.system.linux import get_core_count
-from shardembed.system.threads import map_in_threads
+from shardembed.system.threads import map_blocks, map_in_threads
 
 Result = TypeVar("Result")
 
@@ -61,14 +61,22 @@ class SlotContents:
     def __init__(self, layout: SlotLayout) -> None:
         self.layout = layout
         self.entries = layout.list_initial_entries()
-        self.snapshot_entries = self.entries.copy()
+        self.snapshot_entries = layout.list_initial_entries()
 
-    def load_entries(self, entries: NDArray[np.int32]) -> None:
-        self.entries[:] = self.snapshot_entries[:] = entries
+    def load_entries(self, slots: slice, entries: NDArray[np.int32]) -> None:
+        """The `slots` whose `entries` are NO_ROW keep theirs."""
+        entries = np.where(entries == NO_ROW, self.entries[slots], entries)
+        self.entries[slots] = self.snapshot_entries[slots] = entries
 
     def find_foreign_rows(self) -> NDArray[np.bool_]:
         """Return whether each local slot was last filled with a row of another owner slot."""
-        return self.entries != self.layout.list_initial_entries()
+        is_foreign = np.empty(len(self.entries), np.bool_)
+
+        def compare_block(slots: slice) -> None:
+            is_foreign[slots] = self.entries[slots] != self.layout.list_initial_entries(slots)
+
+        map_blocks(compare_block, len(is_foreign))
+        return is_foreign
 
     def group_by_shard(self, parts: Iterable[NDArray[np.int64]]) -> list[HeldRows]:
         """Sort the local slots in `parts` by the rows that they hold in the snapshot."""

@@ -42,7 +42,7 @@ from shardembed.checkpoint.snapshot.sweep import (
     list_snapshot_rows,
 )
 from shardembed.config.tables import ROW_KEY_BITS, TableLayout
-from shardembed.numerics.digest import DIGEST_MODULUS, create_row_hasher, hash_rows
+from shardembed.numerics.digest import DIGEST_MODULUS, create_row_hasher
 from shardembed.storage.plan import Shard
 from shardembed.storage.row_keys import RowKeys
 from shardembed.storage.shards import LocalShard
@@ -70,16 +70,6 @@ class SnapshotChunk(NamedTuple):
     sweep: ShardSweep
     rows: NDArray[np.int64]
     indices: NDArray[np.int64]
-
-
-def hash_local_rows(
-    local: LocalShard,
-    rows: NDArray[np.int64],
-    weights: NDArray[np.float32],
-    state: NDArray[np.float32],
-) -> NDArray[np.uint64]:
-    shard, row_ids = local.shard, local.get_row_ids(rows)
-    return hash_rows(local.layout, shard.table_index, row_ids, shard.column_start, weights, state)
 
 
 def number_segments(names: Iterable[str]) -> dict[str, int]:

@@ -12,6 +12,8 @@ from shardembed.exchange.relocation import location_kernels
 from shardembed.exchange.relocation.location_kernels import FIRST_USE_INDEX, LOCATION, USED_ROW
 from shardembed.storage.slots import NO_ROW, SLOT_REUSE_STEP_COUNT, SlotLayout
 from shardembed.system.arena import Scope
+from shardembed.system.linux import get_core_count
+from shardembed.system.threads import map_blocks, map_in_threads
 
 # Bounds the buffers of one all-to-all of slot entries to about 16 MB.
 EXCHANGED_SLOT_COUNT = 2**22
@@ -25,6 +27,24 @@ class OrderMessages(NamedTuple):
 def get_query_starts(lengths: NDArray[np.int64]) -> NDArray[np.int64]:
     check_messages(lengths % 4 != 0, "row queries")
     return np.concatenate([[0], np.cumsum(lengths // 4)])
+
+
+def encode_entries(entries: NDArray[np.int32], first_entry: int) -> bytes:
+    """Return a bit per slot, and the `entries` that differ from `first_entry` plus their index."""
+    is_moved = entries != np.arange(first_entry, first_entry + len(entries), dtype=np.int32)
+    return np.packbits(is_moved).tobytes() + entries[np.flatnonzero(is_moved)].tobytes()
+
+
+def decode_entries(message: bytes, first_entry: int, entries: NDArray[np.int32]) -> bool:
+    """Fill `entries`. Return whether `message` has their size."""
+    mask_bytes = -(-len(entries) // 8)
+    mask = np.frombuffer(message[:mask_bytes].ljust(mask_bytes), np.uint8)
+    indices = np.flatnonzero(np.unpackbits(mask, count=len(entries)).view(np.bool_))
+    if len(message) != mask_bytes + 4 * len(indices):
+        return False
+    entries[:] = np.arange(first_entry, first_entry + len(entries), dtype=np.int32)
+    entries[indices] = np.frombuffer(message[mask_bytes:], np.int32)
+    return True
 
 
 class RowLocationTable:
@@ -54,7 +74,7 @@ class RowLocationTable:
             free_cursors=scope.create_zeros(np.int64, 1 + SLOT_REUSE_STEP_COUNT, len(pool_ranges)),
             counters=scope.copy_array(np.array([1, 0])),
         )
-        self._set_locations(self._list_initial_entries())
+        self._set_locations(self._list_initial_entries)
         # Per host, the share of the rows with several users that go to another user if possible.
         self.avoided_shares = scope.create_zeros(np.float64, slots.host_count)
 
@@ -67,22 +87,26 @@ class RowLocationTable:
         """
         host_count, group_stops = self._slots.host_count, self._group_stops
         starts, stops = self._host_starts[:-1], group_stops.reshape(host_count, -1)[:, -1]
-        entries = np.full(len(self._current_locations), NO_ROW, np.int32)
+        entries = self._arrays.free_slots  # `_set_locations` reads a group before it writes it.
         stride = EXCHANGED_SLOT_COUNT // host_count
         for offset in range(0, np.diff(self._host_starts).max(), stride):
             part = slot_entries[offset * host_count :][: stride * host_count]
-            messages = exchange([part[host::host_count].tobytes() for host in range(host_count)])
+            first_entry = self._slots.first_slot // host_count + offset
+            messages = exchange(
+                [encode_entries(part[host::host_count], first_entry) for host in range(host_count)]
+            )
             counts = np.clip(stops - starts - offset, 0, stride)
-            check_messages(4 * counts != list(map(len, messages)), "slot entries")
-            for start, count, message in zip(starts + offset, counts, messages, strict=True):
-                entries[start : start + count] = np.frombuffer(message, np.int32)
-        initial_entries = self._list_initial_entries()
-        if not np.array_equal(np.sort(entries), np.sort(initial_entries)):
+            is_valid = [
+                decode_entries(message, start, entries[start : start + count])
+                for start, count, message in zip(starts + offset, counts, messages, strict=True)
+            ]
+            check_messages(~np.array(is_valid), "slot entries")
+        group_starts = self._arrays.group_starts
+        if not self._set_locations(lambda group: entries[group_starts[group] : group_stops[group]]):
             raise DigestMismatchError(
                 f"the hosts do not have exactly one slot for each relocated row that host "
                 f"{self._slots.host_index} manages"
             )
-        self._set_locations(entries)
 
     def plan_step(
         self,
@@ -136,21 +160,42 @@ class RowLocationTable:
         check_message(invalid_host, len(offsets), "row queries")
         return OrderMessages(orders, query_starts)
 
-    def _list_initial_entries(self) -> NDArray[np.int32]:
-        entries = np.arange(len(self._current_locations), dtype=np.int32)
-        for start, stop in zip(self._pool_starts, self._arrays.group_starts[1:], strict=True):
-            entries[start:stop] = NO_ROW
+    def _list_initial_entries(self, group: int) -> NDArray[np.int32]:
+        start = self._arrays.group_starts[group]
+        entries = np.arange(start, self._group_stops[group], dtype=np.int32)
+        entries[self._pool_starts[group] - start :] = NO_ROW
         return entries
 
-    def _set_locations(self, entries: NDArray[np.int32]) -> None:
-        """`entries` has the entry of the row in each managed slot, or NO_ROW."""
+    def _set_locations(self, list_entries: Callable[[int], NDArray[np.int32]]) -> bool:
+        """`list_entries` returns the entry of the row in each slot of a group, or NO_ROW.
+
+        Return whether each row has exactly one slot.
+        """
         arrays, locations = self._arrays, self._current_locations
-        locations.fill(NO_ROW)
-        for group, stop in enumerate(self._group_stops):
-            start = arrays.group_starts[group]
-            is_free = entries[start:stop] == NO_ROW
-            free_slots, filled_slots = np.flatnonzero(is_free), np.flatnonzero(~is_free) + start
-            locations[entries[filled_slots]] = filled_slots
+        map_blocks(lambda block: locations[block].fill(NO_ROW), len(locations))
+
+        def load_group(group: int) -> int:
+            """Return the number of filled slots, or -1 if an entry is out of range."""
+            start, entries = arrays.group_starts[group], list_entries(group)
+            if entries.min(initial=0) < NO_ROW or entries.max(initial=NO_ROW) >= len(locations):
+                return -1
+            is_free = entries == NO_ROW
+            free_slots, filled_slots = np.flatnonzero(is_free), np.flatnonzero(~is_free)
+            locations[entries[filled_slots]] = filled_slots + start
             arrays.free_slots[start:][: len(free_slots)] = free_slots + start
             arrays.free_cursors[1:, group] = len(free_slots)
-        arrays.entries[:, LOCATION] = locations
+            return len(filled_slots)
+
+        # A group's temporary arrays take 25 bytes per slot.
+        thread_count = min(get_core_count(), -(-len(self._group_stops) // 2))
+        counts = map_in_threads(load_group, range(len(self._group_stops)), thread_count)
+        map_blocks(
+            lambda block: np.copyto(arrays.entries[block, LOCATION], locations[block]),
+            len(locations),
+        )
+        owned = list(map(slice, arrays.group_starts, self._pool_starts))
+        return (
+            min(counts) >= 0
+            and sum(counts) == sum(rows.stop - rows.start for rows in owned)
+            and all(locations[rows].min(initial=0) != NO_ROW for rows in owned)
+        )
