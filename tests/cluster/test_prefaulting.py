@@ -1,4 +1,3 @@
-import os
 import types
 
 import psutil
@@ -11,40 +10,33 @@ from tests.support.jobs import create_job
 PROCESS_BYTES = 430 * 2**20
 
 
-def list_thread_calls(tmp_path, stage, local_agent_count=0):
-    """Return the byte count and the nice value of each thread."""
+def record_population(tmp_path, stage, local_agent_count=0):
+    """Return its byte count, thread count and nice value."""
     table = {"name": "item", "num_embeddings": 10**9, "embedding_dim": 128}
-    job, calls = create_job(tmp_path, tables=[table]), []
     block = types.SimpleNamespace(
-        reserve_addresses=lambda _: None,
-        populate_pages=lambda count, _: calls.append((count, os.nice(0))),
+        reserve_addresses=lambda _: None, populate_pages=lambda count, _, *rest: (count, *rest)
     )
     settings = types.SimpleNamespace(
         local_agent_count=local_agent_count, min_host_count=3, worker_count=1
     )
-    for thread in prefaulting.start_prefaulting(block, job, settings, stage):
-        thread.result()
-    return calls
+    job = create_job(tmp_path, tables=[table])
+    return prefaulting.start_prefaulting(block, job, settings, stage).result()
 
 
 @pytest.mark.parametrize("memory_bytes", [2**29, 2**30, 2**36])
 def test_prefaulting_leaves_memory_for_the_processes(tmp_path, monkeypatch, memory_bytes):
     monkeypatch.setattr(prefaulting, "read_job_memory", lambda: memory_bytes)
-
-    def get_byte_count(*arguments):
-        return max([0, *(count for count, _ in list_thread_calls(tmp_path, *arguments))])
-
-    for stage in ("restart", "prepared"):
-        assert memory_bytes / 2 - 2**30 < get_byte_count(stage) <= memory_bytes - PROCESS_BYTES
-    assert memory_bytes / 4 - 2**30 < get_byte_count("launch") <= memory_bytes / 3
-    assert get_byte_count("prepared", 4) <= memory_bytes / 4
+    for stage in ("restart", "started", "prepared"):
+        byte_count = record_population(tmp_path, stage)[0]
+        assert memory_bytes / 2 - 2**30 < byte_count <= memory_bytes - PROCESS_BYTES
+    assert memory_bytes / 4 - 2**30 < record_population(tmp_path, "launch")[0] <= memory_bytes / 3
+    assert record_population(tmp_path, "prepared", 4)[0] <= memory_bytes / 4
 
 
-def test_only_one_thread_of_a_restart_has_the_normal_priority(tmp_path, monkeypatch):
-    monkeypatch.setattr(prefaulting, "read_job_memory", lambda: 2**36)
-    monkeypatch.setattr(prefaulting, "get_core_count", lambda: 3)
-    for stage, expected in (("launch", [19] * 3), ("restart", [os.nice(0), 19, 19])):
-        assert sorted(niceness for _, niceness in list_thread_calls(tmp_path, stage)) == expected
+def test_agent_keeps_most_cores_until_it_has_started(tmp_path, monkeypatch):
+    monkeypatch.setattr(prefaulting, "get_core_count", lambda: 8)
+    expected = {"launch": (2, 19), "restart": (2, 0), "started": (8, 19), "prepared": (8, 19)}
+    assert {stage: record_population(tmp_path, stage)[1:] for stage in expected} == expected
 
 
 def test_prefaulting_ends_when_other_processes_fill_the_machine(monkeypatch):

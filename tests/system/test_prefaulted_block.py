@@ -1,9 +1,13 @@
 """Memory that is faulted in before a host's first plan."""
 
 import os
-import threading
+import queue
+import signal
+
+import pytest
 
 from shardembed.system.arena import Arena
+from shardembed.system.prefault_process import PrefaultProcess
 from shardembed.system.prefaulted_block import CHUNK_BYTES, PrefaultedBlock
 from shardembed.system.threads import start_thread
 
@@ -49,27 +53,34 @@ def test_block_that_exceeds_the_reserved_range_does_not_overlap_later_ones():
     assert later + CHUNK_BYTES <= large
 
 
-def test_stalled_thread_blocks_no_caller_and_returns_its_pages_after_close(monkeypatch):
-    arena, has_begun, may_continue = Arena(), threading.Event(), threading.Event()
-    block, populate_pages = PrefaultedBlock(arena), arena.populate_pages
+def start_stopped_population(monkeypatch, block):
+    """Return the population's future and process, which stops before its first chunk."""
+    processes, request_chunk = queue.Queue(), PrefaultProcess.request_chunk
+
+    def stop_process(self, offset):
+        monkeypatch.undo()
+        self._process.send_signal(signal.SIGSTOP)
+        request_chunk(self, offset)
+        processes.put(self._process)
+
+    monkeypatch.setattr(PrefaultProcess, "request_chunk", stop_process)
+    task = start_thread("prefault", block.populate_pages, 4 * CHUNK_BYTES, lambda: True)
+    return task, processes.get()
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGCONT, signal.SIGKILL])
+def test_stopped_process_blocks_no_caller_and_leaves_no_pages(monkeypatch, signal_number):
+    block = PrefaultedBlock(arena := Arena())
     block.reserve_addresses(8 * CHUNK_BYTES)
     block.populate_pages(CHUNK_BYTES, lambda: True)
-    chunk_bytes = get_resident_bytes(arena)
-
-    def populate_late(offset, byte_count):
-        has_begun.set()
-        may_continue.wait()
-        populate_pages(offset, byte_count)
-
-    monkeypatch.setattr(arena, "populate_pages", populate_late)
-    thread = start_thread("prefault", block.populate_pages, 4 * CHUNK_BYTES, lambda: True)
-    has_begun.wait()
+    task, process = start_stopped_population(monkeypatch, block)
     with block.pause_population():
-        offset = block.reserve_block(CHUNK_BYTES - 64)
-    shard = arena.get_array(offset, "u1", CHUNK_BYTES - 64)
-    shard[:] = 7
+        offset = block.reserve_block(2 * CHUNK_BYTES - 64)
     block.close()
-    may_continue.set()
-    thread.result()
+    shard = arena.get_array(offset, "u1", 2 * CHUNK_BYTES - 64)
+    shard[:] = 7
+    process.send_signal(signal_number)
+    task.result()
+    assert process.returncode is not None
     assert (shard == 7).all()
-    assert chunk_bytes <= get_resident_bytes(arena) <= CHUNK_BYTES
+    assert get_resident_bytes(arena) == 2 * CHUNK_BYTES

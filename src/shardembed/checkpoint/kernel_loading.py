@@ -14,6 +14,7 @@ from shardembed.checkpoint.relocation.slot_loader import copy_rows_to_slots
 from shardembed.checkpoint.relocation.slot_map import select_entries, write_sources
 from shardembed.checkpoint.relocation.slot_permutation import load_permutation_kernels
 from shardembed.checkpoint.restore_kernels import load_restore_kernels
+from shardembed.checkpoint.snapshot.page_population import touch_pages
 from shardembed.checkpoint.snapshot.slot_contents import freeze_slots
 from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.config.job import DataConfig, Job, TableConfig
@@ -42,6 +43,7 @@ def load_checkpoint_kernels() -> None:
     tracker = RowTracker([local], [], Cancellation())
     tracker.mark_rows(build_row_keys(0, rows))
     tracker.allocate_buffer(1, None)
+    touch_pages(tracker.buffer, 0)
     tracker.begin_snapshot([])
     no_slots = np.zeros(0, np.int32)
     freeze_slots(no_slots, no_slots, no_slots, 0, tracker.row_hashes, tracker.row_hashes)

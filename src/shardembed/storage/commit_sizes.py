@@ -3,6 +3,9 @@
 # For the rows of the steps that run before the commit has read anything.
 SNAPSHOT_STEP_BYTES = 2**27
 MIN_SNAPSHOT_BYTES = 2**24
+# The lowest slots are used first, and the others only while the disk is slow. Besides the rows of
+# one step, this part of the buffer is populated in advance. See journal/design/commit-pipeline.md.
+RESIDENT_BUFFER_FRACTION = 1 / 3
 
 
 def get_snapshot_budget(shard_bytes: float, buffer_fraction: float) -> int:

@@ -141,7 +141,7 @@ class ShardStore:
         prefaulted: PrefaultedBlock | None = None,
     ) -> None:
         self.arena = arena
-        self.prefaulted = prefaulted or PrefaultedBlock(arena)  # For the first plan's shards.
+        self.prefaulted = prefaulted or PrefaultedBlock(arena)  # For the next plan's shards.
         self.layouts = layouts
         self.shards: list[LocalShard] = []
         self.slots: SlotLayout | None = None

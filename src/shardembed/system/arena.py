@@ -179,6 +179,10 @@ class Arena:
             (_, start), *others = run
             self._collapse_pages(start, 1 + len(others))
 
+    def record_populated_pages(self, offset: ArenaOffset, byte_count: int) -> None:
+        """Make `populate_pages` skip whole huge pages that another process has populated."""
+        self._populated_pages.update(range(offset, offset + byte_count, HUGE_PAGE_BYTES))
+
     def get_array(self, offset: ArenaOffset, dtype: DTypeLike, *shape: int) -> NDArray[Any]:
         return np.ndarray(shape, dtype, self.memory, offset)
 

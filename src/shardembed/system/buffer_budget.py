@@ -40,6 +40,9 @@ class BufferBudget:
     def set_limit(self, max_bytes: int) -> None:
         self._words[MAX_BYTES_INDEX], self._words[IS_EXCEEDED_INDEX] = max(1, max_bytes), False
 
+    def count_free_bytes(self) -> int:
+        return max(0, self.max_bytes - int(self._words[FIRST_SIZE_INDEX:].sum()))
+
     def get_size(self, offset: ArenaOffset) -> int:
         return int(self._words[get_size_index(offset)])
 

@@ -3,12 +3,8 @@
 from collections import Counter
 from collections.abc import Sequence
 
-from shardembed.storage.commit_sizes import SNAPSHOT_STEP_BYTES
+from shardembed.storage.commit_sizes import RESIDENT_BUFFER_FRACTION, SNAPSHOT_STEP_BYTES
 from shardembed.storage.shards import LocalShard
-
-# The lowest slots are used first, and the others only while the disk is slow. Besides the rows of
-# one step, this part of the buffer is populated in advance. See journal/design/commit-pipeline.md.
-RESIDENT_BUFFER_FRACTION = 1 / 3
 
 
 def get_shard_row_bytes(local: LocalShard) -> int:

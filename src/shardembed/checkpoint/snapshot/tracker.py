@@ -34,6 +34,7 @@ from shardembed.checkpoint.snapshot.dirty_rows import (
     SnapshotArrays,
     mark_rows,
 )
+from shardembed.checkpoint.snapshot.page_population import populate_parts, split_arrays
 from shardembed.checkpoint.snapshot.slot_contents import SlotContents, freeze_slots, map_slot_ranges
 from shardembed.checkpoint.snapshot.sweep import (
     ShardSweep,
@@ -50,7 +51,6 @@ from shardembed.storage.slots import NO_ROW, SlotChanges, SlotLayout
 from shardembed.system.arena import round_up
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.linux import libc
-from shardembed.system.private_pages import populate_arrays
 from shardembed.system.threads import map_bounded
 
 SEEDED_VERSION = 0
@@ -157,7 +157,7 @@ class RowTracker:
         self._sweep_count = 0
         self._is_update_waiting = False
         self._free_byte_count = 0  # Of the buffer, when it is empty.
-        self._resident_arrays: list[NDArray] = [self.arrays.versions, self.arrays.slots, hashes]
+        self._unpopulated_parts = split_arrays([self.arrays.versions, self.arrays.slots, hashes])
 
     def allocate_buffer(self, buffer_bytes: int, reusable: ByteArray | None) -> None:
         """Create the pools of copied rows, in the memory of `reusable` if that suffices."""
@@ -178,7 +178,7 @@ class RowTracker:
         resident_counts = divide_buffer(self.held_shards, get_resident_bytes(buffer_bytes))
         for index, (row_bytes, count) in enumerate(resident_counts.items()):
             pool = self.buffer[offsets[index] : offsets[index + 1]]
-            self._resident_arrays.append(pool[: count * row_bytes])
+            self._unpopulated_parts += split_arrays([pool[: count * row_bytes]])
             release_pages(pool[count * row_bytes :])
         pool_indices = {row_bytes: index for index, row_bytes in enumerate(slot_counts)}
         self.arrays.shards["pool_index"] = [
@@ -214,7 +214,8 @@ class RowTracker:
     def _abandon_snapshot(self, segment_names: Collection[str]) -> None:
         """Mark dirty each row that is neither seeded nor in one of `segment_names`."""
         if self._snapshot_version != NO_SNAPSHOT:
-            self._snapshot_version, self._resident_arrays = NO_SNAPSHOT, []
+            self._snapshot_version = NO_SNAPSHOT
+            self._unpopulated_parts.clear()
             self.arrays.slots.fill(0)
             self.allocate_buffer(self._buffer_bytes, self.buffer)
         self.segment_versions = {
@@ -241,6 +242,7 @@ class RowTracker:
 
     def release_snapshot_pages(self) -> None:
         """Free the arrays that a `RetainedState` does not need. The generation must be fenced."""
+        self._unpopulated_parts.clear()
         release_pages(self.arrays.slots, self._seeded_hashes)
 
     def release_row_pages(self) -> None:
@@ -249,7 +251,7 @@ class RowTracker:
 
     def populate_pages(self) -> None:
         """Take the page faults of the first snapshot ahead of it. The contents are unchanged."""
-        populate_arrays(self._resident_arrays)
+        populate_parts(self._unpopulated_parts, self._cancellation)
 
     def mark_rows(self, keys: RowKeys) -> None:
         """Mark rows dirty. Wait for the sweep while the buffer has no slot for a needed copy."""

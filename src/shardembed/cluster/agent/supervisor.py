@@ -15,6 +15,7 @@ from shardembed.cluster.agent.cached_files import register_check_methods
 from shardembed.cluster.agent.commit_reports import load_reported_commit
 from shardembed.cluster.agent.departure import Departure
 from shardembed.cluster.agent.heartbeat_client import HeartbeatClient
+from shardembed.cluster.agent.loss_prefaulter import LossPrefaulter
 from shardembed.cluster.agent.open_step import STEP_COUNT_METHOD
 from shardembed.cluster.agent.peer_decommission import PeerDecommission
 from shardembed.cluster.agent.snapshot_agreement import SnapshotAgreement
@@ -160,6 +161,9 @@ class Supervisor:
         copies.add_done_callback(self._check_task)
         start_thread(
             "peers", self._peer_decommission.maintain_addresses, self._metadata, self._ended
+        ).add_done_callback(self._check_task)
+        start_thread(
+            "prefault", LossPrefaulter(self._heartbeat_client).watch_members, self._ended
         ).add_done_callback(self._check_task)
         arguments = (self._ended, self.get_status, self._log_progress)
         reports = start_thread("status", self._reporter.report_until, *arguments)

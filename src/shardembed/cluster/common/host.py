@@ -170,6 +170,9 @@ class Host:
         local_host_count = settings.min_host_count if settings.local_agent_count else 1
         description = describe_host(settings.worker_count, self.directory, local_host_count)
         model_task = start_thread("workers", workers.describe_model)
+        start_thread("prefault", wait, [kernels, model_task]).add_done_callback(
+            lambda _: start_prefaulting(workers.prefaulted, job, settings, "started")
+        )
         listings = self.retry_storage(
             lambda: self.listing_provider.load_listings(self.timeouts, settings.min_host_count),
             self.listing_provider.get_progress,
