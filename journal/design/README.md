@@ -121,6 +121,7 @@ Each note has the problem, the options with their measurements, and what failed.
 - [agent-records](agent-records.md): A record for each disk, and which agents a failure ends.
 - [embedded-store](embedded-store.md): A SQLite store that survives a suspended client, and the etcd client.
 - [operational-faults](operational-faults.md): Classifying outages, and stops, full disks and restarts.
+- [time-to-first-plan](time-to-first-plan.md): What precedes the first plan on 64 hosts, and why all input is still hashed first.
 - [launch-time](launch-time.md): Where the time of a launch and a recovery goes on 1,000 hosts.
 - [time-to-first-step](time-to-first-step.md): Page faults, seeding and the restore's passes with 16 GB per host.
 - [kernel-compilation](kernel-compilation.md): Launch time with a cold and a warm kernel cache.

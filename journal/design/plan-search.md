@@ -121,6 +121,8 @@ Commits and restores were then a third slower than necessary, so an empty host n
 | 64 | 4 billion rows | 1.9 to 2.8 s; the whole `plan` command with its alternatives 8 to 10 s and 0.95 GB |
 | 1,000 of 4 GiB | 4 billion rows | 2.7 to 6.2 s |
 
+Since 0.5.1, one kernel finds each swap: see [time-to-first-plan.md](time-to-first-plan.md#the-search).
+
 ## Many tables
 
 Each swap compared all shards of one host with all shards of its partners, so `shardembed plan` took

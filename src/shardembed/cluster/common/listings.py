@@ -58,6 +58,8 @@ MAX_SMALL_FILE_COUNT = 16
 MAX_SMALL_INPUT_BYTES = 2**28
 # The footers of smaller files take about as long to read as their content.
 MIN_SLOWLY_HASHED_FILE_BYTES = 2**24
+# More footers would occupy the coordinator's GIL for longer than the early sample saves.
+MAX_SLOWLY_HASHED_FILE_COUNT = 512
 
 
 class Listings(Struct, frozen=True):
@@ -80,10 +82,11 @@ def is_small_input(entries: Sequence[FileEntry], host_count: int) -> bool:
 
 
 def is_hashed_slowly(job: Job, entries: Sequence[FileEntry]) -> bool:
-    """Return whether the row counts of `entries` are known much sooner than their checksums."""
+    """Return whether one host can count the rows of `entries` long before all have hashed them."""
     byte_count = sum(each.size for each in entries)
     return (
-        byte_count > max(MAX_SMALL_INPUT_BYTES, MIN_SLOWLY_HASHED_FILE_BYTES * len(entries))
+        len(entries) <= MAX_SLOWLY_HASHED_FILE_COUNT
+        and byte_count > max(MAX_SMALL_INPUT_BYTES, MIN_SLOWLY_HASHED_FILE_BYTES * len(entries))
         and not is_on_block_device(entries[0])
         and all(locate_file(job, each.source, each.name).format == "parquet" for each in entries)
     )
