@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 
 from shardembed.checkpoint import restorer
+from shardembed.checkpoint.snapshot import chunk_batches
 from shardembed.config.progress import TrainingProgress
 from shardembed.errors import AbortedError
 from shardembed.system.cancellation import Cancellation
@@ -72,7 +73,9 @@ def test_every_step_changes_every_row_during_a_commit(
     tmp_path, monkeypatch, buffer_bytes, helper_count
 ):
     monkeypatch.setattr(restorer, "get_snapshot_budget", lambda *_: buffer_bytes)
-    with CheckpointCluster(tmp_path, build_job(((9000, 64), (500, 5)), "adam")) as cluster:
+    monkeypatch.setattr(chunk_batches, "MAX_CHUNK_BYTES", 2**18)  # More batches than buffers.
+    shapes = (9000, 64), (500, 5), (40, 64), (70, 64)
+    with CheckpointCluster(tmp_path, build_job(shapes, "adam")) as cluster:
         cluster.begin_generation(range(2))
         for _ in range(3):
             cluster.update_rows(1.0)

@@ -61,7 +61,7 @@ def choose_difference_unit(layout: TableLayout, column_count: int) -> tuple[int,
 
 
 def build_entry(
-    shard: Shard, local_rows: NDArray[np.int64], offset: int, content: memoryview
+    shard: Shard, local_rows: NDArray[np.integer], offset: int, content: memoryview
 ) -> ChunkEntry:
     """Describe the chunk that has `local_rows` of `shard` and begins at `offset` of a segment."""
     region = structs.replace(

@@ -18,7 +18,7 @@ from shardembed.checkpoint.format.differences import encode_differences
 from shardembed.checkpoint.format.positions import write_positions
 from shardembed.checkpoint.snapshot.dirty_rows import SnapshotArrays, prefetch_row
 from shardembed.jit import simd
-from shardembed.jit.compilation import kernel
+from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.indexing import find_interval
 from shardembed.jit.simd import LANE_COUNT
 from shardembed.numerics.bit_groups import OVERRUN_BYTES
@@ -27,26 +27,45 @@ from shardembed.numerics.digest import RowHasher, hash_values
 from shardembed.numerics.row_format import read_row
 from shardembed.numerics.rows import multiply_modulo, write_initial_rows
 
-# Differences need the seeded values, which cost as much as the rest of a row's sweep. After a batch
-# of rows in which they have saved less than this part of the bytes, these many batches omit them.
-MIN_SAVED_FRACTION, SKIPPED_BATCH_COUNT = 0.03, 15
+# Differences need the seeded values, which cost as much as the rest of a row's sweep. After a group
+# of rows in which they have saved less than this part of the bytes, this many groups omit them.
+MIN_SAVED_FRACTION, SKIPPED_GROUP_COUNT = 0.03, 15
 
 
-class ShardSweep(NamedTuple):
-    """The constants of the sweep of one shard's rows. A relocated shard may be another host's."""
+CHUNK_DTYPE = np.dtype(
+    [
+        ("row_count", np.int64),
+        ("table_index", np.int64),
+        ("column_start", np.int64),
+        # Local row r has the ID `(position_start + r) * inverse_multiplier % table_row_count`.
+        ("position_start", np.int64),
+        ("inverse_multiplier", np.int64),
+        ("table_row_count", np.int64),
+        # The result of `choose_difference_unit`.
+        ("difference_exponent", np.int64),
+        ("max_difference_bytes", np.int64),
+        # `RowHasher.initializer`.
+        ("initializer_key", np.int64),
+        ("initializer_code", np.int64),
+        ("initializer_scale", np.float64),
+        ("seeded_quantization_step", np.float64),
+    ]
+)
 
-    snapshot_version: int  # Of the dirty rows. Swept rows get the next version.
+
+class RowFormat(NamedTuple):
+    column_count: int
     is_packed: bool
     weight_header: int
     weight_words: int
     state_words: int
-    # The result of `choose_difference_unit`.
-    difference_exponent: int
-    max_difference_bytes: int
-    # Local row r has the ID `(position_start + r) * inverse_multiplier % table_row_count`.
-    position_start: int
-    inverse_multiplier: int
-    table_row_count: int
+    is_state_row_wise: bool
+
+
+class Sweep(NamedTuple):
+    """The constants of the sweep of one snapshot."""
+
+    snapshot_version: int  # Of the dirty rows. Swept rows get the next version.
     # The hash of each element of `versions` as of the last sweep or restore.
     hashes: NDArray[np.uint64]
     # The hash of each such row's seeded value, or 0 if no sweep has computed it.
@@ -81,7 +100,8 @@ def list_snapshot_rows(
 @kernel
 def collect_rows(
     arrays: SnapshotArrays,
-    sweep: ShardSweep,
+    sweep: Sweep,
+    row_format: RowFormat,
     indices: NDArray[np.int64],
     output: NDArray[np.uint8],
 ) -> NDArray[np.bool_]:
@@ -96,7 +116,7 @@ def collect_rows(
         rank = find_interval(row_offsets, 0, len(row_offsets), indices[index])
         shard_indices[index] = shard_order[rank]
     pool = pools[shards[shard_indices[0]]["pool_index"]]
-    width, state_width = sweep.weight_words, sweep.state_words
+    width, state_width = row_format.weight_words, row_format.state_words
     row_bytes, snapshot_version = 4 * (width + state_width), sweep.snapshot_version
     for index in range(count):
         ahead = indices[min(index + 2 * PREFETCH_DISTANCE, count - 1)]
@@ -133,9 +153,11 @@ def collect_rows(
     return is_clean
 
 
-@kernel
+@inline_kernel
 def encode_chunk(
-    sweep: ShardSweep,
+    sweep: Sweep,
+    row_format: RowFormat,
+    chunk: np.void,
     hasher: RowHasher,
     rows: NDArray[np.int64],
     indices: NDArray[np.int64],
@@ -150,26 +172,29 @@ def encode_chunk(
     an update, or -1. `decoded` is scratch space for the values of one row.
     """
     hashes, seeded_hashes, count = sweep.hashes, sweep.seeded_hashes, len(rows)
-    width, state_width, scratch = sweep.weight_words, sweep.state_words, hasher.seeded_weights
-    exponent, max_bytes = sweep.difference_exponent, sweep.max_difference_bytes
-    batch_size, column_count = scratch.shape
+    width, state_width = row_format.weight_words, row_format.state_words
+    scratch = hasher.seeded_weights
+    exponent, max_bytes = chunk["difference_exponent"], chunk["max_difference_bytes"]
+    group_size, column_count = scratch.shape
     row_ids = np.empty(count, np.int64)
     for index in range(count):
-        position = sweep.position_start + rows[index]
-        row_ids[index] = multiply_modulo(position, sweep.inverse_multiplier, sweep.table_row_count)
+        position = chunk["position_start"] + rows[index]
+        row_ids[index] = multiply_modulo(
+            position, chunk["inverse_multiplier"], chunk["table_row_count"]
+        )
     change, corrupt_row_id, skipped_count = np.uint64(0), -1, 0
     state_target = simd.get_address(output) + write_positions(rows, exponent, output)
     target = state_target + 4 * count * state_width
-    for start in range(0, count, batch_size):
-        stop, saved_bytes = min(start + batch_size, count), 0
+    for start in range(0, count, group_size):
+        stop, saved_bytes = min(start + group_size, count), 0
         has_seeded_values = uses_differences = max_bytes > 0 and skipped_count == 0
         for index in range(start, stop):
             has_seeded_values |= seeded_hashes[indices[index]] == 0
         if has_seeded_values:
-            batch_ids = row_ids[start:stop]
-            write_initial_rows(scratch, batch_ids, hasher.column_start, *hasher.initializer)
+            group_ids = row_ids[start:stop]
+            write_initial_rows(scratch, group_ids, hasher.column_start, *hasher.initializer)
         for index in range(start, stop):
-            ahead = indices[min(index + batch_size, count - 1)]
+            ahead = indices[min(index + group_size, count - 1)]
             simd.prefetch(simd.get_address(hashes) + 8 * ahead)
             simd.prefetch(simd.get_address(seeded_hashes) + 8 * ahead)
             prefetch_range(target + STREAM_PREFETCH_BYTES, min(4 * width, 1024))
@@ -177,10 +202,10 @@ def encode_chunk(
             values = weights = simd.get_address(collected) + 4 * index * (width + state_width)
             state = weights + 4 * width
             seeded = simd.get_address(scratch) + 4 * (index - start) * column_count
-            if sweep.weight_header:
+            if row_format.weight_header:
                 values = simd.get_address(decoded)
                 lanes = simd.get_narrow_lanes()
-                read_row(lanes, weights, sweep.weight_header, values, column_count)
+                read_row(lanes, weights, row_format.weight_header, values, column_count)
             if seeded_hashes[row] == 0:
                 seeded_hashes[row] = hash_values(hasher, row_id, seeded, np.int64(0))
             row_hash = hash_values(hasher, row_id, values, state) - seeded_hashes[row]
@@ -195,17 +220,69 @@ def encode_chunk(
                 size = encode_differences(values, seeded, column_count, exponent, target)
             if 0 <= size <= max_bytes:
                 target, saved_bytes = target + size, saved_bytes + max_bytes - size
-            elif not sweep.is_packed:
+            elif not row_format.is_packed:
                 copy_words(target, values, column_count)
                 target += 4 * column_count
-            elif sweep.weight_header:
+            elif row_format.weight_header:
                 target += copy_block16(weights, column_count, target)
             else:
                 target += encode_weights(values, column_count, target)
         if not uses_differences:
             skipped_count -= 1
-        elif saved_bytes < MIN_SAVED_FRACTION * max_bytes * batch_size:
-            skipped_count = SKIPPED_BATCH_COUNT
-    byte_count, padding_bytes = target - simd.get_address(output), OVERRUN_BYTES * sweep.is_packed
+        elif saved_bytes < MIN_SAVED_FRACTION * max_bytes * group_size:
+            skipped_count = SKIPPED_GROUP_COUNT
+    byte_count, padding_bytes = (
+        target - simd.get_address(output),
+        OVERRUN_BYTES * row_format.is_packed,
+    )
     output[byte_count : byte_count + padding_bytes] = 0
     return byte_count + padding_bytes, change, corrupt_row_id
+
+
+@kernel
+def encode_chunks(
+    sweep: Sweep,
+    row_format: RowFormat,
+    chunks: NDArray[np.void],
+    hasher: RowHasher,
+    rows: NDArray[np.int64],
+    indices: NDArray[np.int64],
+    collected: NDArray[np.uint8],
+    is_clean: NDArray[np.bool_],
+    decoded: NDArray[np.float32],
+    output: NDArray[np.uint8],
+) -> tuple[NDArray[np.int64], np.uint64, NDArray[np.int64]]:
+    """Do as `encode_chunk` for consecutive `chunks`. `hasher` is that of any of them.
+
+    Return their boundaries in `output`, the change of the digest, and a row ID for each.
+    """
+    offsets, corrupt_row_ids = np.zeros(len(chunks) + 1, np.int64), np.empty(len(chunks), np.int64)
+    start, total = 0, np.uint64(0)
+    row_bytes = 4 * (row_format.weight_words + row_format.state_words)
+    for index in range(len(chunks)):
+        chunk = chunks[index]
+        scale, step = chunk["initializer_scale"], chunk["seeded_quantization_step"]
+        chunk_hasher = RowHasher(
+            chunk["table_index"],
+            chunk["column_start"],
+            hasher.slot_count,
+            hasher.is_state_row_wise,
+            (chunk["initializer_key"], chunk["initializer_code"], scale, step),
+            hasher.seeded_weights,
+            hasher.multipliers,
+        )
+        stop = start + chunk["row_count"]
+        byte_count, change, corrupt_row_ids[index] = encode_chunk(
+            sweep,
+            row_format,
+            chunk,
+            chunk_hasher,
+            rows[start:stop],
+            indices[start:stop],
+            collected[start * row_bytes :],
+            is_clean[start:stop],
+            decoded,
+            output[offsets[index] :],
+        )
+        start, offsets[index + 1], total = stop, offsets[index] + byte_count, total + change
+    return offsets, total, corrupt_row_ids

@@ -6,7 +6,6 @@ import mmap
 import threading
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,14 +18,19 @@ from shardembed.checkpoint.format.chunks import (
     MAX_ENCODED_BYTES,
     ChunkEntry,
     build_entry,
-    choose_difference_unit,
-    is_packed,
 )
 from shardembed.checkpoint.redundancy.blocks import BlockStream
 from shardembed.checkpoint.snapshot.buffer_sizes import (
     divide_buffer,
     get_resident_bytes,
     get_shard_row_bytes,
+)
+from shardembed.checkpoint.snapshot.chunk_batches import (
+    ChunkBatch,
+    RowLists,
+    SnapshotChunk,
+    join_chunks,
+    split_shard,
 )
 from shardembed.checkpoint.snapshot.dirty_rows import (
     POOL_DTYPE,
@@ -37,12 +41,12 @@ from shardembed.checkpoint.snapshot.dirty_rows import (
 from shardembed.checkpoint.snapshot.page_population import populate_parts, split_arrays
 from shardembed.checkpoint.snapshot.slot_contents import SlotContents, freeze_slots, map_slot_ranges
 from shardembed.checkpoint.snapshot.sweep import (
-    ShardSweep,
+    Sweep,
     collect_rows,
-    encode_chunk,
+    encode_chunks,
     list_snapshot_rows,
 )
-from shardembed.config.tables import ROW_KEY_BITS, TableLayout
+from shardembed.config.tables import ROW_KEY_BITS
 from shardembed.numerics.digest import DIGEST_MODULUS, create_row_hasher
 from shardembed.storage.plan import Shard
 from shardembed.storage.row_keys import RowKeys
@@ -58,18 +62,9 @@ NO_SNAPSHOT = -1
 # Addresses for the larger buffer after the loss of a host, since new pages cost up to 3 s per GB.
 BUFFER_RESERVE_FACTOR = 1.5
 
-# Increasing rows of one shard, and the index of each in `SnapshotArrays.versions`.
-RowLists = Iterable[tuple[NDArray[np.integer], NDArray[np.integer]]]
 
-
-class SnapshotChunk(NamedTuple):
-    """Increasing `rows` of `shard`, at `indices` of `SnapshotArrays.versions`."""
-
-    shard: Shard
-    layout: TableLayout
-    sweep: ShardSweep
-    rows: NDArray[np.int64]
-    indices: NDArray[np.int64]
+def shift_entries(entries: Iterable[ChunkEntry], offset: int) -> list[ChunkEntry]:
+    return [entry._replace(offset=offset + entry.offset) for entry in entries]
 
 
 def number_segments(names: Iterable[str]) -> dict[str, int]:
@@ -332,30 +327,36 @@ class RowTracker:
             self.digest = (self.digest - removed) % DIGEST_MODULUS
 
     def sweep_snapshot(self, stream: BlockStream, helper_count: int = 0) -> Iterator[ChunkEntry]:
-        """Append the snapshot's rows to `stream`, one chunk at a time, and update `digest`.
+        """Append the snapshot's rows to `stream`, one batch at a time, and update `digest`.
 
-        With `helper_count`, that many further threads encode the next chunks.
+        With `helper_count`, that many further threads encode the next batches.
         """
+        batches = join_chunks(self._iterate_chunks())
         if not helper_count:
             collected = np.empty(MAX_CHUNK_BYTES, np.uint8)
-            for chunk in self._iterate_chunks():
-                entry, _ = self._sweep_chunk(chunk, collected, stream.get_free_space())
-                entry = entry._replace(offset=stream.byte_count)
-                stream.advance(entry.byte_count)
-                yield entry
+            for batch in batches:
+                is_clean, output = self._collect_batch(batch, collected), stream.get_free_space()
+                entries, content = self._encode_batch(batch, is_clean, collected, output)
+                entries = shift_entries(entries, stream.byte_count)
+                stream.advance(len(content))
+                yield from entries
             return
         buffers = [
             (np.empty(MAX_CHUNK_BYTES, np.uint8), np.empty(MAX_ENCODED_BYTES, np.uint8))
             for _ in range(2 * helper_count)
         ]
-        tasks = zip(self._iterate_chunks(), itertools.cycle(buffers))
+        # One thread collects, since several would form a convoy at the lock.
+        tasks = (
+            (batch, self._collect_batch(batch, collected), collected, output)
+            for batch, (collected, output) in zip(batches, itertools.cycle(buffers))
+        )
         with ThreadPoolExecutor(helper_count, "commit-encode") as executor:
-            for entry, content in map_bounded(
-                executor, lambda task: self._sweep_chunk(task[0], *task[1]), tasks, len(buffers)
+            for entries, content in map_bounded(
+                executor, lambda task: self._encode_batch(*task), tasks, len(buffers)
             ):
-                entry = entry._replace(offset=stream.byte_count)
+                entries = shift_entries(entries, stream.byte_count)
                 stream.append(content)
-                yield entry
+                yield from entries
 
     def _iterate_chunks(self) -> Iterator[SnapshotChunk]:
         contents = self.slot_contents
@@ -372,7 +373,7 @@ class RowTracker:
             layouts = dict(enumerate(contents.layout.table_layouts))
         # A row of a small shard is the likeliest to be updated, and then to need a copy.
         for shard, lists in sorted(parts, key=lambda part: part[0].row_count):
-            yield from self._split_shard(shard, layouts[shard.table_index], lists)
+            yield from split_shard(shard, layouts[shard.table_index], lists, MAX_CHUNK_SPAN)
 
     def end_snapshot(self) -> None:
         with self._lock:
@@ -396,59 +397,47 @@ class RowTracker:
             rows += start
             yield rows, rows + offset
 
-    def _split_shard(
-        self, shard: Shard, layout: TableLayout, row_lists: RowLists
-    ) -> Iterator[SnapshotChunk]:
-        exponent, max_difference_bytes = choose_difference_unit(layout, shard.column_count)
-        sweep = ShardSweep(
-            snapshot_version=self._snapshot_version,
-            is_packed=is_packed(layout, shard.column_count),
-            weight_header=layout.get_weight_header(shard.column_count),
-            weight_words=layout.get_weight_words(shard.column_count),
-            state_words=layout.get_state_width(shard.column_count),
-            difference_exponent=exponent,
-            max_difference_bytes=max_difference_bytes,
-            position_start=shard.position_start,
-            inverse_multiplier=pow(shard.row_multiplier, -1, layout.row_count),
-            table_row_count=layout.row_count,
-            hashes=self.row_hashes,
-            seeded_hashes=self._seeded_hashes,
-            shard_order=self._shard_order,
-            row_offsets=self._sorted_row_offsets,
-        )
-        max_row_count = MAX_CHUNK_BYTES // layout.get_row_bytes(shard.column_count)
-        for rows, indices in row_lists:
-            while len(rows):
-                chunk_rows = rows[:max_row_count].astype(np.int64, copy=False)
-                count = chunk_rows.searchsorted(chunk_rows[0] + MAX_CHUNK_SPAN)
-                chunk_indices = indices[:count].astype(np.int64, copy=False)
-                yield SnapshotChunk(shard, layout, sweep, chunk_rows[:count], chunk_indices)
-                rows, indices = rows[count:], indices[count:]
+    def _describe_sweep(self) -> Sweep:
+        hashes = self.row_hashes, self._seeded_hashes
+        return Sweep(self._snapshot_version, *hashes, self._shard_order, self._sorted_row_offsets)
 
-    def _sweep_chunk(
-        self, chunk: SnapshotChunk, collected: ByteArray, output: ByteArray
-    ) -> tuple[ChunkEntry, memoryview]:
-        """Return the chunk's entry, for the offset 0, and its bytes in `output`."""
-        shard, layout, sweep, rows, indices = chunk
-        columns = shard.column_start, shard.column_count
-        hasher = create_row_hasher(layout, shard.table_index, *columns)
+    def _collect_batch(self, batch: ChunkBatch, collected: ByteArray) -> NDArray[np.bool_]:
+        sweep, row_format = self._describe_sweep(), batch.chunks[0].row_format
+        with self._cancellation.access_rows(), self._lock:
+            is_clean = collect_rows(self.arrays, sweep, row_format, batch.indices, collected)
+            self._sweep_count += 1
+        self._cancellation.notify()
+        return is_clean
+
+    def _encode_batch(
+        self,
+        batch: ChunkBatch,
+        is_clean: NDArray[np.bool_],
+        collected: ByteArray,
+        output: ByteArray,
+    ) -> tuple[list[ChunkEntry], memoryview]:
+        """Return the entries of the chunks, with offsets in `output`, and their bytes there."""
+        chunks, records, rows, indices = batch
+        shard, layout, row_format = chunks[0][:3]
+        hasher = create_row_hasher(layout, shard.table_index, 0, shard.column_count)
+        constants = self._describe_sweep(), row_format, records, hasher
         decoded = np.empty(shard.column_count, np.float32)
         with self._cancellation.access_rows():
-            with self._lock:
-                is_clean = collect_rows(self.arrays, sweep, indices, collected)
-                self._sweep_count += 1
-            self._cancellation.notify()
-            byte_count, change, corrupt_row_id = encode_chunk(
-                sweep, hasher, rows, indices, collected, is_clean, decoded, output
+            offsets, change, corrupt_row_ids = encode_chunks(
+                *constants, rows, indices, collected, is_clean, decoded, output
             )
             with self._digest_lock:
                 self.digest = (self.digest + int(change)) % DIGEST_MODULUS
                 self.swept_bytes += len(rows) * layout.get_row_bytes(shard.column_count)
-                self.has_corrupt_row |= corrupt_row_id >= 0
-        if corrupt_row_id >= 0:
-            raise DigestMismatchError(
-                f"row {corrupt_row_id} of table {layout.name} has changed in memory "
-                "without an update"
-            )
-        content = output[:byte_count].data
-        return build_entry(shard, rows, 0, content), content
+            for chunk, row_id in zip(chunks, corrupt_row_ids.tolist(), strict=True):
+                if row_id >= 0:
+                    self.has_corrupt_row = True
+                    raise DigestMismatchError(
+                        f"row {row_id} of table {chunk.layout.name} has changed in memory "
+                        "without an update"
+                    )
+        content, ranges = output[: offsets[-1]].data, itertools.pairwise(offsets.tolist())
+        return [
+            build_entry(chunk.shard, chunk.rows, start, content[start:stop])
+            for chunk, (start, stop) in zip(chunks, ranges, strict=True)
+        ], content
