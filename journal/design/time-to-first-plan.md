@@ -15,7 +15,7 @@ development machine's.
 | Forks and input kernels | 0.5 | 1.3 | They waited for the listing, which they do not need | They run during it |
 | The planner's sample | 3.8 | 1.2 | It waited for the checksums, and then behind repeated reads | It needs only the footers |
 | Timing the kernels | 1.3 | 1.4 | 0.25 s of measurement. The slowest host faulted in 160 MB for 1 s | It uses prefaulted pages |
-| Timing the links | 1.9 | 0.7 | Connections, 32 empty all-to-alls, and 99 MB at the slowest link's rate | None |
+| Timing the links | 1.9 | 0.7 | Connections, 32 empty all-to-alls, and 99 MB at the slowest link's rate | Fewer empty ones |
 | Search | 5.1 | 2.7 | On 64 hosts, a third was the imports of its process | An earlier process, and a kernel |
 
 ## Why all input is still hashed first
@@ -100,5 +100,21 @@ new code alternated, and all digests were equal. The new code had the changes to
 
 With the change to the listing alone, one run took 3.0 s from the start of the planning to the plan, against 1.6 to 2.2 s here.
 
-At full size the plan is predicted at about 14 s: 3 s of imports, 7 s of hashing at the servers' rate, 2.4 s of measurements and
-2 s of search. A plan within 8 s would need faster storage.
+### At full size
+
+We predicted a plan at 14 s. The one launch with these changes had slower machines, with 14% of steal time, and its plan came at 36 s.
+
+| Seconds, until the last host | Before | After | |
+|---|---|---|---|
+| Fetched until the plan, GB | 29 | 12.3 | The input has 11.3 |
+| End of the listing | 18.7 | 14.9 | The servers sent 1.1 GB/s instead of 1.6, and were busy from 3 s on |
+| Start of the planning | 19.2 | 27.1 | [Prefaulting](time-to-first-step.md) starved the imports of some agents |
+| End of the sample | 23.0 | 16.3 | The footers took 9 s: each of 600 requests queued at the server |
+| Timing the kernels | 1.3 | 0.9 | |
+| Timing the links | 1.9 | 4.3 | 1.8 s were the empty all-to-alls, each of which waits for every descheduled host |
+| Search | 5.1 | 3.2 | It had gained candidates meanwhile: 10 instead of 6 |
+
+Two changes followed, which were not measured there. The footers have 24 threads instead of 8. A series of 5 empty all-to-alls comes
+first, and the one of 16 follows only if it will take under 0.15 s. In that launch, the result was the upper limit of a message's cost anyway.
+
+What stands in the way of a plan within 8 s: 3 s of imports, 7 to 11 s of hashing at the servers' rate, about 3.5 s of measurements and 3 s of search.

@@ -1,9 +1,12 @@
+import math
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 import pytest
 
 from shardembed.calibration import host as calibration
+from shardembed.calibration import links
 from shardembed.calibration.host import count_stored_bytes, describe_host
 from shardembed.calibration.links import measure_link
 from shardembed.errors import InvalidJobError
@@ -24,6 +27,22 @@ def test_all_hosts_measure_the_same_link_and_keep_their_workers(host_count):
         assert all(pool.is_idle for pool in pools)
     (link,) = links
     assert link.bytes_per_second > 0 and link.message_seconds > 0 and link.latency_seconds >= 0
+
+
+@pytest.mark.parametrize(("max_seconds", "expected"), [(0, [5, 5]), (math.inf, [5, 16, 5, 16])])
+def test_slow_empty_exchanges_are_repeated_less(monkeypatch, max_seconds, expected):
+    time_series, counts = links.SeriesGraph.time_series, defaultdict(list)
+
+    def record_series(graph, engine, series, *arguments):
+        if not series.message_bytes:
+            counts[graph].append(series.exchange_count)
+        return time_series(graph, engine, series, *arguments)
+
+    monkeypatch.setattr(links.SeriesGraph, "time_series", record_series)
+    monkeypatch.setattr(links, "MAX_LATENCY_SERIES_SECONDS", max_seconds)
+    with fork_pools(3, 1) as pools, connect_meshes(3) as meshes, ThreadPoolExecutor(3) as executor:
+        (link,) = set(executor.map(measure_link, meshes, pools, [0] * 3))
+    assert list(counts.values()) == [expected] * 3 and link.message_seconds > 0
 
 
 @pytest.mark.parametrize(

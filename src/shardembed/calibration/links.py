@@ -19,6 +19,9 @@ from shardembed.transport.mesh import Mesh
 from shardembed.workers.pool import WorkerPool
 
 LATENCY_REPEAT_COUNT = 16
+# A short series comes first, and suffices if the full one would take longer than this. On 64
+# virtual machines, the full ones took 2 s.
+MIN_LATENCY_REPEAT_COUNT, MAX_LATENCY_SERIES_SECONDS = 5, 0.15
 # The bytes that each host sends in one all-to-all of the bandwidth measurement, at least per peer.
 EXCHANGE_BYTES = 2**21
 MIN_MESSAGE_BYTES = 2**17
@@ -112,8 +115,13 @@ class LinkBenchmark:
         return np.median([np.frombuffer(row) for row in rows], axis=0).tolist()
 
     def time_empty_exchange(self, is_ring: bool) -> float:
-        times = self._serial.time_series(self.engine, Series(LATENCY_REPEAT_COUNT, 0, is_ring))
-        return self.compute_host_medians(float(np.quantile(np.diff(times), LATENCY_QUANTILE)))[0]
+        def time_exchanges(count: int) -> float:
+            durations = np.diff(self._serial.time_series(self.engine, Series(count, 0, is_ring)))
+            return self.compute_host_medians(float(np.quantile(durations, LATENCY_QUANTILE)))[0]
+
+        seconds = time_exchanges(MIN_LATENCY_REPEAT_COUNT)
+        is_slow = seconds * LATENCY_REPEAT_COUNT > MAX_LATENCY_SERIES_SECONDS
+        return seconds if is_slow else time_exchanges(LATENCY_REPEAT_COUNT)
 
     def time_stream(self, message_bytes: int, exchange_count: int) -> list[float]:
         """Return the time and the workers' socket time per all-to-all of an overlapping series."""

@@ -78,7 +78,9 @@ class FileDescriber:
         has_labels: bool = True,
         hashes_content: bool = False,
         on_progress: Callable[[], None] = lambda: None,
+        thread_count: int = LISTING_THREAD_COUNT,
     ) -> None:
+        self._thread_count = thread_count
         self._job = job
         self._has_labels = has_labels
         self._hashes_content = hashes_content
@@ -88,7 +90,7 @@ class FileDescriber:
         self._checked_schema = pa.schema([])
 
     def describe_files(self, entries: Sequence[FileEntry]) -> tuple[InputFile, ...]:
-        with ThreadPoolExecutor(LISTING_THREAD_COUNT, "listing") as executor:
+        with ThreadPoolExecutor(self._thread_count, "listing") as executor:
             return tuple(map_bounded(executor, self._describe_file, entries, MAX_GROUP_FILE_COUNT))
 
     def _describe_file(self, entry: FileEntry) -> InputFile:

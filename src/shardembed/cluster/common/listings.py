@@ -60,6 +60,8 @@ MAX_SMALL_INPUT_BYTES = 2**28
 MIN_SLOWLY_HASHED_FILE_BYTES = 2**24
 # More footers would occupy the coordinator's GIL for longer than the early sample saves.
 MAX_SLOWLY_HASHED_FILE_COUNT = 512
+# A footer takes three requests, each of which waits 0.1 s at a server that the hashing saturates.
+FOOTER_THREAD_COUNT = 24
 
 
 class Listings(Struct, frozen=True):
@@ -168,9 +170,9 @@ class ListingProvider:
             if self.listings:
                 raise AbortedError("the hosts have finished the listing")
 
-        entries, describer = (
-            self._hashed_entries,
-            FileDescriber(self._job, on_progress=check_unfinished),
+        entries = self._hashed_entries
+        describer = FileDescriber(
+            self._job, on_progress=check_unfinished, thread_count=FOOTER_THREAD_COUNT
         )
         with contextlib.suppress(AbortedError):
             files = {key: describer.describe_files(each) for key, each in entries.items()}
