@@ -77,7 +77,8 @@ The automatic commit interval also uses this rate, and is therefore longer than 
 ## The template
 
 An agent started its template only after it had imported the readers and read the input's schema. It now starts it first, and
-sends the job later. A first launch of large input gains nothing from that, but a restart does.
+sends the job later. One `agent` of the `demo` job had its plan after 4.08, 4.26 and 4.51 s instead of 4.40, 4.33 and 4.71, on 3 busy
+cores. We had expected 0.6 s. `train` is unchanged: 4.8 to 5.2 s against 4.9 to 5.1.
 
 The template takes 1.1 s to import PyTorch, 1.0 s for other modules and 1.2 s to load 86 cached kernels, and is the critical path
 of `train` on small input.
