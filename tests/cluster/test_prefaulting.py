@@ -37,6 +37,7 @@ def test_agent_keeps_most_cores_until_it_has_started(tmp_path, monkeypatch):
     monkeypatch.setattr(prefaulting, "get_core_count", lambda: 8)
     expected = {"launch": (2, 19), "restart": (2, 0), "started": (8, 19), "prepared": (8, 19)}
     assert {stage: record_population(tmp_path, stage)[1:] for stage in expected} == expected
+    assert record_population(tmp_path, "restart", local_agent_count=4)[1:] == (8, 19)
 
 
 def test_prefaulting_ends_when_other_processes_fill_the_machine(monkeypatch):

@@ -30,7 +30,8 @@ BOOKKEEPING_ROW_BYTES = 49
 SHARE_MARGIN = 1.15  # Plans do not divide the rows evenly.
 PREFAULT_NICENESS = 19
 MAX_THREAD_COUNT = 32
-# A hypervisor divides a busy machine's share among its cores, whatever their nice values.
+# A hypervisor divides a busy machine's share among its cores, whatever their nice values. All other
+# machines would wait for this one's start.
 CORES_PER_EARLY_THREAD = 4
 
 # The agent's start without and with commits on its disk, the end of its imports and of the model
@@ -73,7 +74,7 @@ def start_prefaulting(
     limits = {"launch": LAUNCH_FRACTION * early_bytes, "prepared": max_bytes}
     byte_count = int(min(share_bytes, limits.get(stage, early_bytes)))
     thread_count = count_prefault_threads()
-    if stage in ("launch", "restart"):
+    if stage in ("launch", "restart") and not settings.local_agent_count:
         thread_count = max(1, thread_count // CORES_PER_EARLY_THREAD)
     # After a restart, a hypervisor still backs the pages of the previous agent for seconds.
     is_urgent = stage == "restart" and not settings.local_agent_count
