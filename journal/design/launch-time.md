@@ -31,7 +31,7 @@ A restarted host therefore got none, and loaded for up to 12.7 s.
 |---|---|
 | Fault in one block while the host waits, and cut the first shards from it | Chosen. The median load of a launch was 1.9 to 2.8 s, but the slowest host has no idle time and still took 2.5 to 8.0 s |
 | Begin at the agent's start | Chosen for an agent with commits on its disk. After a process had freed 3.2 GB, faulting in 3.1 GB took 9.3 to 11.2 s if the shards' 2.2 GB came last, after a wait of 14 s, and 3.6 to 6.6 s if they came first, after 3.5 s (3 machines, twice each) |
-| The same at a first launch | Rejected on paper: the slowest host would fault before the planning instead of during it |
+| The same at a first launch | Rejected on paper: the slowest host would fault before the planning instead of during it. [Adopted later](time-to-first-step.md), for hosts with several cores and 16 GB |
 | Begin early only while chunks are fast | Rejected by that measurement: the slow chunks come first |
 | A thread with `SCHED_IDLE` | Not built: it could be starved while it holds the GIL |
 

@@ -10,7 +10,7 @@ from tests.support.jobs import create_job
 PROCESS_BYTES = 430 * 2**20
 
 
-def record_population(tmp_path, stage, local_agent_count=0):
+def record_population(tmp_path, stage, local_agent_count=0, dense_bytes=0):
     """Return its byte count, thread count and nice value."""
     table = {"name": "item", "num_embeddings": 10**9, "embedding_dim": 128}
     block = types.SimpleNamespace(
@@ -20,7 +20,7 @@ def record_population(tmp_path, stage, local_agent_count=0):
         local_agent_count=local_agent_count, min_host_count=3, worker_count=1
     )
     job = create_job(tmp_path, tables=[table])
-    return prefaulting.start_prefaulting(block, job, settings, stage).result()
+    return prefaulting.start_prefaulting(block, job, settings, stage, dense_bytes).result()
 
 
 @pytest.mark.parametrize("memory_bytes", [2**29, 2**30, 2**36])
@@ -31,6 +31,8 @@ def test_prefaulting_leaves_memory_for_the_processes(tmp_path, monkeypatch, memo
         assert memory_bytes / 2 - 2**30 < byte_count <= memory_bytes - PROCESS_BYTES
     assert memory_bytes / 4 - 2**30 < record_population(tmp_path, "launch")[0] <= memory_bytes / 3
     assert record_population(tmp_path, "prepared", 4)[0] <= memory_bytes / 4
+    byte_count = record_population(tmp_path, "prepared", dense_bytes=memory_bytes // 2)[0]
+    assert byte_count <= max(0, memory_bytes / 2 - PROCESS_BYTES)
 
 
 def test_agent_keeps_most_cores_until_it_has_started(tmp_path, monkeypatch):

@@ -29,7 +29,7 @@ from shardembed.cluster.common.location_checks import (
     LocationSetting,
     report_location,
 )
-from shardembed.cluster.common.prefaulting import start_prefaulting
+from shardembed.cluster.common.prefaulting import Stage, start_prefaulting
 from shardembed.cluster.common.rpc import ControlRpcClient
 from shardembed.cluster.common.settings import AgentSettings
 from shardembed.cluster.common.shard_preloader import ShardPreloader
@@ -39,7 +39,7 @@ from shardembed.cluster.common.workers import Workers
 from shardembed.config.deadline import parse_deadline
 from shardembed.config.job import Job
 from shardembed.config.progress import FileOrder
-from shardembed.config.tables import TableLayout, build_table_layouts
+from shardembed.config.tables import DENSE_ROW_WIDTH, TableLayout, build_table_layouts
 from shardembed.data.kernel_loading import load_input_kernels, load_listing_kernels
 from shardembed.data.listing import Listing, sort_listing
 from shardembed.data.reading.groups import check_group_column
@@ -50,6 +50,7 @@ from shardembed.jit.cache_locks import is_compiling
 from shardembed.models.layout import DenseLayout
 from shardembed.outages import Result, retry_during_outage
 from shardembed.planner.cluster import HostDescription
+from shardembed.planner.cost.memory import HOST_PARAMETER_BYTES, WORKER_PARAMETER_BYTES
 from shardembed.planner.swaps import load_planner_kernels
 from shardembed.replication.runs import (
     REFUSAL_METHOD,
@@ -170,9 +171,15 @@ class Host:
         local_host_count = settings.min_host_count if settings.local_agent_count else 1
         description = describe_host(settings.worker_count, self.directory, local_host_count)
         model_task = start_thread("workers", workers.describe_model)
-        start_thread("prefault", wait, [kernels, model_task]).add_done_callback(
-            lambda _: start_prefaulting(workers.prefaulted, job, settings, "started")
-        )
+
+        def prefault_pages(stage: Stage) -> None:
+            wait([kernels])
+            parameter_count = model_task.result().layout.row_count * DENSE_ROW_WIDTH
+            parameter_bytes = HOST_PARAMETER_BYTES + settings.worker_count * WORKER_PARAMETER_BYTES
+            dense_bytes = parameter_count * parameter_bytes
+            start_prefaulting(workers.prefaulted, job, settings, stage, dense_bytes)
+
+        start_thread("prefault", prefault_pages, "started")
         listings = self.retry_storage(
             lambda: self.listing_provider.load_listings(self.timeouts, settings.min_host_count),
             self.listing_provider.get_progress,
@@ -194,7 +201,7 @@ class Host:
             self.events.listeners.append(TensorBoardLog(self.directory).write_event)
         layouts = build_table_layouts(job, model.layout.row_count)
         identity = build_identity(job, listing, listings.eval, model, settings.output, program)
-        start_prefaulting(workers.prefaulted, job, settings, "prepared")
+        prefault_pages("prepared")
         self.start_seconds = time.time() - psutil.Process().create_time()
         return PreparedJob(
             workers=workers,

@@ -64,12 +64,16 @@ def estimate_share_bytes(job: Job, host_count: int) -> float:
 
 
 def start_prefaulting(
-    block: PrefaultedBlock, job: Job, settings: AgentSettings, stage: Stage
+    block: PrefaultedBlock, job: Job, settings: AgentSettings, stage: Stage, dense_bytes: int = 0
 ) -> Future[None]:
-    """A call for a later stage continues where the earlier one ends."""
+    """A call for a later stage continues where the earlier one ends.
+
+    `dense_bytes` are left to the dense model, which the measurements run in each worker.
+    """
     share_bytes = estimate_share_bytes(job, settings.min_host_count)
-    early_bytes = get_max_early_bytes(settings)
-    max_bytes = max(early_bytes, get_unused_bytes(settings) - PLANNING_BYTES)
+    unused_bytes = max(0, get_unused_bytes(settings) - dense_bytes)
+    early_bytes = MAX_MEMORY_FRACTION * unused_bytes
+    max_bytes = max(early_bytes, unused_bytes - PLANNING_BYTES)
     block.reserve_addresses(2 * int(min(share_bytes, max_bytes)))
     limits = {"launch": LAUNCH_FRACTION * early_bytes, "prepared": max_bytes}
     byte_count = int(min(share_bytes, limits.get(stage, early_bytes)))
