@@ -80,6 +80,7 @@ Each note has the problem, the options with their measurements, and what failed.
 - [commit-files](commit-files.md): Direct I/O, packing, names and row order of the files.
 - [commit-snapshots](commit-snapshots.md): Capturing one step's rows while training continues.
 - [commit-pipeline](commit-pipeline.md): Reducing the CPU time per committed byte.
+- [commit-bytes](commit-bytes.md): Differences from the seeded values, and the sweep of many small chunks.
 - [commit-pacing](commit-pacing.md): Spreading a commit over steps, which was removed and later restored.
 - [commit-interval](commit-interval.md): Choosing the interval from the cost of commits and the rate of faults.
 - [commit-redundancy](commit-redundancy.md): Erasure codes for the loss of racks, with repair and compaction.

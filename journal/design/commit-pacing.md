@@ -129,10 +129,31 @@ about 1.33 at an interval of 60 s. 10% would give about 1.3, and confirm each co
 Predicting the first commit's cost as the sum of the link's and the CPU's time was not chosen either: it fits this run better (1.65 s against 1.3),
 but predicts 2.1 s for a commit on one-core hosts that cost 1.3.
 
+## A commit that outlasts its interval
+
+At full size with `interval_steps = 40`, the slowest steps waited 1.1 s for the previous commit. The model has 6 hosts at 500 Mbit/s, of which a random one has 40% for 3 s at a time:
+`marketplace` with 16 million rows, 96 steps, and a commit with three copies every 24. Commits are 40% of its bytes, as at full size. The runs alternated, with equal digests.
+
+| Option | Committed samples/s | Longest step, s |
+|---|---|---|
+| Paced over half of the interval | 1,564; 1,587 | 2.9; 2.9 |
+| Each step raises the rate, so that a delayed commit still ends then | 1,559; 1,592 | 2.3; 2.5 |
+| The same over 80% of the interval | 1,498; 1,549 | 2.6; 2.5 |
+| The same, and a host that is late by a fifth of a step sends at a quarter of its rate | 1,463; 1,414 | 2.7; 2.9 |
+| Paced over half, in later runs | 1,594; 1,596; 1,587 | 2.8; 2.9; 2.7 |
+| **Steps wait while the unsent bytes are above a line** | 1,580; 1,562; 1,592 | 2.3; 2.2; 1.8 |
+
+**Holding back a late host's commit lost 7%.** The interval has no slack in which it could catch up, and the stripes that it receives do not pause. An automatic interval
+has slack, and was not tried. The chosen line falls from all bytes after a quarter of the interval to none two steps before its end. A step waits for it for at most 75% of a step's time.
+
+That moves time between steps and gains no throughput: it cost 0 to 2%. **The longest step is still five times the median of 0.39 s.** The line counts bytes when they enter the
+send window, which holds about a third of this model's files, and a host cannot see that it is a slow receiver. Only overlapping commits would remove the wait. They need a second unconfirmed sequence in
+the tracker, in compaction and in the protocol, and were not built.
+
 ## Fewer bytes
 
 A commit that training waits for runs at the speed of the link, so only fewer bytes would shorten it.
-Neither option was built.
+Neither option was built then. [commit-bytes.md](commit-bytes.md) has since built the second.
 
 | Option | Computed gain | Why not |
 |---|---|---|
