@@ -69,7 +69,7 @@ def load_checkpoint_kernels() -> None:
     no_versions, no_holders = np.zeros(0, np.uint16), np.zeros(0, np.int16)
     fill_slots(np.zeros((1, 2), np.int64), no_versions, no_holders, np.zeros(0, SLOT))
     load_permutation_kernels(tracker.arrays.shards)
-    hash_rows(layout, 0, rows, 0, weights, state)
+    hash_rows(layout, 0, local.get_row_ids(rows), 0, weights, state)
     hasher = create_row_hasher(layout, 0, 0, LANE_COUNT)
     hash_stored_rows(local.describe_rows(), rows, hasher, tracker.row_hashes)
     load_restore_kernels()
