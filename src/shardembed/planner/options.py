@@ -44,6 +44,8 @@ LARGE_SHARD_FRACTION = 0.25
 # The work of a table's column shards together, relative to that of the whole table, at most.
 SPLIT_OVERHEAD_FACTOR = 1.8
 MAX_FILL_FRACTION = 0.9
+# The part of a host's memory that a pooled row block may take if commits have a price.
+POOLED_FILL_FRACTION = 0.8
 MIN_BAG_LENGTH = 1.5
 SHARD_COUNT_WEIGHT = 1e-6
 LIMIT_WEIGHT = 1e3
@@ -346,6 +348,8 @@ class OptionCosts:
         capacities = np.maximum(compute_shard_capacities(profile, self.baseline_loads, 0), 1)
         free_fraction = max(1 - stored_bytes / capacities.sum(), 0.05)
         fill_fractions = np.where(is_large, MAX_FILL_FRACTION, min(0.95, 2 * free_fraction))
+        if strategy.max_commit_fraction is not None and not strategy.allows_column_splits:
+            fill_fractions = np.maximum(fill_fractions, POOLED_FILL_FRACTION * options.is_pooled)
         max_shard_bytes = np.median(capacities) * fill_fractions
         replica_budget = REPLICA_MEMORY_FRACTION * free_fraction * capacities.min()
         # Replicas of a frozen table need no updates, so the frozen tables share the whole budget.

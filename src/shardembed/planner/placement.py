@@ -39,6 +39,8 @@ from shardembed.storage.plan import TablePlan
 BALANCE_TOLERANCE = 0.001
 # Owners serve relocated rows until those have spread, and unequal owners need larger pools.
 RELOCATION_WEIGHT = 0.05
+# A higher weight unbalances the rows that owners send in the first steps.
+FULL_MEMORY_WEIGHT = 6.0
 # For memory and relocated rows.
 SECONDARY_TOLERANCE_FACTOR = 20
 COLOCATION_PENALTY = 1e6
@@ -57,6 +59,8 @@ RELAYED = 6
 COMMITS = 7
 # Relative to replies, which managers level further by their choice of the hosts of shared rows.
 COMMIT_WEIGHT = 4.0
+# After a loss, even shares of the lost shards matter more.
+RECOVERY_COMMIT_WEIGHT = 0.25
 
 
 class Placement:
@@ -134,11 +138,15 @@ class Placement:
         capacities[:, :2] = owner_profile.link_shares[:, None]
         capacities[:, 2] = profile.worker_counts * profile.cpu_speeds
         capacities[:, 3] = np.maximum(self.free_bytes, 1)
+        # In a full cluster, the emptiest host would load the most after a loss. Relocated shards
+        # can level the memory with little effect on the traffic.
+        fill_fraction = min(self.shard_bytes.sum() / capacities[:, 3].sum(), 1)
+        levels_memory = relocation_pool_row_count > 0 and not is_recovery
         secondary_weights = (
-            MEMORY_WEIGHT,
+            MEMORY_WEIGHT + FULL_MEMORY_WEIGHT * fill_fraction**4 * levels_memory,
             *[RELOCATION_WEIGHT] * 2,
             link_weight,
-            COMMIT_WEIGHT * link_weight,
+            link_weight * (RECOVERY_COMMIT_WEIGHT if is_recovery else COMMIT_WEIGHT),
             RECEIVED_BYTES_WEIGHT,
         )
         self.resource_weights = np.array(

@@ -58,9 +58,14 @@ CANDIDATE_SWAP_COUNT = 20
 # only the best candidate gets swaps in proportion to the hosts, which take most of the time.
 MAX_REFINED_HOST_COUNT = 128
 MIN_LEFTOVER_FRACTIONS = (0.0, 0.4)
-# If the best candidate gains by relocation, this many others within this ratio of its score are
+# Relocation changes the ranking, so this many candidates within this ratio of the best score are
 # relocated too. They must gain this much, since only the best one has been leveled.
 RELOCATED_CANDIDATE_COUNT, MAX_RELOCATED_SCORE_RATIO, MIN_CANDIDATE_GAIN = 4, 1.08, 0.015
+# Block sums queue behind moved rows, and all replies wait for the slowest host's. By the binary
+# logarithm of the host count, that wait relative to the link's time. It was measured on 64 hosts.
+# See journal/design/link-bytes.md.
+BLOCK_SUM_WAITS = (2, 6), (0.0, 0.13)
+ROW_BLOCK_COMMIT_FRACTIONS = (1.0, 1.1, 1.2, 1.3, 1.45, 1.6)
 DIVISION_COUNT = 3
 DIVISION_TOLERANCE = 0.005
 # A host with much more work than the others is the first to delay a step when its cores are slower
@@ -147,6 +152,19 @@ def level_traffic(costs: OptionCosts, result: PlanResult) -> PlanResult:
     return result
 
 
+def choose_one_row_block_per_host(costs: OptionCosts) -> Iterator[IntArray]:
+    """Yield the finest cut without column splits in which no host needs two pooled shards."""
+    options, host_count = costs.options, costs.profile.host_count
+    if not 0 < options.is_pooled[costs.baseline].sum() < host_count:
+        return
+    for fraction in ROW_BLOCK_COMMIT_FRACTIONS:
+        strategy = Strategy(2.0, allows_column_splits=False, max_commit_fraction=fraction)
+        choices = costs.choose_options(strategy)
+        if (costs.shard_counts * options.is_pooled)[choices].sum() <= host_count:
+            yield choices
+            return
+
+
 def iterate_choices(costs: OptionCosts, is_thorough: bool) -> Iterator[IntArray]:
     for strategy in GRID_STRATEGIES if costs.is_for_grid else STRATEGIES:
         choices = costs.choose_options(strategy)
@@ -156,17 +174,31 @@ def iterate_choices(costs: OptionCosts, is_thorough: bool) -> Iterator[IntArray]
             limits = costs.limit_leftover_work(choices, min_fraction)
             if np.isfinite(limits).any():
                 yield costs.choose_options(strategy, limits)
+    if is_thorough and not costs.is_for_grid:
+        yield from choose_one_row_block_per_host(costs)
 
 
 def relocate_best_candidate(
     costs: OptionCosts, first: PlanResult, others: Sequence[PlanResult]
 ) -> PlanResult:
-    """Relocated tables no longer balance the pooled ones, which can change the ranking."""
-    best = add_relocation(costs.profile, first, costs.link_weight)
+    """Relocated tables no longer balance the pooled ones, and their moves delay block sums."""
+    profile = costs.profile
+    wait_fraction = float(np.interp(np.log2(profile.host_count), *BLOCK_SUM_WAITS))
+
+    def add_block_sum_wait(result: PlanResult) -> PlanResult:
+        estimate = result.estimate
+        if costs.is_for_grid or "block_sums" not in estimate.phase_bytes_per_sample:
+            return result
+        step_seconds = estimate.step_seconds + wait_fraction * estimate.link_seconds
+        return result._replace(estimate=replace(estimate, step_seconds=step_seconds))
+
+    best = add_relocation(profile, first, costs.link_weight)
     for other in others if best is not first else ():
-        relocated = add_relocation(costs.profile, other, costs.link_weight)
-        if relocated.estimate.step_seconds < (1 - MIN_CANDIDATE_GAIN) * best.estimate.step_seconds:
-            best = min(best, relocated, key=compute_score)
+        relocated = add_relocation(profile, other, costs.link_weight)
+        old, new = add_block_sum_wait(best), add_block_sum_wait(relocated)
+        max_seconds = (1 - MIN_CANDIDATE_GAIN) * old.estimate.step_seconds
+        if new.estimate.step_seconds < max_seconds and compute_score(new) < compute_score(old):
+            best = relocated
     return best
 
 
