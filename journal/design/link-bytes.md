@@ -71,14 +71,13 @@ are hosts of 29.3 GiB, links of 153 MB/s, and a commit every 40 steps.
 |---|---|---|---|
 | Moves of single-ID rows | 25.7 | 25.7 | 94 rows of 272 bytes: the stored 260, the state, headers and an order. 88 have one user |
 | Replies and gradients of rows with several users | 21.3 | 21.3 | 32 further users: 4 of rows with 2 users, 9 with up to 8, 10 with up to 32, and 8 with more (counted on drawn IDs) |
-| Replies of the 20 pooled tables | 16.7 | 11.2 | One per bag and row block: 52.7 before, 35.1 after, and 18 without cuts |
-| Their gradients | 20.0 | 13.4 | The same count, at 24 bits per value |
-| Block sums | 0 | 0.9 | |
-| Requests | 1.3 | 2.3 | Each column shard gets all IDs |
+| Replies of the 20 pooled tables | 16.7 | 14.3 | One per bag and row block: 52.7 before, 45.1 after, and 18 without cuts |
+| Their gradients | 20.0 | 17.1 | The same count, at 24 bits per value |
+| Requests | 1.3 | 1.3 | |
 | Location queries and orders; samples | 1.0; 1.0 | 1.0; 1.0 | |
 | Dense gradients; parameters | 0.9; 0.6 | 0.9; 0.6 | |
-| **Exchange** | **88.7** | **78.5** | |
-| Commits; the fullest host's, in MB per step | 54.7; 35 | 56.1; 33 | Column shards repeat a row's state |
+| **Exchange** | **88.7** | **83.4** | |
+| Commits; the fullest host's, in MB per step | 54.7; 35 | 54.7; 32.5 | |
 
 A host sends about 570 messages per step with one round. At 2 kB of link time each, they equal 3% of its bytes.
 
@@ -95,31 +94,41 @@ mean is 28. Options were priced without commits, so the only candidate with bala
 |---|---|---|---|---|
 | Before: 12x1 to 2x1 | 88.7 | 35 | 1,152 | 0.60 |
 | As few row blocks as fit: 6x1 to 1x1 | 74.9 | 65 | 1,152 | 0.70 |
-| About one row block per host: 5x1 to 2x1 | 82.8 | 32 | 1,152 | 0.56 |
-| **Columns where they cost little memory: 10x1, 8x1, 4x2, ..., 1x4** | **78.5** | 33 | 1,206 | **0.55** |
-| Columns everywhere: 3x4 to 1x4 (`MEMORY_PRICE = 0`) | 72.9 | 32 | 1,355 | 0.51 |
+| **One row block per host: 6x1, 5x1, 4x1, ..., 2x1** | **83.4** | 32.5 | 1,152 | **0.55** |
+| Columns where they cost little memory: 10x1, 8x1, 4x2, ..., 1x4 | 78.5 | 33 | 1,206 | 0.55, and a hop |
+| Columns everywhere: 3x4 to 1x4 (`MEMORY_PRICE = 0`) | 72.9 | 32 | 1,355 | 0.51, and a hop |
 
-The last row is the fastest, but takes 3 GiB more on each host than the first plan to fault in, and its shards no longer fit after the loss of a
-third of the hosts. So a further strategy prices commits, limits those of a pooled shard, and requires 1% of the step for 1% of memory.
-The third row fills about 15 hosts with one shard each, which leaves them few slots for relocated rows.
+The last row takes 3 GiB more on each host to fault in, and its shards no longer fit after the loss of a third of the hosts. So a further
+strategy prices commits, limits those of a pooled shard, and requires 1% of the step for 1% of memory. It gives the fourth row.
+
+**That plan was measured** on 64 machines with 14% steal time: 40.9 MB per host and step, or 80 kB per sample, with the reference's digests. But its block sums
+queued behind the moved rows, and all replies waited for them: about 43 ms of a step of 370 in one launch, and up to 100 of 445 in another. Its column shards also took 92 ms of
+CPU time per host and step for block sums and updates. The third row has 6% more bytes and neither cost. So the planner also tries the finest cut without
+columns that has at most one shard per host, and charges relocated plans with block sums 13% of the link's time on 64 hosts, falling to 0 on 4.
+Columns still win where they save more, as on 32 and 128 hosts. **The two plans were not timed against each other.**
+
+Charging that wait in the cost model itself failed. For all plans, it gave up the balance of work with 16 million rows on 64 hosts (1.3 to 1.4 times
+the mean). For relocated plans only, it made `requests` decline relocation, and send 37 kB instead of 27.
 
 | Change | Its own gain |
 |---|---|
 | Relocated rows count for the commits and disks of the hosts that use them | None by itself. The model had charged their owners |
-| The strategy, with block sums per row | 88.7 to 83 kB |
-| Block sums per bag | 83 to 78.5 kB. Measured on 12 hosts with two column blocks: 66.59 to 66.15 kB (predicted: 0.31 less), with equal digests |
-| Commits as a resource of the placement | The fullest commit falls from 39.6 to 32.7 MB. Weights of 4 and 16 were alike, and 1 gave 34.3 |
+| One row block per host | 88.7 to 83.4 kB |
+| The strategy with columns, and block sums per row | 88.7 to 83 kB |
+| Block sums per bag | 83 to 78.5 kB for that strategy. Measured on 12 hosts with two column blocks: 66.59 to 66.15 kB (predicted: 0.31 less), with equal digests |
+| Commits as a resource of the placement | With columns, the fullest commit falls from 39.6 to 32.7 MB. Weights of 4 and 16 were alike, and 1 gave 34.3 |
 | Shards move to make room for the relocation pool | With the new placement, one full host of the stationary plan had prevented relocation in all 13 candidates |
-| Up to four more candidates are relocated and ranked again | `low_skew` on 64 hosts: 0.256 to 0.216 s. It adds up to 0.4 s to the search |
+| Up to four more candidates are relocated and ranked again | `low_skew` on 64 hosts: 0.256 to 0.216 s. With the new candidates, the search takes about 0.6 s longer |
+| Relocated shards level the memory of a full cluster | The fullest host has 20.8 GB of shards instead of 23.3. Until rows have spread, the busiest owner sends 22.9 MB per step of replies and untrained rows instead of 19.5 |
 
-Predicted steps of new plans relative to the old ones, both by the new model: `marketplace` with the full share of each host 0.96, 0.95, 0.93 and 0.89 on
+Predicted steps of new plans relative to the old ones, both by the new model: `marketplace` with the full share of each host 0.97, 0.95, 0.93 and 0.89 on
 8, 16, 32 and 128 hosts; six other workloads on 64 hosts 0.85 to 0.98. On 4 hosts `marketplace` keeps its cuts, and six others have 0.94 to 1.00
 at 1 and 5 Gbit/s, except `multihot` at 1 Gbit/s with 1.03.
 
-**The price is CPU time.** On a busy machine, the owner of a 1x4 shard spent about 100 ms per step in its tasks, and that of a 4x1 shard 30.
+**Column shards cost CPU time.** On a busy machine, the owner of a 1x4 shard spent about 100 ms per step in its tasks, and that of a 4x1 shard 30.
 Half is indexing, a step ahead. The rows that the next step reads also wait for one more hop.
 
-**Wrong guess:** that the fewest bytes would be fastest. The second row has 16% fewer, and is the slowest.
+**Wrong guesses:** that the fewest bytes would be fastest, although the second row has 16% fewer and is the slowest; and that late updates had made the hop cheap.
 
 ### Block sums per bag
 
@@ -136,16 +145,17 @@ Column shards were repaired badly: a lost one went to one survivor whole, and a 
 A repair now also tries to cut a row block with all its columns, prefers a smaller snapshot buffer to the loss of relocation, and merges the columns of
 tables before it starts over. The pool is also sized after the location tables now. It had taken their memory, so that relocation no longer fitted.
 
-| Hosts left | The old plan: most GB loaded by a survivor; kB per sample | The new plan |
-|---|---|---|
-| 63 | 0.4; 89 | 0.4; 79 |
-| 56 | 5.1; 90 | 4.1; 82 |
-| 52 | 5.9; 127 | 4.5; 81 |
-| 48 | 7.4; 127 | 7.5; 80 |
-| 45 | 8.9; 124 | 8.1; 114 |
-| 43 | 9.7; 123 | **12.0**; 113. Without merging, 25; 140 |
+The most GB that a survivor loads, for three sets of lost hosts, and for one set with the fourth row's columns:
 
-Only after the loss of a third does the busiest survivor load clearly more, and most of that is seeded. A repair takes 0.2 to 1.0 s to plan instead of 0.1 to 0.4.
+| Hosts left | The old plan | The new plan | With columns | Step, s: old; new |
+|---|---|---|---|---|
+| 63 | 0.4 | 0.4 | 0.4 | 0.63; 0.60 |
+| 56 | 3.5 to 5.1 | 3.0 to 3.3 | 4.1 | 0.69; 0.65 |
+| 48 | 7.2 to 8.0 | 6.9 to 8.4 | 7.5 | 0.94; 0.75 |
+| 45 | 8.9 to 9.3 | 7.7 to 9.7 | 8.1 | 0.97; 0.77 |
+| 43 | 9.7 to 10.1 | 9.2 to 9.5 | 12.0; without merging, 25 | 0.99; 0.95 |
+
+Without level memory, the new plan had up to 11.9. A repair takes 0.2 to 1.0 s to plan instead of 0.1 to 0.4.
 With columns everywhere and without the rules, one lost host put 6.6 to 15 GB on one survivor. No recovery of that size was timed.
 
 ### Not built
