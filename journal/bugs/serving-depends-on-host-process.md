@@ -19,7 +19,7 @@ of the loader, and needs no `ServingModel`.
 
 **Cause.** The child had copies of the locks that another thread held: the model's, and those of imports and of the compiler.
 
-**Fix.** Each call holds one shared lock of the process, which a fork takes exclusively. Taking each model's own lock would miss the others, and
+**Fix.** Each call holds a lock of its thread, and a fork takes those of all threads. Taking each model's own lock would miss the others, and
 deadlock if a model's code forks. Such a fork does not wait. The test is `tests/export/test_forked_predictions.py`.
 
 ## Another default dtype failed every request
@@ -44,3 +44,15 @@ a tensor that requires a gradient.
 **Cause.** It built the module and ran it under a seed, and then restored the global generator. Only the user's own code can draw there.
 
 **Fix.** A traced model is built without a seed, and its first call is seeded only if it draws, like any later one. The test is in `tests/export/test_random_state.py`.
+
+## Cost of all these fixes for a request of 100 rows
+
+Processes of 0.5.0 and of this code answered alternately on one core of a busy Xeon. These are the ranges of the median ratios of their CPU times, over
+three pairs of processes, and six for `load_model` of `demo`. The row of `marketplace` is from before the last two optimizations.
+
+| Model | `ServingModel`, Arrow | Lists | `load_model`, Arrow | Lists |
+|---|---|---|---|---|
+| `marketplace` | 0.93 to 0.97 | 0.98 to 1.02 | 0.98 to 0.99 | 0.99 to 1.02 |
+| `demo`, 1 to 2 ms | 1.01 | 1.01 | 1.01 to 1.06, median 1.02 | 1.01 to 1.04, median 1.02 |
+
+`load_model` of `demo` first had 1.06 to 1.08 with Arrow. Generator-based context managers, a readers-writer lock and the tensor that showed the default device were most of that.

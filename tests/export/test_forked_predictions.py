@@ -48,7 +48,6 @@ def test_child_predicts_after_a_fork_during_a_call(tmp_path, monkeypatch):
 
 
 def test_fork_inside_a_call_does_not_wait_for_that_call():
-    with delay_forks(), delay_forks():
-        if (process_id := os.fork()) == 0:
-            os._exit(0)
+    if (process_id := delay_forks(delay_forks(os.fork))()) == 0:
+        os._exit(0)
     assert os.waitpid(process_id, 0)[1] == 0

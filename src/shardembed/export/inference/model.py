@@ -89,7 +89,7 @@ class ExportedModel:
         return self._out_of_range_count + self.missing_key_count
 
     @property
-    @delay_forks()
+    @delay_forks
     def dense_module(self) -> "torch.nn.Module":
         """The dense model with its trained tensors, in evaluation mode.
 
@@ -103,7 +103,7 @@ class ExportedModel:
             return runner.module
 
     @property
-    @delay_forks()
+    @delay_forks
     def dense_runner(self) -> "DenseRunner":
         """The runner of `dense_module`. It must not be used during another call."""
         with self._lock:
@@ -113,20 +113,20 @@ class ExportedModel:
             return runner
 
     @property
-    @delay_forks()
+    @delay_forks
     def raw_labels(self) -> tuple[str, ...]:
         """The labels for which `predict` returns the model's output instead of its sigmoid."""
         with self._lock:
             return self._dense_model.raw_labels
 
     @property
-    @delay_forks()
+    @delay_forks
     def mixes_samples(self) -> bool:
         """Whether a prediction depends on the other samples of its micro-batch."""
         with self._lock:
             return self._dense_model.interleaves_predictions
 
-    @delay_forks()
+    @delay_forks
     def read_rows(self, table_name: str, ids: Any, *, hash_ids: bool = True) -> NDArray[np.float32]:
         """Return the vectors of a sequence of IDs, with the shape [len(ids), embedding_dim].
 
@@ -146,7 +146,7 @@ class ExportedModel:
             )
         return output
 
-    @delay_forks()
+    @delay_forks
     def list_keys(self, table_name: str) -> NDArray[np.int64]:
         """Return the keys that have a row in a dynamic table, in the order of their rows.
 
@@ -164,7 +164,7 @@ class ExportedModel:
         )
         return np.concatenate([list_keys(buckets)[1] for buckets in blocks])
 
-    @delay_forks()
+    @delay_forks
     def predict(self, table: Any) -> NDArray[np.float32]:
         """Return probabilities, with the shape [rows] for one label or [rows, labels] for several.
 
@@ -177,7 +177,7 @@ class ExportedModel:
         predictions = compute_predictions(logits, self.label_names, self.raw_labels)
         return predictions[:, 0] if len(self.label_names) == 1 else predictions
 
-    @delay_forks()
+    @delay_forks
     def predict_logits(
         self, batch: SampleBatch, functions: Sequence["LossFunction"] = ()
     ) -> NDArray[np.float32]:

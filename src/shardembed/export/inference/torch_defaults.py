@@ -35,7 +35,13 @@ DTYPE_OVERRIDE = vars(torch).setdefault("shardembed_dtype_override", DefaultDtyp
 
 
 @contextlib.contextmanager
-def use_training_defaults() -> Iterator[None]:
-    is_cpu = torch.empty(0).is_cpu  # A device context would slow down every operator.
-    with DTYPE_OVERRIDE, contextlib.nullcontext() if is_cpu else torch.device("cpu"):
+def override_dtype_and_device() -> Iterator[None]:
+    with DTYPE_OVERRIDE, torch.device("cpu"):
         yield
+
+
+def use_training_defaults() -> contextlib.AbstractContextManager[None]:
+    """A device context would slow down every operator, so it is used only if it is needed."""
+    # `set_default_device` adds a function mode. Creating a tensor would take 1% of a small request.
+    is_cpu = not torch._C._len_torch_function_stack() and torch._C._get_default_device() == "cpu"
+    return DTYPE_OVERRIDE if is_cpu else override_dtype_and_device()

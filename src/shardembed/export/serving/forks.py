@@ -9,7 +9,7 @@ import weakref
 
 import torch
 
-from shardembed.export.inference.shared_lock import SharedLock
+from shardembed.export.serving.shared_lock import SharedLock
 
 OMP_PAUSE_SOFT = 1
 
