@@ -114,7 +114,9 @@ def test_commit_without_slow_receivers_survives_a_lost_third(tmp_path, lost_numb
             assert labels == {"h4", "h7", "head"}
         cluster.destroy_hosts(*lost_numbers)
         cluster.begin_generation([each for each in range(12) if each not in lost_numbers])
-        assert cluster.step == 1
+        assert cluster.step == 1 and cluster.needs_commit
+        cluster.commit()
+        assert not cluster.needs_commit
 
 
 def test_slow_host_gets_a_stripe_if_other_disks_fail(cluster):
