@@ -29,7 +29,6 @@ from shardembed.checkpoint.format.names import FileName
 from shardembed.checkpoint.format.records import GenerationStart
 from shardembed.checkpoint.host import START_METHOD, HostCheckpointer
 from shardembed.checkpoint.redundancy.remote import DiskResult
-from shardembed.checkpoint.redundancy.stripes import encode_block
 from shardembed.config.job import CommitConfig
 from shardembed.launcher.namespaces import TOKEN_BUCKET_OPTIONS, create_test_hosts, run_batch
 from shardembed.planner.cluster import parse_bandwidth, parse_byte_count
@@ -59,17 +58,18 @@ def run_host(arguments: argparse.Namespace) -> None:
         slow_addresses = addresses[: arguments.slow_hosts]
         host.files.receiver_slowdowns = dict.fromkeys(slow_addresses, arguments.slowdown)
     group = assign_groups(build_groups(addresses, {}))[address]
-    encode_block(np.zeros(2, np.uint8), 2, 3)  # Loads the kernel.
     content = np.random.default_rng(0).bytes(10**6)
 
     def produce(stream):
-        for _ in range(parse_byte_count(arguments.file_bytes) // len(content)):
+        for _ in range(parse_byte_count(arguments.file_bytes) // len(content) * bool(sequence)):
             stream.append(content)
+        stream.append(content[:1])
 
     for line in sys.stdin:
         start_time = time.perf_counter()
         if line.strip():
-            name = FileName(host.job_tag, int(line), 1, f"h{arguments.host_index}")
+            sequence = int(line)
+            name = FileName(host.job_tag, sequence, 1, f"h{arguments.host_index}")
             host.files.create_writer(name, group, Cancellation()).write_file(produce)
         else:
             for path in directory.glob("commits/*"):
@@ -123,11 +123,13 @@ def launch_hosts(arguments: argparse.Namespace) -> None:
             processes.append(stack.enter_context(subprocess.Popen(command + options, **pipes)))
             stack.callback(processes[-1].kill)
         stack.callback(has_ended.set)
+        send_line(processes, "")
+        send_line(processes, 0)  # As in a job, a small commit opens the connections.
         previous = send_line(processes, "")
         for process in processes if arguments.pause_fraction else ():
             threading.Thread(target=pause_randomly, args=(process, arguments, has_ended)).start()
         gigabytes = arguments.hosts * parse_byte_count(arguments.file_bytes) / 10**9
-        for sequence in range(arguments.commits):
+        for sequence in range(1, 1 + arguments.commits):
             seconds, totals = send_line(processes, sequence)[:, 0], send_line(processes, "")
             cpu_seconds, switch_count, sent_bytes = (totals - previous)[:, 2:].sum(axis=0)
             result = {

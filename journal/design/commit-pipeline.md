@@ -104,7 +104,7 @@ The last commit of a real job took 2.1 s for 0.55 GB per host, on 4 hosts of 4 w
 stripes, and the common disk 1.1 s for all pieces. The manifest and the head took 0.04 s, so the gap was in the stripes. A receiver replied
 only after its write, and a file's three senders run in lockstep, so the link was idle while they all waited for disks.
 
-A receiver now starts the write and replies. Its next request for that file waits for the write, and gets its error. That includes
+A receiver of [a few files](stripe-transfer.md#the-window-and-the-calls) now starts the write and replies. Its next request for that file waits for the write, and gets its error. That includes
 `finish`, which still precedes the commit, and a read, since a writer whose own disk has failed reads its full copy back from a peer.
 
 Commits without steps, alternating in one process, on a busy machine A. Medians, with the range:

@@ -14,7 +14,7 @@ after 9 to 13.5 s, and the group without one after 5 to 7.6 s.
 
 That network runs on the hosts' cores, so sending and receiving share one capacity: about 700 MB/s, divided by the host's slowdown,
 which is `(busy + steal) / busy`. One host with a slowdown of 3.3 sent 55 MB/s while it received, and 240 MB/s afterwards. The model predicted
-12.4 s for it, against 13.0. For six other slow hosts it was 4 to 45% too low.
+12.4 s for it, against 13.0. For seven other slow hosts it was 4 to 45% too low.
 
 `python -m benchmarks.micro.stripes` imitates that with one token bucket for both directions. All figures of this machine are from 5 cores that other
 programs also used, with links slow enough to be the limit, and without disks unless stated.
@@ -40,6 +40,7 @@ The slow hosts' own files need 22 s in both. **The 41 s is worse than before,** 
 
 `marketplace` on 8 hosts with one link at 40% of 600 Mbit/s, 120 steps, one run each, with equal digests: a periodic commit cost
 8.9 and 11.5 s of training before, and 4.2 and 4.2 s after. Steps took 1.1 s between commits, and 1.6 to 1.8 s during them before, 1.4 s after.
+The later run also had commit format 4, whose files are about 15% smaller.
 
 ### Which hosts are slow
 
@@ -62,7 +63,7 @@ which is about seconds for files of 0.7 GB:
 | Other thresholds from 1.1, or other minimum gains | 7.4 to 7.7 | 9.6 to 9.9 | |
 | A greedy search for each writer's own receivers | 6.9 | 9.3 | 5.2; 6.7 |
 
-The search was not built: the error of the prediction takes most of its gain.
+The search ran on every second moment, and was not built: the error of the prediction takes most of its gain.
 
 **Costs.** A group sends 3 to 25% more, and the other hosts store up to 1.6 times their stripes. So nobody is omitted unless every disk has 1.6 times the plan's
 requirement. Hosts with steal time on links that limit everybody are omitted without a gain. That was not measured.
@@ -98,6 +99,8 @@ A first version took each buffer from the common pool, which then unmapped its l
 
 **Send buffers.** Commits of 4 hosts at 3 Gbit/s took 2.3 to 3.3 s, equally within each process. A connection that was opened under load had taken the queue's delay for its round trip, and
 kept a send buffer of megabytes. With a fixed buffer, five runs took 2.25 to 2.32 s. The size is now computed again at each call, from the lowest round trip so far, and second commits took 2.25 to 2.57 s.
+A connection to a link that is always full is never corrected: with one of 4 links at 40%, a limit of 6 s took 8 to 10 s, and 6.2 to 6.4 s once a small commit had opened the connections.
+The benchmark does that now, but the figures above are from before. Requests get the larger of 768 KiB and 1 GB/s times the round trip, not their sum, so that nearby peers get equal rates. Its own gain was not shown.
 
 ## At full size
 

@@ -276,13 +276,15 @@ def test_send_buffer_of_a_reused_connection_follows_its_lowest_round_trip(client
         connections = [channel.stream.connection, *server._tasks]
         return [each.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) for each in connections]
 
-    monkeypatch.setattr(tuning, "MAX_BYTES_PER_MICROSECOND", 0)
+    monkeypatch.setattr(tuning, "QUEUED_BYTES", 2**16)
+    monkeypatch.setattr(tuning.limit_send_buffer, "__defaults__", (2**16,))
+    monkeypatch.setattr(tuning, "read_round_trip_microseconds", lambda connection: 100)
     monkeypatch.setattr(tuning, "read_send_buffer_limit", lambda: math.inf)
     with start_servers(1) as (server,):
         server.register_method("read", echo_request, is_bulk=True)
         client.call(server.address, "read", b"")
         initial_sizes = read_buffer_sizes()
-        monkeypatch.setattr(tuning.limit_send_buffer, "__defaults__", (2**16,))
+        monkeypatch.setattr(tuning, "read_round_trip_microseconds", lambda connection: 0)
         client.call(server.address, "read", b"")
         assert read_buffer_sizes() == [2**16] * 2 != initial_sizes
 

@@ -17,7 +17,7 @@ from shardembed.transport.sockets import (
     resolve_in_event_loop,
 )
 from shardembed.transport.streams import Stream
-from shardembed.transport.tuning import limit_send_buffer
+from shardembed.transport.tuning import limit_request_buffer
 
 MAX_IDLE_CONNECTIONS_PER_ADDRESS = 4
 
@@ -153,7 +153,7 @@ class RpcClient:
             if idle_channel is None:
                 await self._connect_channel(channel, socket_address, timeout)
             elif is_blocking:
-                limit_send_buffer(channel.stream.connection)
+                limit_request_buffer(channel.stream.connection)
             await channel.send(request, payload)
             reply, reply_payload = await channel.receive_envelope(), await channel.receive_payload()
             is_reusable = is_pooled
@@ -181,5 +181,5 @@ class RpcClient:
         if self.is_closed:  # An interruption before connect() has no effect.
             raise ConnectionAbortedError
         await Handshake(stream, self._token, timeout).request_connection(Hello(self._job_id))
-        limit_send_buffer(stream.connection)  # Bulk calls share the link's queue with the mesh.
+        limit_request_buffer(stream.connection)  # Bulk calls share the link's queue with the mesh.
         stream.set_timeout(timeout)

@@ -11,6 +11,7 @@ from pathlib import Path
 MIN_ROUND_TRIP_OFFSET = 148
 # The send buffer does not limit a connection that is slower than this (25 Gbit/s).
 MAX_BYTES_PER_MICROSECOND = 3125
+MAX_REQUEST_BYTES_PER_MICROSECOND = 1000  # One thread's calls are not faster.
 TCP_NOTSENT_LOWAT = 25  # The socket module of conda-forge's Python lacks it.
 QUEUED_BYTES = 3 * 2**18
 HOSTS_PER_WINDOW_DIVISOR, MAX_WINDOW_DIVISOR = 16, 4
@@ -71,9 +72,23 @@ def limit_send_buffer(connection: socket.socket, queued_bytes: int = QUEUED_BYTE
 
     The round trips of a new connection may all have waited in a queue. A later call corrects that.
     """
+    delay_bytes = read_round_trip_microseconds(connection) * MAX_BYTES_PER_MICROSECOND
+    set_send_buffer(connection, queued_bytes + delay_bytes)
+
+
+def limit_request_buffer(connection: socket.socket) -> None:
+    """Like `limit_send_buffer`, but equal for all nearby peers, which then get equal rates."""
+    delay_bytes = read_round_trip_microseconds(connection) * MAX_REQUEST_BYTES_PER_MICROSECOND
+    set_send_buffer(connection, max(QUEUED_BYTES, delay_bytes))
+
+
+def read_round_trip_microseconds(connection: socket.socket) -> int:
+    """Return the lowest recent one."""
     info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, MIN_ROUND_TRIP_OFFSET + 4)
-    round_trip_microseconds = int.from_bytes(info[MIN_ROUND_TRIP_OFFSET:], sys.byteorder)
-    buffer_bytes = queued_bytes + round_trip_microseconds * MAX_BYTES_PER_MICROSECOND
+    return int.from_bytes(info[MIN_ROUND_TRIP_OFFSET:], sys.byteorder)
+
+
+def set_send_buffer(connection: socket.socket, buffer_bytes: int) -> None:
     # The kernel doubles SO_SNDBUF, after truncating it to wmem_max. A truncated size could limit
     # the throughput, so automatic sizing then remains in effect.
     with contextlib.suppress(FileNotFoundError):  # Some kernels hide the file in a namespace.
