@@ -44,6 +44,7 @@ taken about 9 of 15 s. That thread can run during the first steps; its cost ther
 | With those vectors, batches of 8 rows and prefetching | 199 | 134 |
 
 The two 64-bit multiplications per value are the limit, not memory. A host's 61 million rows take 12 core-seconds with AVX2. Other bits would need another generator.
+A row of fewer than 16 columns still takes a whole vector: 30 ns instead of 19 for 8 columns, and 28 instead of 12 for one (AVX-512).
 
 ## The first step
 
