@@ -1,20 +1,25 @@
 """A slow receiver delays no other stripe, and a file that omits it keeps its loss tolerance."""
 
+import contextlib
 import errno
 import itertools
 import math
 import threading
 import time
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from shardembed.checkpoint.directory import CommitDirectory
 from shardembed.checkpoint.format.names import FileName
+from shardembed.checkpoint.format.records import Piece
 from shardembed.checkpoint.pacing import CommitPace, CommitPacer
 from shardembed.checkpoint.redundancy import piece_sender
 from shardembed.redundancy.groups import RedundancyGroup, assign_groups, build_groups
 from shardembed.redundancy.policy import build_loss_policy
+from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
 from tests.support.checkpoints import CheckpointCluster, inject_faults
 from tests.support.clusters import wait_until
@@ -153,3 +158,27 @@ def test_placements_satisfy_the_loss_policy_and_bound_the_received_bytes(cluster
             for holder in holders[1:]:
                 received_bytes[holder] += 1 / stripe_count
         assert all(received_bytes[each] <= 1.601 * usual_bytes[each] for each in addresses)
+
+
+@pytest.mark.parametrize(("usual_seconds", "is_checked"), [(0.0, True), (3600.0, False)])
+def test_link_is_checked_only_for_a_call_that_is_slower_than_the_others(
+    tmp_path, monkeypatch, usual_seconds, is_checked
+):
+    def block_write(name, **context):
+        if name == "commit.write":
+            has_started.set()
+            is_released.wait()
+
+    monkeypatch.setattr(piece_sender, "LINK_CHECK_SECONDS", 0)
+    has_started, is_released = threading.Event(), threading.Event()
+    locations = SimpleNamespace(track_write=contextlib.nullcontext, is_link_broken=lambda _: True)
+    arguments = CommitDirectory(tmp_path), Piece("name", "a:1"), Cancellation(), locations
+    with inject_faults(block_write), piece_sender.PieceSender(*arguments) as sender:
+        try:
+            sender.begin_append(bytes(MIB))
+            has_started.wait()
+            with pytest.raises(piece_sender.LinkError) if is_checked else contextlib.nullcontext():
+                sender.check_operations(usual_seconds)
+            assert sender.pending_count == 1
+        finally:
+            is_released.set()

@@ -19,6 +19,8 @@ from shardembed.transport.rpc import UnreachableError
 # Per piece, so that producing, sending and writing overlap.
 MAX_PENDING_BLOCK_COUNT = 2
 LINK_CHECK_SECONDS = 2.0
+# An operation is stalled after that time and this multiple of the slowest that has ended.
+STALL_FACTOR = 2
 
 
 class DiskError(CommitWriteError):
@@ -62,6 +64,7 @@ class PieceSender:
         self._pending: deque[Future[None]] = deque()
         self._has_stopped = False
         self._start_time = math.inf  # Of the running operation.
+        self.operation_seconds = 0.0  # Of the latest one that has ended.
         with attribute_disk_errors(piece):
             self.writer = PieceWriter(store, piece.name)
 
@@ -98,12 +101,18 @@ class PieceSender:
         while len(self._pending) > max_pending_count:
             self.wait_for_operation()
 
-    def check_operations(self) -> None:
-        """Raise the error of an operation that has ended. Wait only for one that is stalled."""
-        while self._pending and (self._pending[0].done() or not self._get_check_timeout()):
-            self.wait_for_operation()
+    def check_operations(self, usual_seconds: float) -> None:
+        """Raise the error of an operation that has ended. Wait only for one that is stalled.
 
-    def wait_for_operation(self, is_unneeded: Callable[[], bool] = bool) -> None:
+        On a slow link, every operation can take LINK_CHECK_SECONDS.
+        """
+        min_time = time.monotonic() - LINK_CHECK_SECONDS - STALL_FACTOR * usual_seconds
+        while self._pending and (self._pending[0].done() or self._start_time < min_time):
+            self.wait_for_operation(is_stalled=True)
+
+    def wait_for_operation(
+        self, is_unneeded: Callable[[], bool] = bool, is_stalled: bool = False
+    ) -> None:
         """Return when the oldest operation has ended, or `is_unneeded` is true after a `notify`.
 
         No step may use this link, and then nothing else would notice that it is broken.
@@ -112,7 +121,7 @@ class PieceSender:
         if self._locations is None or (operation.done() and not operation.exception()):
             self._cancellation.wait_until(operation.done)
             return self._pending.popleft().result()
-        timeout = self._get_check_timeout()
+        timeout = 0.0 if is_stalled else LINK_CHECK_SECONDS
         with self._locations.track_write(self.address):
             while True:
                 self._cancellation.wait_until(lambda: operation.done() or is_unneeded(), timeout)
@@ -128,10 +137,6 @@ class PieceSender:
                     return self._pending.popleft().result()
                 timeout = LINK_CHECK_SECONDS
 
-    def _get_check_timeout(self) -> float:
-        """Return the time until the running operation has taken LINK_CHECK_SECONDS."""
-        return max(0.0, LINK_CHECK_SECONDS - max(0.0, time.monotonic() - self._start_time))
-
     def _submit_operation(self, function: Callable[[], None]) -> None:
         def run() -> None:
             if not self._has_stopped:
@@ -143,6 +148,7 @@ class PieceSender:
                     self._has_stopped = True
                     self._on_failure()
                     raise
+                self.operation_seconds = time.monotonic() - self._start_time
                 self._start_time = math.inf
 
         self._pending.append(operation := self._executor.submit(run))

@@ -74,14 +74,17 @@ class StripeSender:
 
     def _find_slowest_sender(self) -> PieceSender | None:
         """Return the one with the most pending operations, or raise the error of any."""
-        for sender in self._senders:
-            sender.check_operations()
+        self._check_operations()
         sender = max(self._senders, key=lambda each: each.pending_count)
         return sender if sender.pending_count else None
 
-    def _flush_buffers(self) -> None:
+    def _check_operations(self) -> None:
+        usual_seconds = max(sender.operation_seconds for sender in self._senders)
         for sender in self._senders:
-            sender.check_operations()
+            sender.check_operations(usual_seconds)
+
+    def _flush_buffers(self) -> None:
+        self._check_operations()
         self._send_parts(self._buffers, self._part_bytes)
         self._buffers, self._part_bytes = [], 0
 
