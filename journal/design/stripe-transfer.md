@@ -34,9 +34,9 @@ Seconds until half of the hosts and the last one had finished, with 3 of 22 link
 | Links | Before | Only the other two changes | With omission |
 |---|---|---|---|
 | 600 Mbit/s for both directions, files of 400 MB. The second commit of three alternating runs | 40, 45; 40, 45; 40, 41 | 32, 42 (one run) | 20, 23; 19, 23; 19, 23 |
-| 400 Mbit/s in each direction, 300 MB. One run each | 31, 32 | 27, 41 | 15, 25 |
+| 400 Mbit/s in each direction, 300 MB. Single runs | 31, 32; 27, 35 | 24, 29; 29, 33 | 15, 25 |
 
-The slow hosts' own files need 22 s in both. **The 41 s is worse than before,** for no known reason. It applies to slow links that have not been detected.
+The slow hosts' own files need 22 s in both.
 
 `marketplace` on 8 hosts with one link at 40% of 600 Mbit/s, 120 steps, one run each, with equal digests: a periodic commit cost
 8.9 and 11.5 s of training before, and 4.2 and 4.2 s after. Steps took 1.1 s between commits, and 1.6 to 1.8 s during them before, 1.4 s after.
@@ -71,7 +71,8 @@ requirement. Hosts with steal time on links that limit everybody are omitted wit
 ## The window and the calls
 
 Each part of a stripe has its own buffer, and a file has three per stripe. A lagging receiver can hold two thirds of them, which is most of its stripe at full size.
-A call that has taken 2 s still stops the writer, which then checks the link as before.
+A stalled call still stops the writer, which then checks the link. At first every call of 2 s counted as stalled. On links of 20 MB/s all calls are that slow, so the writer waited for each in turn,
+and the second row above took 40 and 41 s without omission. The limit now adds twice the duration of the slowest recent call.
 
 | 14 hosts, each suspended for 1.2 s in 5% of the time; three commits, s | Last host |
 |---|---|
