@@ -11,6 +11,9 @@ update of another thread also copied its locks.
 that lacks it, the child gets one thread. Always using one thread would slow down large requests, and
 `torch.set_num_threads` also changes the count of threads that start meanwhile.
 
+With three or more threads, the child then often failed with "Invalid thread pool" (106 of 150 forks with eight). PyTorch replaces a second pool at its first
+use after a fork, and the new OpenMP threads raced for that. The forking thread now does it first, and none of 150 failed.
+
 **Not fixed.** The first version of the test let a request's thread exit during the fork. One of its first six children
 then spun in MKL's `mm_account_ptr_by_tid`. With the thread kept alive, none of 300 did. That cleanup runs outside any call
 of the loader, and needs no `ServingModel`.

@@ -53,6 +53,15 @@ for name, method, argument in [
     has_entered.wait()
     check_worker()
     future.result()
+
+# Several new threads of the child begin their first operation at once.
+torch.set_num_threads(8)
+(values := torch.ones(512, 16, 32)).sum(1)
+for _ in range(20):
+    if (process_id := os.fork()) == 0:
+        values.sum(1)
+        os._exit(0)
+    assert os.waitpid(process_id, 0)[1] == 0
 """
 
 

@@ -40,6 +40,12 @@ def release_model_locks() -> None:
     registry_lock.release()
 
 
+def restart_thread_pool() -> None:
+    """PyTorch replaces its pool at the first use after a fork, and new threads race for it."""
+    if registered_locks and (thread_count := torch.get_num_threads()) > 1:
+        torch.set_num_threads(thread_count)
+
+
 os.register_at_fork(
     before=acquire_model_locks,
     after_in_parent=release_model_locks,
@@ -48,6 +54,8 @@ os.register_at_fork(
 # A child would wait forever for the OpenMP threads of its parent. OpenMP 5 can end them, and starts
 # new ones on demand. Some PyTorch wheels have an earlier OpenMP.
 if pause_openmp := getattr(ctypes.CDLL(None), "omp_pause_resource_all", None):
-    os.register_at_fork(before=functools.partial(pause_openmp, OMP_PAUSE_SOFT))
+    os.register_at_fork(
+        before=functools.partial(pause_openmp, OMP_PAUSE_SOFT), after_in_child=restart_thread_pool
+    )
 else:
     os.register_at_fork(after_in_child=lambda: torch.set_num_threads(1))
