@@ -31,6 +31,9 @@ Below the limit and at a launch, those members are excluded instead of the spare
 
 **Cost.** One more probe. Below the host limit, the exchange is a stop without a preload.
 
+**Below the host limit.** The simulator found that a spare only joined there. A dedicated coordinator that is alone in its zone protects nothing as the fifth of five members, but does as the fourth of four.
+If no join suffices, spares now replace members too.
+
 **Several spares.** The first fix tried one spare at a time, and missed sets that need several spares with broken links to different members. The search now tries each subset of the
 spares that have a broken link, smallest first. That is exact for up to 6 of them, as a comparison with all sets shows in `tests/cluster/test_safe_members.py`.
 The general problem contains the maximum independent set, so with more it tries 64 subsets and then prefixes.

@@ -66,6 +66,12 @@ def test_dedicated_coordinator_trains_if_it_is_alone_in_another_domain():
     assert select_names(observe_zones("yxxy"), coordinator_host_count=1) == "bcd"
 
 
+def test_dedicated_coordinator_replaces_a_member_if_its_join_protects_no_domain():
+    for member_names in ("", "bcde", "abcd"):
+        observation = observe_zones("yxxxx", member_names)
+        assert select_names(observation, coordinator_host_count=1) == "abcd"
+
+
 @pytest.mark.parametrize(("zones", "expected_names"), [("xxxy", "abcd"), ("xxyy", "abc")])
 def test_straggler_stays_if_it_is_alone_in_another_domain(zones, expected_names):
     straggler = Straggler(name="d", agent_id="d", resource="link", slowdown=50, expiry_time=1e12)

@@ -168,7 +168,8 @@ def protect_domains(
 ) -> list[AgentView]:
     """Return `members` with the fewest of the first `spares` that make every domain protected.
 
-    The spares join, or replace members at the host limit. If they are too few, nothing changes.
+    The spares join, or replace members at the host limit or if joining does not suffice. If they
+    are too few, nothing changes.
     """
     if (domain := find_unprotected_domain(members)) is None or len(members) == 1:
         return members
@@ -182,13 +183,14 @@ def protect_domains(
             a.name,
         ),
     )
-    selected = list(members)
-    for spare in (agent for agent in spares if agent.failure_domain != domain):
-        if len(selected) == policy.max_host_count:
-            selected.remove(replaceable.pop())
-        selected.append(spare)
-        if find_unprotected_domain(selected) is None:
-            return selected
+    for max_count in (policy.max_host_count, len(members)):
+        selected, removable = list(members), list(replaceable)
+        for spare in (agent for agent in spares if agent.failure_domain != domain):
+            if len(selected) == max_count:
+                selected.remove(removable.pop())
+            selected.append(spare)
+            if find_unprotected_domain(selected) is None:
+                return selected
     return members
 
 
