@@ -199,6 +199,8 @@ Of the first 1,000 seeds, 339 have an adoption and 91 two groups, and none fails
 | The modeled adoption omits its fence, or its comparison of the heads | None. These are edits of the model, so `tests/cluster/test_adoption.py` remains the evidence for the fence |
 
 One of 5,701 further schedules failed `notice`: [a coordinator did not look for other receivers](../bugs/blocked-receiver-hides-peers.md). It needed none of the additions, only more seeds with two coordinators.
+Five more failed among the seeds from 20,000 to 32,180. In four, [a dedicated coordinator could have protected a rack](../bugs/unsafe-choice-of-members.md), but only by replacing a member.
+In one, [an adopted commit was published after its members were gone](../bugs/head-published-after-the-notice.md).
 
 ## Wrong guesses
 

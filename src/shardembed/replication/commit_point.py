@@ -51,7 +51,17 @@ def publish_pending_head(state: ReplicationState) -> None:
 
 
 def may_be_protected(state: ReplicationState) -> bool:
-    """Return False only if the inventories show that the remaining hosts lack the stored commit."""
+    """Return False only if the inventories show that the remaining hosts lack the stored commit.
+
+    An agent that the coordinator does not hear may have it. Only the leaving hosts can give that
+    agent the pending one too, so the members among them must still answer.
+    """
+    generation = state.cluster.generation
+    if generation and any(
+        host.agent_id in generation.member_ids and not state.records[host.address].inventory
+        for host in state.cluster.hosts
+    ):
+        return True
     records = (state.records[host.address] for host in state.cluster.hosts if not host.is_leaving)
     if any(record.is_source_only or not record.inventory for record in records):
         return True

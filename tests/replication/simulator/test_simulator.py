@@ -74,6 +74,11 @@ def test_coordinator_whose_only_receiver_has_a_blocked_disk_copies_to_other_agen
     assert run_schedule(Schedule(7956, 6, 3, faults=faults)).outcome == "recovered"
 
 
+@pytest.mark.parametrize("seed", [20397, 22843])
+def test_membership_schedules_that_once_failed_violate_no_promise(seed):
+    assert run_schedule(generate_membership_schedule(seed)).outcome == "recovered"
+
+
 @pytest.mark.parametrize("name", BUGS | EXTENDED_BUGS | MEMBERSHIP_BUGS)
 def test_reintroduced_bug_is_found_and_minimized(name):
     bug = (BUGS | EXTENDED_BUGS | MEMBERSHIP_BUGS)[name]
