@@ -12,6 +12,9 @@ then replaced the run that the members knew, even if the new run had no commit.
 from nothing yields to the trained run of a running agent, until it has a commit after step 0 (`find_superseding_run`).
 After that, it yields only to enough running members of the same job with a later step (`find_longer_run`). A disk that already has its commits is refused. See [the options](../design/commit-histories.md#newcomers-at-an-emptied-etcd).
 
+One run of CI still failed: a member that was suspended just after its first trained commit knew only the step of its last heartbeat response, and so joined the new run.
+`get_known_run` now includes the step that the host has logged itself.
+
 **Cost.** A new job whose agents started more than 2 s before etcd begins up to 20 s later. A running agent of a longer run that stays alone is refused 20 s later.
 
 **Test.** `tests/cluster/test_emptied_store.py`.

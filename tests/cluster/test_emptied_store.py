@@ -2,9 +2,11 @@
 
 import os
 import signal
+from types import SimpleNamespace
 
 import pytest
 
+from shardembed.cluster.common.host import Host
 from shardembed.config.run_record import RunRecord
 from shardembed.replication.runs import KnownRun, find_longer_run
 from shardembed.telemetry.status import read_latest_status
@@ -69,6 +71,22 @@ def test_run_without_a_trained_commit_yields_to_that_of_a_running_member(harness
         assert "of step 0 of another run" in newcomer.wait_for_exit(2).stderr
     else:
         harness.check_result(newcomer)
+
+
+@pytest.mark.parametrize(
+    ("run_id", "logged_step", "expected_step"), [("own", 4, 4), ("own", 0, 0), ("other", 4, 0)]
+)
+def test_member_knows_its_logged_step_before_a_heartbeat_response_has_it(
+    run_id, logged_step, expected_step
+):
+    checkpointer = SimpleNamespace(
+        run=RunRecord(run_id="own"),
+        reported_step=0,
+        logged_step=logged_step,
+        confirmed_head=SimpleNamespace(run_id=run_id, step=4),
+    )
+    known = Host.get_known_run(SimpleNamespace(checkpointer=checkpointer))
+    assert known.reported_step == expected_step
 
 
 def test_trained_new_run_yields_to_running_members_with_a_later_step(harness, etcd):

@@ -236,8 +236,14 @@ class Host:
         return report_location(setting, self.job, self.settings.output, self.checkpointer)
 
     def get_known_run(self) -> KnownRun | None:
-        run = self.checkpointer.run
-        return KnownRun(run, self.checkpointer.reported_step) if run else None
+        """A host logs a commit before a heartbeat response reports it."""
+        checkpointer, head = self.checkpointer, self.checkpointer.confirmed_head
+        if (run := checkpointer.run) is None:
+            return None
+        is_logged = head and head.run_id == run.run_id and head.step <= checkpointer.logged_step
+        return KnownRun(
+            run, max(checkpointer.reported_step, head.step if head and is_logged else -1)
+        )
 
     def follow_run(self, known: KnownRun, step: int) -> None:
         """Join the coordinator's run, which is at `step`, unless this host's may replace it."""
