@@ -334,10 +334,20 @@ class Launcher:
             if host.process and (host.start_count == 1 or is_tracking):
                 with contextlib.suppress(subprocess.TimeoutExpired):
                     host.process.wait(max(0.0, deadline - time.monotonic()))
+        for host in self._hosts:  # A later status of theirs would hide the launcher's last one.
+            host.kill_agent()
+
+    def _read_agent_status(self) -> JobStatus | None:
+        """An agent that restarts as the job ends has a later status, which describes no run."""
+        statuses = (read_latest_status([host.directory]) for host in self._hosts)
+        ended = [s for s in statuses if s and s.has_ended and s.time >= self._launch_time]
+        if ended:
+            return max(ended, key=lambda status: (len(status.evaluations), status.time))
+        return read_latest_status(host.directory for host in self._hosts)
 
     def _update_status(self) -> None:
         self._status_time = time.monotonic()
-        status = read_latest_status(host.directory for host in self._hosts)
+        status = self._read_agent_status()
         if status and status.time >= self._launch_time:
             self._agent_status = status
             self._has_trained |= status.phase not in ("waiting", "planning", "restoring")
