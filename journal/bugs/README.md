@@ -93,32 +93,47 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [`resume --from-commit` refused a restored backup](backup-not-listed.md)
 - [The gate scored the warm start with other weights](baseline-with-other-weights.md)
 - [A blocked deletion kept an agent from exiting](blocked-deletion-prevents-exit.md)
+- [A coordinator whose only receiver had a blocked disk did not look for others](blocked-receiver-hides-peers.md)
 - [The new cell rules changed earlier models, and missed some inputs](cell-rules-regressions.md)
 - [The value of a cell depended on the file format, the request's form or the other rows](cell-value-depends-on-form.md)
+- [Commit traffic made the planner decline relocation](commit-traffic-disables-relocation.md)
 - [Three failures around a compiled program](compiled-job-failures.md)
 - [A resume accepted a changed constant](constants-missing-from-identity.md)
+- [The next night replaced the further steps of a continued night](continued-night-replaced.md)
+- [Commits kept the credentials in `model.kwargs`](credentials-in-commits.md)
 - [A job stayed at step 0 past its deadline](deadline-before-the-first-step.md)
 - [A default hid a null column from the gate](defaults-hide-null-columns.md)
+- [The default of a struct's field read a timestamp, or filled NaN](defaults-of-struct-fields.md)
 - [Training and loads of an eager model recorded too few, or different, inputs](eager-inputs-recorded-incompletely.md)
 - [A compiled program lacked effects of the model's code](effects-missing-from-programs.md)
 - [One entry's version pinned another entry of the table](entry-pins-other-entry.md)
+- [Commits stopped when etcd reached its space quota](etcd-space-quota.md)
 - [`evaluate` scored trained rows as the holdout](evaluate-holdout-moves.md)
 - [`export` published another job, or settings that had been corrected](export-of-another-job-or-setting.md)
+- [An exception in a count kernel meant "no tasks"](failed-count-as-no-tasks.md)
+- [A hand-over after the export was logged as a fault](fault-logged-after-the-export.md)
 - [`torch.set_flush_denormal` corrupted moved rows](flushed-subnormals.md)
 - [A frozen night expired the keys of a dynamic table](frozen-steps-expire-keys.md)
 - [Leaving hosts waited for an agent that reached no receiver](hand-over-driver-without-receiver.md)
 - [Leaving hosts handed over only under one coordinator, or under none](hand-over-needs-one-coordinator.md)
+- [A head was published after the notice of its members had ended](head-published-after-the-notice.md)
 - [A run's identity and outcome were inferred](inferred-run-identity.md)
 - [`predict --keep` changed distant INT96 timestamps](kept-int96-timestamp-overflows.md)
+- [Wrong results that remain possible, and why](limits-without-a-fix.md)
 - [Agents on Debian never connected over IPv6](listener-of-one-address-family.md)
+- [The listing fetched the input up to 3.3 times](listing-repeats-slow-reads.md)
+- [A hand-over waited for a read of its own blocked disk](manifest-read-on-a-blocked-disk.md)
 - [A member without etcd never learned of a new coordinator](member-without-etcd-misses-successor.md)
 - [A column that a file lacks became one string per row](missing-columns-as-text-constants.md)
 - [The date 9999-12-31 overflowed in nanoseconds](nanosecond-timestamp-overflow.md)
 - [New agents restarted a running job after etcd was emptied](newcomers-restart-running-job.md)
 - [JSON replaced infinity and NaN by null, and nothing read the result back](nonfinite-values-lost-in-json.md)
 - [Generated code selected other buckets, and omitted range checks](operators-differ-from-aten.md)
+- [An ORC stripe was decoded whole](orc-stripe-decoded-whole.md)
 - [A hung mount at `commit.url` kept agents from a signal, and discarded their steps](outage-of-the-commit-location.md)
 - [An S3 store that ignores `If-None-Match` was accepted](partial-s3-conditions.md)
+- [The coordinator did not see the micro-batches that a slow host had passed on](passed-samples-unreported.md)
+- [A spare did not preload for a member that fell silent during a confirmation](preload-of-a-deleted-commit.md)
 - [Another user's job blocked a shared `commit.url`](private-job-at-shared-url.md)
 - [The program cache changed a job's result](program-cache-changed-results.md)
 - [Pruning dropped files with matching rows](pruning-drops-matching-files.md)
@@ -126,14 +141,19 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [Reordering merged separate requests](reordered-requests.md)
 - [Replacements eroded the tolerance of a large cluster](replacements-erode-the-tolerance.md)
 - [The disk check predicted almost no new rows for a log of requests](request-logs-defeat-disk-check.md)
+- [The rerun of a trained job exported below a bare mount point](rerun-below-a-mount-point.md)
+- [A restarted agent hid the last status of `train`](restarted-agent-hides-final-status.md)
 - [A restore from stripes silenced healthy hosts](restore-silences-hosts.md)
 - [Three faults around an output's index and a job's ID](restored-index-and-refused-launch.md)
 - [A resume accepted the same files in another order](resume-accepts-other-file-order.md)
 - [A frozen layer's cache kept its initial values after a warm start](retained-initial-values.md)
+- [A retry with other columns trained twice](retry-with-other-columns.md)
+- [A rollback did not withhold a model](rollback-missed-by-a-publication.md)
 - [The reader tried every subset of stripes](search-for-corrupt-stripes.md)
 - [The loaders depended on the state of their process](serving-depends-on-host-process.md)
 - [Serving programs with shared state, foreign operators or hidden dependences](serving-program-unchecked.md)
 - [A server accepted updates that it could not apply](serving-update-on-other-base.md)
+- [A killed agent pinned its table snapshot](snapshot-of-a-killed-agent.md)
 - [Local snapshots kept the space that a hand-over needed](snapshots-block-copies.md)
 - [Workers on busy cores: not reproduced](starved-workers.md)
 - [A coordinator decided from what only an earlier term knew](state-of-an-earlier-term.md)

@@ -1,6 +1,6 @@
 # A hand-over waited for a read of its own blocked disk
 
-**Found by** following a lead of an independent model-run test.
+**Found by** testing a suspicion of an independent model-run test.
 
 **Symptom.** Without etcd, the agent that requested the copies of leaving hosts read the manifest from its own disk, which then blocked. No file was copied,
 although another leaving host had the whole commit. A disk that blocks earlier does no harm: its inventory times out, and the manifest is read from a peer.

@@ -21,7 +21,7 @@ Release 0.5.0 began after the listing, with one thread, and had 4 of 20 GiB when
 | One `MADV_COLLAPSE` per 16 MiB instead of per 2 MiB | 1.34 to 1.41 GB/s instead of 1.21, and an eighth of the GIL handoffs |
 | Seeding on first use | Not built. One step touches every huge page, so it needs small pages, and a check in every kernel that reads a row |
 
-My wrong guess was that a low priority and few calls protect the agent. The late agents' main threads were blocked in imports, with no CPU time. `MADV_COLLAPSE` waits for
+The wrong guess was that a low priority and few calls protect the agent. The late agents' main threads were blocked in imports, with no CPU time. `MADV_COLLAPSE` waits for
 all cores while it holds the process's `mmap` lock, which is the probable cause. The child process has not yet run on hosts with steal time.
 
 The limit rises with what the agent knows: a third of the free memory, 65% after the model check, and all but 5 GiB after the listing if that is more.
