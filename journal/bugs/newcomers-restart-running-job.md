@@ -18,3 +18,16 @@ One run of CI still failed: a member that was suspended just after its first tra
 **Cost.** A new job whose agents started more than 2 s before etcd begins up to 20 s later. A running agent of a longer run that stays alone is refused 20 s later.
 
 **Test.** `tests/cluster/test_emptied_store.py`.
+
+## A job with changed settings did not replace the new run
+
+Found by an independent model-run test of the fix above.
+
+**Symptom.** A job had been restarted with more `training.epochs`. After etcd was emptied, its members were refused with status 2, although the new agent had the same arguments.
+
+**Cause.** The run's record kept the job fingerprint from before its first commit, which includes settings that a restart may change.
+
+**Fix.** Each generation stores its own fingerprint, with the write of the record that it already made. A run without a fingerprint gets none,
+since it would then yield too: that of `resume --from-commit` must not. Its members still cannot replace a trained new run.
+
+**Test.** `test_trained_new_run_yields_to_a_member_that_was_restarted_with_more_steps` in the same file.

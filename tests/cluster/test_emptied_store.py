@@ -145,3 +145,28 @@ def test_longer_run_needs_the_same_job_and_enough_members(
     run = RunRecord(run_id="new", job_fingerprint=fingerprint)
     longer = find_longer_run(run, step, [(earlier, host_count)] * agent_count)
     assert longer == (earlier if is_replaced else None)
+
+
+def test_trained_new_run_yields_to_a_member_that_was_restarted_with_more_steps(harness, etcd):
+    harness.write_job(410, commit={"interval_steps": 50})
+    harness.start_agent("a", etcd, 1, "--set", "training.max_steps=50").wait_for_exit(0)
+    harness.add_step_barrier(404)
+    harness.faults.add_rule("trained", "cluster.step", "delay", step=52, after_rule="emptied")
+    harness.faults.add_rule(
+        "delay", "cluster.step", "delay", is_repeated=True, after_rule="trained"
+    )
+    member = harness.start_agent("a", etcd, 1)
+    harness.wait_for_fault("barrier")
+    harness.wait_for_event("step_committed", step=400)
+    member.process.send_signal(signal.SIGSTOP)
+    delete_records(etcd)
+    harness.faults.mark_fired("emptied")
+    newcomer = harness.start_agent("b", etcd, 1)
+    harness.wait_for_event("step_committed", step=50, host="b")
+    member.process.send_signal(signal.SIGCONT)
+    harness.faults.release("barrier")
+    wait_until(lambda: newcomer.process.poll() or member.process.poll(), "the refusal of a disk")
+    assert member.process.poll() in (None, 0), member.stderr
+    assert "of another run" in newcomer.wait_for_exit(2).stderr
+    harness.faults.release("delay")
+    harness.check_result(member)

@@ -11,9 +11,9 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     base_commit_id: str = ""
     # Whether earlier heads without a `run_id` are declared to precede that commit.
     includes_unidentified_heads: bool = False
-    # Until the first commit, which stores both: the job's fingerprint, and its deadline.
+    # That of the latest generation. Empty unless the run was created without a commit.
     job_fingerprint: str = ""
-    deadline: Deadline | None = None
+    deadline: Deadline | None = None  # Used until the first commit, which stores it.
     commit_location_id: str | None = None  # Of `commit.url`.
 
 

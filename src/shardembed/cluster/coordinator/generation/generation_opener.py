@@ -72,7 +72,8 @@ class GenerationOpener:
                 break
         if stored.head and stored.run and stored.run.run_id != run.run_id:
             self._records.discard_head()  # First, so that no run is stored with another's head.
-        self._records.publish_run(run := run if head else self._prepare_first_commit(run))
+        run = self._update_job_fingerprint(run) if head else self._prepare_first_commit(run)
+        self._records.publish_run(run)
         known_heads = [self._context.state.head, *(inventory.head for inventory in inventories)]
         if head and not all(is_ancestor(each, head) for each in set(known_heads) if each):
             results = [BeginResult(None, ())] * len(results)  # They may build on another commit.
@@ -182,6 +183,13 @@ class GenerationOpener:
             self._context.cancellation.get_result(self._host.refuse_disks(refusals))
         for address in refusals.keys() & self._context.addresses:
             raise PeerError(f"the state directory at {address} {refusals[address]}")
+
+    def _update_job_fingerprint(self, run: RunRecord) -> RunRecord:
+        """A restart may change settings such as `training.epochs`. See `is_longer_run`."""
+        if not run.job_fingerprint:  # Such a run never yields to another.
+            return run
+        fingerprint = self._host.get_prepared_job().fingerprint
+        return msgspec.structs.replace(run, job_fingerprint=fingerprint)
 
     def _prepare_first_commit(self, run: RunRecord) -> RunRecord:
         """A restart keeps the run with the time of its deadline, unless the job has changed."""
