@@ -97,6 +97,17 @@ so the job never named its shortfall.
 
 **Notes.** A host prefaults at most 0.5 GiB less than before.
 
+## Prefaulting ignored other processes in its cgroup
+
+**Found by** an independent model-run review, from the code. No kill was reproduced.
+
+**Cause.** The prefaulted size follows the cgroup's limit, which protects an agent that is alone in it. But the check for memory that other
+processes use read only the machine's figures. Two agents in one container could each fault in 65% of its limit.
+
+**Fix.** Prefaulting also stops when the anonymous and shared memory of any enclosing cgroup reaches 85% of its limit. Pages are not returned if other processes grow later.
+
+**Test.** `test_prefaulting_ends_when_other_processes_fill_the_cgroup` in `tests/cluster/test_prefaulting.py`, with simulated cgroup files.
+
 <a id="replica-fill-exceeds-planned-memory"></a>
 
 ## Filling replicas took several times the table's size

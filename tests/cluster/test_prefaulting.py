@@ -4,6 +4,7 @@ import psutil
 import pytest
 
 from shardembed.cluster.common import prefaulting
+from shardembed.system import linux
 from tests.support.jobs import create_job
 
 # The agent, its template and one worker, measured in a memory cgroup.
@@ -42,8 +43,36 @@ def test_agent_keeps_most_cores_until_it_has_started(tmp_path, monkeypatch):
     assert record_population(tmp_path, "restart", local_agent_count=4)[1:] == (8, 19)
 
 
-def test_prefaulting_ends_when_other_processes_fill_the_machine(monkeypatch):
+def test_prefaulting_ends_when_other_processes_fill_the_machine(tmp_path, monkeypatch):
+    monkeypatch.setattr(linux, "CGROUP_ROOT", tmp_path)
     for available_bytes, expected in ((2**33, True), (2**30, False)):
         memory = types.SimpleNamespace(total=2**34, available=available_bytes)
         monkeypatch.setattr(psutil, "virtual_memory", lambda memory=memory: memory)
         assert prefaulting.has_free_memory() == expected
+
+
+@pytest.mark.parametrize(
+    ("membership", "limit_path", "limit", "statistics", "expected"),
+    [
+        ("0::/job/step", "job/memory.max", 1000, "anon 300\nfile 600\nshmem 600", False),
+        ("0::/job/step", "job/memory.max", 1000, "anon 300\nfile 700\nshmem 500", True),
+        ("0::/", "memory.high", 1000, "anon 900\nshmem 0", False),
+        ("0::/", "memory.max", "max", "anon 900\nshmem 0", True),
+        ("0::/", "memory.max", 1000, None, True),
+        ("4:memory:/", "memory/memory.limit_in_bytes", 1000, "total_rss 1\ntotal_shmem 900", False),
+        ("4:memory:/", "memory/memory.limit_in_bytes", 1000, "total_rss 1\ntotal_cache 900", True),
+    ],
+)
+def test_prefaulting_ends_when_other_processes_fill_the_cgroup(
+    tmp_path, monkeypatch, membership, limit_path, limit, statistics, expected
+):
+    (tmp_path / "membership").write_text(membership)
+    (limit_path := tmp_path / limit_path).parent.mkdir(exist_ok=True)
+    limit_path.write_text(f"{limit}\n")
+    if statistics:
+        limit_path.with_name("memory.stat").write_text(f"{statistics}\n")
+    monkeypatch.setattr(linux, "MEMBERSHIP_PATH", tmp_path / "membership")
+    monkeypatch.setattr(linux, "CGROUP_ROOT", tmp_path)
+    memory = types.SimpleNamespace(total=2**34, available=2**34)
+    monkeypatch.setattr(psutil, "virtual_memory", lambda: memory)
+    assert prefaulting.has_free_memory() == expected

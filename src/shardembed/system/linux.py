@@ -4,6 +4,7 @@ CPython omits `os.memfd_create`, `os.pidfd_open` and `signal.pidfd_send_signal` 
 against old headers, as by conda-forge, so these calls go to the C library of the running system.
 """
 
+import contextlib
 import ctypes
 import functools
 import math
@@ -69,21 +70,47 @@ def raise_open_file_limit() -> int:
     return hard_limit
 
 
+def iterate_cgroup_directories(
+    controller: str, membership_path: Path, cgroup_root: Path
+) -> Iterator[tuple[Path, bool]]:
+    """Yield each cgroup at or above this process, and whether it has version 1."""
+    for line in membership_path.read_text().splitlines():
+        _, controllers, path = line.split(":", 2)
+        if not controllers or controller in controllers.split(","):
+            group = Path(path.lstrip("/"))
+            for directory in (group, *group.parents):
+                yield cgroup_root / controllers / directory, bool(controllers)
+
+
 def read_cgroup_limits(
     controller: str, v1_names: list[str], v2_name: str, membership_path: Path, cgroup_root: Path
 ) -> Iterator[list[int]]:
     """Yield the numbers in the named files of each limited cgroup at or above this process."""
-    for line in membership_path.read_text().splitlines():
-        _, controllers, path = line.split(":", 2)
-        if controllers and controller not in controllers.split(","):
-            continue
-        group, names = Path(path.lstrip("/")), v1_names if controllers else [v2_name]
-        for directory in (group, *group.parents):
-            paths = [cgroup_root / controllers / directory / name for name in names]
-            if all(os.access(path, os.R_OK) for path in paths):
-                words = [word for path in paths for word in path.read_text().split()]
-                if all(map(str.isdigit, words)):
-                    yield list(map(int, words))
+    for directory, is_v1 in iterate_cgroup_directories(controller, membership_path, cgroup_root):
+        paths = [directory / name for name in (v1_names if is_v1 else [v2_name])]
+        if all(os.access(path, os.R_OK) for path in paths):
+            words = [word for path in paths for word in path.read_text().split()]
+            if all(map(str.isdigit, words)):
+                yield list(map(int, words))
+
+
+def read_cgroup_memory_fraction() -> float:
+    """Return the highest used fraction of a cgroup's limit, without the reclaimable page cache."""
+    fractions = [0.0]
+    for directory, is_v1 in iterate_cgroup_directories("memory", MEMBERSHIP_PATH, CGROUP_ROOT):
+        keys = ("total_rss", "total_shmem") if is_v1 else ("anon", "shmem")
+        for name in ("memory.limit_in_bytes",) if is_v1 else ("memory.max", "memory.high"):
+            with contextlib.suppress(OSError, ValueError):  # No limit: absent, or "max".
+                limit = int((directory / name).read_text())
+                if 0 < limit < get_physical_bytes():
+                    lines = (directory / "memory.stat").read_text().splitlines()
+                    statistics = dict(map(str.split, lines))
+                    fractions.append(sum(int(statistics.get(key, 0)) for key in keys) / limit)
+    return max(fractions)
+
+
+def get_physical_bytes() -> int:
+    return os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
 
 
 def read_memory_limit(
@@ -98,8 +125,7 @@ def read_memory_limit(
             "memory", ["memory.limit_in_bytes"], name, membership_path, cgroup_root
         )
     ]
-    physical_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    return min([physical_bytes, *(limit for (limit,) in limits)])
+    return min([get_physical_bytes(), *(limit for (limit,) in limits)])
 
 
 @functools.cache

@@ -14,7 +14,7 @@ from shardembed.config.job import Job
 from shardembed.config.tables import build_table_layouts
 from shardembed.planner.cluster import HOST_BYTES, WORKER_BYTES
 from shardembed.storage.commit_sizes import RESIDENT_BUFFER_FRACTION
-from shardembed.system.linux import get_core_count
+from shardembed.system.linux import get_core_count, read_cgroup_memory_fraction
 from shardembed.system.prefaulted_block import PrefaultedBlock
 from shardembed.system.threads import start_thread
 
@@ -23,7 +23,7 @@ MAX_MEMORY_FRACTION = 0.65
 # Of that limit, until a job that has no commit has checked its model.
 LAUNCH_FRACTION = 0.5
 PLANNING_BYTES = 5 * 2**30  # After the listing, a large host needs at most this for its plan.
-# Of the machine's memory, which other agents may be prefaulting too.
+# Of the machine's memory and of each cgroup's limit, where other agents may be prefaulting too.
 MIN_AVAILABLE_FRACTION = 0.15
 # The arrays of `RowTracker` and of relocation reuse the pages that the shards leave.
 BOOKKEEPING_ROW_BYTES = 49
@@ -51,7 +51,8 @@ def get_max_early_bytes(settings: AgentSettings) -> float:
 
 def has_free_memory() -> bool:
     memory = psutil.virtual_memory()
-    return bool(memory.available > MIN_AVAILABLE_FRACTION * memory.total)
+    available_fraction = min(memory.available / memory.total, 1 - read_cgroup_memory_fraction())
+    return bool(available_fraction > MIN_AVAILABLE_FRACTION)
 
 
 def estimate_share_bytes(job: Job, host_count: int) -> float:
