@@ -4,9 +4,11 @@ import pytest
 from msgspec.structs import replace
 
 from shardembed.checkpoint.reader import open_commit
+from shardembed.config.identity import check_same_arithmetic, describe_arithmetic
 from shardembed.config.job import CommitConfig, ModelConfig, WarmStartConfig
 from shardembed.config.loader import load_job
 from shardembed.config.redaction import encode_redacted_json, redact_job, redact_text
+from shardembed.errors import InvalidJobError
 from tests.support.checkpoints import CheckpointCluster, build_job
 from tests.support.jobs import write_job
 
@@ -60,3 +62,12 @@ def test_commit_has_no_credentials_of_model_kwargs(tmp_path):
         cluster.train()
     with open_commit([str(tmp_path)]) as commit:
         assert "hunter2" not in repr(commit.manifest.job)
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="README.md")
+def test_resume_refuses_another_url_parameter_that_is_no_credential():
+    urls = (f"https://host/a?tokenizer=v{version}" for version in (1, 2))
+    models = (ModelConfig(factory="unused:Model", kwargs={"url": url}) for url in urls)
+    jobs = (redact_job(replace(build_job(), model=model)) for model in models)
+    with pytest.raises(InvalidJobError, match="kwargs"):
+        check_same_arithmetic(*map(describe_arithmetic, jobs))

@@ -342,6 +342,18 @@ def test_default_of_a_field_reads_no_unused_orc_timestamp(tmp_path, features):
     assert [row["user.tier"] for row in list_decoded_rows(job, read_batches(job))] == [[5], []]
 
 
+@pytest.mark.xfail(raises=InvalidInputError, strict=True, reason="README.md")
+def test_default_of_a_field_reads_no_unused_timestamp_of_an_orc_map(tmp_path):
+    map_type = pa.map_(pa.string(), pa.timestamp("us"))
+    user_type = pa.struct({"valid_to": map_type, "geo": pa.struct({"city": pa.int64()})})
+    user = {"valid_to": [("plan", datetime.datetime(9999, 12, 31))], "geo": {"city": 1}}
+    table = pa.table({"user": pa.array([user, None], user_type), "label": [0, 1]})
+    pyarrow.orc.write_table(table, tmp_path / "0.orc")
+    data = {"train": "0.orc", "column_defaults": {"user.tier": 5}}
+    job = load_cell_job(tmp_path, data, ["user.tier"])
+    assert [row["user.tier"] for row in list_decoded_rows(job, read_batches(job))] == [[5], []]
+
+
 @pytest.mark.parametrize("compression", ["uncompressed", "zlib", "snappy", "zstd"])
 def test_default_of_a_field_fills_an_orc_struct_with_only_timestamps(tmp_path, compression):
     time = datetime.datetime(9999, 12, 31)

@@ -3,6 +3,9 @@
 import os
 import signal
 import threading
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
 
 from shardembed import load_model
 from shardembed.config.loader import load_job
@@ -51,3 +54,36 @@ def test_fork_inside_a_call_does_not_wait_for_that_call():
     if (process_id := delay_forks(delay_forks(os.fork))()) == 0:
         os._exit(0)
     assert os.waitpid(process_id, 0)[1] == 0
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md")
+def test_no_call_begins_while_a_fork_waits():
+    """Otherwise, a thread that predicts in a loop takes its lock again before the fork does."""
+
+    def fork_child():
+        if (process_id := os.fork()) == 0:
+            os._exit(0)
+        os.waitpid(process_id, 0)
+
+    @delay_forks
+    def block_call(is_inside, is_released):
+        is_inside.set()
+        is_released.wait()
+
+    early_calls = []
+    with ThreadPoolExecutor(1) as first, ThreadPoolExecutor(1) as second:
+        for executor in (first, second):
+            executor.submit(delay_forks(int)).result()
+        for busy, idle in ((first, second), (second, first)):  # The order of the locks is unknown.
+            is_inside, is_released, is_due = (threading.Event() for _ in range(3))
+            busy.submit(block_call, is_inside, is_released)
+            is_inside.wait()
+            idle.submit(is_due.wait)
+            call = idle.submit(delay_forks(int))
+            (forking_thread := threading.Thread(target=fork_child)).start()
+            forking_thread.join(0.5)
+            is_due.set()
+            early_calls += wait([call], timeout=1).done
+            is_released.set()
+            forking_thread.join()
+    assert not early_calls
