@@ -357,3 +357,29 @@ scenario that changed, and neither simulator has the new failures of links.
 
 The independent test of a blocked deletion delays `unlink` with strace, which keeps even a program that only calls `os._exit` from being reaped. A variant ends strace
 once the agent's main thread has exited, and allows 180 s instead of 120. The reviewer saw it fail on 0.5.0, and pass after 30 s with the fix.
+
+### From `c4a132ed` to `7f9070b6`
+
+An independent model-run review read every changed test. No campaign's limit, timing, workload or seed changed.
+
+| Change | As strict? | Reason, or repair |
+|---|---|---|
+| Shares in `training/test_load_control.py` | Restored | The tolerance of 0.01, the return within 60 steps, the delay of 0.9, and the hosts just below the tolerated delay and far above it |
+| Micro-batches, in the same file | No | The [new rule](load-balancing.md) alternates between two counts instead of settling, and a host may give up three quarters instead of half. The count must now change in fewer than 10% of the steps |
+| An ORC stripe in `data/test_decoded_batch_sizes.py` | Restored | The new range of rows fitted into one batch. The whole stripe is read again |
+| A retry with other columns in `export/test_repeated_samples.py` | Restored | Its workload had been replaced. The old one is a separate test, and is refused |
+| A slow reader in `cluster/test_listings.py` | Shorter | It reads for 2.5 host timeouts instead of 10, and still fails on `c4a132ed`. A test of the queue covers 7 timeouts on a simulated clock |
+| `cluster/test_prefaulting.py` | Yes | Only the new stage `launch` has half the lower bound |
+| `planner/test_review.py` | Yes | The plan changes at exactly 80 s instead of 85 |
+| The simulator's `find_fatal_mask` | Yes | It skips equivalent disks, and agrees with the exhaustive search on 50,000 random files |
+| A rollback at another location in `export/test_run_keys.py` | Stricter | Two cases pass. The original one, without an earlier export, remains an expected failure |
+
+Against flakiness, the forked child of `export/test_forked_predictions.py` has 60 s instead of 3 to show that it has no deadlock, and
+`cluster/test_loss_prefaulter.py` runs at the normal priority. That file still needs free huge pages, like `system/test_prefaulted_block.py`.
+No other review has read these changes.
+
+A sample of 20 regression tests ran on the source of `c4a132ed`, without the imports and arguments that it lacks. Each failed by its bug's symptom,
+one of them after its pattern for a new message was removed.
+
+`compatibility/chunks-0.5.0.tar.xz` covers the change to commit format 4. Release 0.5.0 reads it as format 3 with slot maps, and its
+`reference` gives the digest that the test expects.

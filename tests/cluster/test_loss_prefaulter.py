@@ -47,6 +47,7 @@ class Member:
 @pytest.fixture
 def member(monkeypatch):
     monkeypatch.setattr(loss_prefaulter, "has_free_memory", lambda: True)
+    monkeypatch.setattr(loss_prefaulter, "PREFAULT_NICENESS", 0)  # Other tests would starve it.
     member = Member()
     if member.store.arena.allocate(4 * MIB) and member.count_resident_bytes() < 100 * MIB:
         pytest.skip("the kernel has no MADV_COLLAPSE")

@@ -97,9 +97,11 @@ def test_well_compressed_orc_stripe_is_decoded_in_parts(tmp_path, has_strings):
         items = pa.ListArray.from_arrays(np.arange(row_count + 1) * length, ids)
     table = pa.table({"item": items, "row": range(row_count)})
     pyarrow.orc.write_table(table, path := tmp_path / "items.orc", stripe_size=2**30)
-    source, row_numbers = OrcSource(create_handle(str(path))), []
+    source = OrcSource(create_handle(str(path)))
     assert source.group_starts == [0, row_count]
-    for rows in source.read_rows([0, 1], 5000, 8000, False):
-        assert rows.batch.get_total_buffer_size() < 1.1 * parquet.MAX_BATCH_BYTES
-        row_numbers += rows.batch["row"].to_pylist()
-    assert row_numbers == list(range(5000, 8000))
+    for start, stop in (0, row_count), (5000, 8000):
+        row_numbers = []
+        for rows in source.read_rows([0, 1], start, stop, False):
+            assert rows.batch.get_total_buffer_size() < 1.1 * parquet.MAX_BATCH_BYTES
+            row_numbers += rows.batch["row"].to_pylist()
+        assert row_numbers == list(range(start, stop))

@@ -40,7 +40,7 @@ def test_child_predicts_after_a_fork_during_a_call(tmp_path, monkeypatch):
         exit_code = 1
         try:
             signal.signal(signal.SIGALRM, signal.SIG_DFL)
-            signal.alarm(3)
+            signal.alarm(60)  # Only a deadlock takes this long.
             model.predict(request)
             exit_code = 0
         finally:

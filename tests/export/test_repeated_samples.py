@@ -111,6 +111,14 @@ def test_retry_on_rewritten_files_with_other_columns_is_refused(
     assert nights.run_job(nights.write_job(), *later_overrides)["model_digest"] != digest
 
 
+def test_retry_on_rewritten_files_without_dense_features_is_refused(tmp_path):
+    nights = JobSequence(tmp_path)
+    nights.run_night()
+    path = rewrite_night(nights, 0, lambda table: table)
+    with pytest.raises(InvalidJobError, match="twice on the same samples"):
+        nights.run_job(path, "data.dense_features=[]", "export.max_log_loss_increase=off")
+
+
 def test_new_files_may_lack_a_column_of_the_warm_start(tmp_path):
     nights = JobSequence(tmp_path, export={"max_log_loss_increase": "off"})
     digest = nights.run_night()["model_digest"]

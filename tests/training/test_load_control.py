@@ -41,20 +41,31 @@ def test_shared_rows_suffice_for_a_slightly_late_host_and_return(share_delay):
     settled_delay = 0.23 + 0.02
     own_delays[:150, 2] = settled_delay + 0.4 * share_delay
     shares, counts, delays = simulate_hosts(own_delays, share_delay)
-    assert shares[100:150, 2] == pytest.approx(0.4, abs=0.02)
+    assert shares[100:150, 2] == pytest.approx(0.4, abs=0.01)
     assert delays[100:150, 2] == pytest.approx(settled_delay, abs=0.01)
-    assert not shares[:, [0, 1, 3]].any() and not shares[220:].any()
+    assert not shares[:, [0, 1, 3]].any() and not shares[210:].any()
     assert not counts.any()
 
 
+def test_tolerated_delay_moves_no_work_and_a_long_one_moves_the_maximum():
+    own_delays = np.zeros((100, 4))
+    own_delays[:, 2] = 0.23 - 0.01
+    assert not simulate_hosts(own_delays)[0].any()
+    own_delays[:, 2] = 5.0
+    shares, counts, _ = simulate_hosts(own_delays)
+    assert (shares[60:] == [0, 0, 1, 0]).all() and (counts[60:] == [2, 2, -6, 2]).all()
+
+
+@pytest.mark.parametrize("own_delay", [0.9, 1.1])
 @pytest.mark.parametrize("sample_delay", [1.2, 1.6, 2.4])
-def test_a_late_host_gives_up_micro_batches_until_it_recovers(sample_delay):
+def test_a_late_host_gives_up_micro_batches_until_it_recovers(sample_delay, own_delay):
     own_delays = np.zeros((300, 8))
-    own_delays[:200, 3] = 1.1
+    own_delays[:200, 3] = own_delay
     shares, counts, delays = simulate_hosts(own_delays, sample_delay=sample_delay)
     assert not counts.sum(axis=1).any()
     assert (counts[20:200, 3] <= -2).all() and (shares[20:200, 3] == 1).all()
     assert np.abs(counts[60:200, 3] - np.median(counts[60:200, 3])).max() <= 1
+    assert np.diff(counts[60:200, 3]).astype(bool).mean() < 0.1
     assert delays[60:200, 3].mean() < 0.05
     assert counts.max() == 1
     assert not counts[260:].any()
