@@ -18,8 +18,8 @@ Each was examined for a fix. The first table has those that no design can remove
 
 | Limit | State |
 |---|---|
-| No local snapshot is taken while a commit waits for a repair | A snapshot has the rows that changed since the confirmed commit, and a host runs one sweep at a time. It needs snapshots on top of an unconfirmed commit. A restart in that time replays more steps, and loses no commit |
+| No local snapshot is taken while a commit waits for a repair | A snapshot has the rows that changed since the confirmed commit, and a host runs one sweep at a time. It needs snapshots on top of an unconfirmed commit. A restart in that time replays more steps, and loses no commit. `tests/cluster/test_local_snapshots.py` has an expected failure |
 | Spares do not preload without a coordinator | Only a coordinator has the manifest and the next plan. A successor that waits for a silent member could read both, which was not built. It costs time, and no step |
-| A version 1 freezer holds the SQLite lock of `train` | It also holds back SIGKILL, and only the holder's exit releases a lock. A store without locks, or one process in the launcher, would avoid it. It needs an operator who freezes one agent of `train` together with its detached SQLite process. The job waits, and loses nothing. Not reproduced |
+| A version 1 freezer holds the SQLite lock of `train` | It also holds back SIGKILL, and only the holder's exit releases a lock. A store without locks, or one process in the launcher, would avoid it. It needs an operator who freezes one agent of `train` together with its detached SQLite process. The job waits, and loses nothing. The expected failure in `tests/metadata/test_embedded.py` simulates it by disabling the kill. No real freezer was used |
 | Failover on 1,000 machines | Not run. A decommission of 500 of 1,000 simulated hosts still takes 16 to 18 s of CPU time, and 5.3 s in one pass. That is below the host timeout of 11 s, and heartbeats are answered meanwhile. A third goes to listing each file's sources again for every goal, and no single call dominates |
 | One hang of the 7-host grid test | It occurred only with [a rejected patch](mesh-transport.md#a-hang-with-one-worker-per-socket), whose likely defect the engine does not have. [Neither it nor the stall at 500 Mbit/s](../bugs/suspected-bugs.md) was tried again |

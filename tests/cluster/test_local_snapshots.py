@@ -146,3 +146,24 @@ def test_crash_in_each_phase_of_the_recovery_keeps_the_snapshot(harness, point, 
     harness.check_result(command)
     assert harness.faults.has_fired("crash")
     assert list_start_steps(harness)[-1] >= stored_step
+
+
+@pytest.mark.xfail(strict=True, reason="README.md")
+def test_local_snapshots_continue_while_a_commit_waits_for_a_repair(harness, etcd):
+    tables = [{"name": name, "num_embeddings": 20_000, "embedding_dim": 64} for name in "abc"]
+    commit = {"interval_steps": 30, "local_snapshot_seconds": 1e-6}
+    harness.write_job(56, tables=tables, commit=commit, plan={"relocation": False})
+    harness.add_step_barrier(32)
+    harness.add_step_barrier(52, "end")
+    harness.faults.add_rule(
+        "repair", "commit.pieces_copied", "block", is_repeated=True, after_rule="barrier"
+    )
+    harness.faults.add_rule("delay", "cluster.step", "delay", is_repeated=True, after_rule="repair")
+    agents = {name: harness.start_agent(name, etcd, 4) for name in "abcd"}
+    harness.wait_for_fault("barrier")
+    harness.wait_for_event("step_committed", step=30)
+    agents[min(agents.keys() - {harness.get_coordinator_name()})].kill()
+    harness.faults.release("barrier")
+    harness.wait_for_fault("end")
+    assert harness.read_events("local_snapshot_ended", is_stored=True)[-1]["step"] > 42
+    assert max(event["step"] for event in harness.read_events("step_committed")) == 30

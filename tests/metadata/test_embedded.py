@@ -100,3 +100,21 @@ def test_lock_of_a_frozen_process_is_released_only_if_it_serves_a_client(tmp_pat
                     assert holder.poll() is None
             finally:
                 holder.kill()
+
+
+@pytest.mark.xfail(raises=MetadataUnavailableError, strict=True, reason="README.md")
+def test_frozen_process_that_survives_sigkill_does_not_block_writes(tmp_path, monkeypatch):
+    """A version 1 freezer delays SIGKILL until the cgroup is thawed."""
+    monkeypatch.setattr(psutil.Process, "kill", lambda _: None)
+    path = tmp_path / "metadata.sqlite"
+    command = [sys.executable, "-c", FROZEN_TRANSACTION_SCRIPT, path, sqlite_process.__file__]
+    with contextlib.closing(EmbeddedStore(path, timeout=1)) as store:
+        store.transact({}, {"key": b"confirmed"})
+        with subprocess.Popen(command) as holder:
+            try:
+                os.waitid(os.P_PID, holder.pid, os.WSTOPPED | os.WNOWAIT)
+                with contextlib.suppress(MetadataUnavailableError):
+                    store.transact({}, {"other": b""})
+                assert store.transact({}, {"other": b""})
+            finally:
+                holder.kill()
