@@ -25,6 +25,14 @@ of the loader, and needs no `ServingModel`.
 **Fix.** Each call holds a lock of its thread, and a fork takes those of all threads. Taking each model's own lock would miss the others, and
 deadlock if a model's code forks. Such a fork does not wait. The test is `tests/export/test_forked_predictions.py`.
 
+## A fork starved while another thread predicted in a loop
+
+**Found by** an independent model-run test of the fixes to 0.5.0. With each thread on its own core, a fork waited for seconds, or never returned.
+
+**Cause.** The fork waits for each thread's lock. These locks are unfair, so the thread took its own again first.
+
+**Fix.** A new call waits while a fork is pending. That costs one check of a lock per call. The test is `test_no_call_begins_while_a_fork_waits`.
+
 ## Another default dtype failed every request
 
 **Cause.** Constructors without a dtype, in the loader and in the model, follow `torch.set_default_dtype`.

@@ -5,8 +5,6 @@ import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 
-import pytest
-
 from shardembed import load_model
 from shardembed.config.loader import load_job
 from shardembed.export.inference.fork_barrier import delay_forks
@@ -56,7 +54,6 @@ def test_fork_inside_a_call_does_not_wait_for_that_call():
     assert os.waitpid(process_id, 0)[1] == 0
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md")
 def test_no_call_begins_while_a_fork_waits():
     """Otherwise, a thread that predicts in a loop takes its lock again before the fork does."""
 

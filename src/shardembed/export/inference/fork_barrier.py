@@ -34,6 +34,10 @@ def delay_forks(function: Callable[Parameters, Result]) -> Callable[Parameters, 
     def call_function(*args: Parameters.args, **kwargs: Parameters.kwargs) -> Result:
         if thread_state.is_in_call:
             return function(*args, **kwargs)
+        # Locks are unfair, so a loop of calls would starve a fork, which holds `registry_lock`.
+        if registry_lock.locked():
+            with registry_lock:
+                pass
         with thread_state.call_lock:
             thread_state.is_in_call = True
             try:
