@@ -1,6 +1,6 @@
 # The default of a struct's field read a timestamp, or filled NaN
 
-Both were found by an independent model-run test of the fixes to 0.5.0. The tests are in `tests/data/test_cell_values.py`.
+All were found by an independent model-run test of the fixes to 0.5.0. The tests are in `tests/data/test_cell_values.py`.
 
 ## An ORC struct with only timestamps
 
@@ -12,6 +12,14 @@ Both were found by an independent model-run test of the fixes to 0.5.0. The test
 its seconds have the same encoding. This replaces the preference for other leaves.
 
 **Cost.** Such a file is read through a Python object. `protobuf`, which TensorBoard needs anyway, is now a direct dependency.
+
+## An unused ORC map with timestamps
+
+**Symptom.** The same failure, with 9999-12-31 among the values of an unused map in `user`.
+
+**Cause.** The leaf for the struct's nulls was the map's key. Arrow reads a map whole, but only selected leaves became integers.
+
+**Fix.** Every unused timestamp in the columns that Arrow reads becomes an integer, at the cost above.
 
 ## A struct that pandas wrote as numbers
 

@@ -342,7 +342,6 @@ def test_default_of_a_field_reads_no_unused_orc_timestamp(tmp_path, features):
     assert [row["user.tier"] for row in list_decoded_rows(job, read_batches(job))] == [[5], []]
 
 
-@pytest.mark.xfail(raises=InvalidInputError, strict=True, reason="README.md")
 def test_default_of_a_field_reads_no_unused_timestamp_of_an_orc_map(tmp_path):
     map_type = pa.map_(pa.string(), pa.timestamp("us"))
     user_type = pa.struct({"valid_to": map_type, "geo": pa.struct({"city": pa.int64()})})

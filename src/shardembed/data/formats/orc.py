@@ -74,7 +74,7 @@ class OrcSource(ColumnarSource):
         sizes = zip(self._schema.names, self._tail.column_row_bytes, strict=True)
         batch_size = count_batch_rows(sum(size for name, size in sizes if name in prefixes))
         with self.handle.open_file() as file:
-            reader = pyarrow.orc.ORCFile(self._hide_unused_timestamps(file, leaves))
+            reader = pyarrow.orc.ORCFile(self._hide_unused_timestamps(file, set(names)))
             stripes = self.find_groups(start, stop)
             row = self.group_starts[stripes.start]
             for batch in reader.iter_batches(batch_size, stripes, names):
@@ -86,9 +86,14 @@ class OrcSource(ColumnarSource):
                 if row >= stop:
                     return
 
-    def _hide_unused_timestamps(self, file: pa.NativeFile, leaves: list[int]) -> pa.NativeFile:
-        """A leaf that gives only the nulls of its struct must not fail on its values."""
-        if unused_leaves := self._tail.timestamp_leaves.intersection(leaves):
+    def _hide_unused_timestamps(self, file: pa.NativeFile, names: set[str]) -> pa.NativeFile:
+        """A column of `names` that gives only its struct's nulls must not fail on its values."""
+        unused_leaves = {
+            leaf
+            for leaf in self._tail.timestamp_leaves
+            if not names.isdisjoint(list_prefixes(self._paths[leaf]))
+        }
+        if unused_leaves:
             unused_leaves.difference_update(select_leaves(self.used_names, self._paths))
         if not unused_leaves:
             return file
