@@ -7,7 +7,12 @@ from shardembed.checkpoint.reader import open_commit
 from shardembed.config.identity import check_same_arithmetic, describe_arithmetic
 from shardembed.config.job import CommitConfig, ModelConfig, WarmStartConfig
 from shardembed.config.loader import load_job
-from shardembed.config.redaction import encode_redacted_json, redact_job, redact_text
+from shardembed.config.redaction import (
+    encode_redacted_json,
+    redact_committed_job,
+    redact_job,
+    redact_text,
+)
 from shardembed.errors import InvalidJobError
 from tests.support.checkpoints import CheckpointCluster, build_job
 from tests.support.jobs import write_job
@@ -64,10 +69,28 @@ def test_commit_has_no_credentials_of_model_kwargs(tmp_path):
         assert "hunter2" not in repr(commit.manifest.job)
 
 
+def build_url_job(query):
+    model = ModelConfig(factory="unused:Model", kwargs={"url": f"https://host/a?{query}"})
+    return replace(build_job(), model=model)
+
+
+@pytest.mark.parametrize("name", ["tokenizer", "design", "partition_key", "text_tokenizer_name"])
+def test_resume_refuses_another_url_parameter_that_is_no_credential(name):
+    jobs = [build_url_job(f"{name}=v{version}") for version in (1, 2)]
+    with pytest.raises(InvalidJobError, match="kwargs"):
+        check_same_arithmetic(*map(describe_arithmetic, map(redact_committed_job, jobs)))
+    assert redact_job(redact_committed_job(jobs[0])) == redact_job(jobs[1])  # As exports store it.
+
+
+@pytest.mark.parametrize("name", ["sig", "apikey", "tokenizer_key", "secret_design", "AccessKeyId"])
+def test_resume_accepts_another_credential(name):
+    old, new = (build_url_job(f"tokenizer=v1&{name}=hunter{version}") for version in (1, 2))
+    assert "hunter" not in repr(redact_committed_job(new))
+    check_same_arithmetic(describe_arithmetic(old), describe_arithmetic(redact_committed_job(new)))
+
+
 @pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="README.md")
-def test_resume_refuses_another_url_parameter_that_is_no_credential():
-    urls = (f"https://host/a?tokenizer=v{version}" for version in (1, 2))
-    models = (ModelConfig(factory="unused:Model", kwargs={"url": url}) for url in urls)
-    jobs = (redact_job(replace(build_job(), model=model)) for model in models)
+def test_resume_refuses_another_url_parameter_with_an_ambiguous_name():
+    jobs = (redact_committed_job(build_url_job(f"cache_key=v{version}")) for version in (1, 2))
     with pytest.raises(InvalidJobError, match="kwargs"):
         check_same_arithmetic(*map(describe_arithmetic, jobs))

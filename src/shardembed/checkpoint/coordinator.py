@@ -52,7 +52,7 @@ from shardembed.checkpoint.redundancy.retention import (
 from shardembed.checkpoint.referenced_pieces import ReferencedPieces
 from shardembed.checkpoint.shared_location import check_mount, find_mount, list_absent_files
 from shardembed.config.job import Job
-from shardembed.config.redaction import redact_job
+from shardembed.config.redaction import redact_committed_job
 from shardembed.config.snapshot_pins import get_snapshot_pins
 from shardembed.errors import PeerError
 from shardembed.faults import reach_fault_point
@@ -239,7 +239,7 @@ class CommitCoordinator:
         manifest = Manifest(
             version=4,
             generation=self._generation,
-            job=redact_job(job),
+            job=redact_committed_job(job),
             dense_layout=dense_layout.remove_large_graph(),
             progress=progress,
             plans={generation: plans[generation] for generation in sorted(generations)},

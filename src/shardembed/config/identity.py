@@ -9,7 +9,7 @@ import msgspec
 
 from shardembed.config.job import Job, TableConfig
 from shardembed.config.optimizers import list_schedules
-from shardembed.config.redaction import redact_text
+from shardembed.config.redaction import ARGUMENT_SECRET_PATTERN, redact_text
 from shardembed.errors import InvalidJobError
 
 # Every other setting counts, so a new one is checked unless it is listed here. The listing
@@ -128,7 +128,7 @@ def check_same_arithmetic(stored: Mapping[str, str], current: Mapping[str, str])
     for key in {**stored, **current}:
         old, new = stored.get(key, "unset"), current.get(key, "unset")
         if key == "model.kwargs":  # A commit omits the credentials in its URLs.
-            old, new = redact_text(old), redact_text(new)
+            old, new = (redact_text(text, ARGUMENT_SECRET_PATTERN) for text in (old, new))
         # A resumed job takes over an unrecorded value. See `id_rules`.
         if old == new or UNRECORDED_VALUES.get(key) == old:
             continue

@@ -27,13 +27,22 @@ QUERY_SECRET_PATTERN = re.compile(
     )=)[^\s"'\\&]+""",
     re.IGNORECASE | re.VERBOSE,
 )
+# The same without the names that only resemble a credential's. An unknown name counts as one.
+ARGUMENT_SECRET_PATTERN = re.compile(
+    r"""(?![?&](?![\w-]*(?:secret|password|credential))(?:[a-z0-9]+[_-])*(?:
+        tokeni[sz](?:e|ed|er|ation) | design | signals? | sigma | sigmoid | assignment | unsigned
+        | keywords? | keyspace | (?:max|min|num)[_-]?tokens
+        | (?:partition|sort|primary|foreign|join|shard|row)[_-]?keys?
+    )(?:[_-]?(?:name|path|type|version))?=)"""
+    + QUERY_SECRET_PATTERN.pattern,
+    QUERY_SECRET_PATTERN.flags,
+)
 
 
-def redact_query(match: re.Match[str]) -> str:
-    return match[1] + QUERY_SECRET_PATTERN.sub(r"\1REDACTED", match[2] or "")
+def redact_text(text: str, secret_pattern: re.Pattern[str] = QUERY_SECRET_PATTERN) -> str:
+    def redact_query(match: re.Match[str]) -> str:
+        return match[1] + secret_pattern.sub(r"\1REDACTED", match[2] or "")
 
-
-def redact_text(text: str) -> str:
     return QUERY_PATTERN.sub(redact_query, USER_INFO_PATTERN.sub("", text))
 
 
@@ -41,14 +50,19 @@ def encode_redacted_json(value: object) -> bytes:
     return redact_text(msgspec.json.encode(value).decode()).encode()
 
 
-def redact_strings(value: Any) -> Any:
+def redact_strings(value: Any, secret_pattern: re.Pattern[str]) -> Any:
     if isinstance(value, dict):
-        return {key: redact_strings(item) for key, item in value.items()}
+        return {key: redact_strings(item, secret_pattern) for key, item in value.items()}
     if isinstance(value, list):
-        return list(map(redact_strings, value))
-    return redact_text(value) if isinstance(value, str) else value
+        return [redact_strings(item, secret_pattern) for item in value]
+    return redact_text(value, secret_pattern) if isinstance(value, str) else value
 
 
-def redact_job(job: Job) -> Job:
-    model = replace(job.model, kwargs=redact_strings(job.model.kwargs))
+def redact_job(job: Job, kwargs_pattern: re.Pattern[str] = QUERY_SECRET_PATTERN) -> Job:
+    model = replace(job.model, kwargs=redact_strings(job.model.kwargs, kwargs_pattern))
     return replace(map_paths(job, redact_text), model=model)
+
+
+def redact_committed_job(job: Job) -> Job:
+    """Keep the URL parameters of `model.kwargs` that a resume compares, such as `tokenizer`."""
+    return redact_job(job, ARGUMENT_SECRET_PATTERN)

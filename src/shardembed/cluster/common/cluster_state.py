@@ -7,7 +7,7 @@ from shardembed.checkpoint.format.records import Manifest, decode_record, encode
 from shardembed.cluster.common.identity import JobIdentity
 from shardembed.config.deadline import Deadline
 from shardembed.config.identity import describe_arithmetic
-from shardembed.config.redaction import redact_job, redact_text
+from shardembed.config.redaction import redact_committed_job, redact_text
 from shardembed.data.input_files.files import InputFile
 from shardembed.data.reading.invalid_rows import SkippedRows
 from shardembed.export.gate.baseline import Baseline
@@ -55,7 +55,7 @@ def decode_cluster_state(manifest: Manifest) -> ClusterState:
     cluster_state = decode_record(
         manifest.cluster_state, ClusterState, "the manifest's cluster state"
     )
-    arithmetic = describe_arithmetic(redact_job(manifest.job))
+    arithmetic = describe_arithmetic(redact_committed_job(manifest.job))
     identity = replace(cluster_state.identity, arithmetic=arithmetic)
     if manifest.listing_file:
         files = decode_record(manifest.listing, tuple[InputFile, ...], manifest.listing_file.name)

@@ -6,7 +6,7 @@ from msgspec import Struct
 
 from shardembed.config.identity import check_same_arithmetic, describe_arithmetic, format_value
 from shardembed.config.job import Job
-from shardembed.config.redaction import redact_job, redact_text
+from shardembed.config.redaction import redact_committed_job, redact_text
 from shardembed.data.listing import Listing, check_same_listing
 from shardembed.errors import InvalidJobError
 from shardembed.models.layout import (
@@ -86,7 +86,7 @@ def build_identity(
         "--output": redact_text(format_value(output)),
     }
     return JobIdentity(
-        describe_arithmetic(redact_job(job)),
+        describe_arithmetic(redact_committed_job(job)),
         listing,
         model.fingerprint,
         run_settings,
