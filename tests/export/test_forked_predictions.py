@@ -7,8 +7,10 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 from shardembed import load_model
 from shardembed.config.loader import load_job
+from shardembed.export.inference import fork_barrier
 from shardembed.export.inference.fork_barrier import delay_forks
 from shardembed.reference.trainer import run_reference
+from tests.support.clusters import wait_until
 
 JOB = (
     '[data]\ntrain = "train.csv"\n'
@@ -78,7 +80,7 @@ def test_no_call_begins_while_a_fork_waits():
             idle.submit(is_due.wait)
             call = idle.submit(delay_forks(int))
             (forking_thread := threading.Thread(target=fork_child)).start()
-            forking_thread.join(0.5)
+            wait_until(fork_barrier.registry_lock.locked, "the start of the fork")
             is_due.set()
             early_calls += wait([call], timeout=1).done
             is_released.set()
