@@ -148,7 +148,8 @@ Each note has the problem, the options with their measurements, and what failed.
 - [baseline](baseline.md): The first commit that ran a whole job, and its measurements.
 - [throughput](throughput.md): Side-by-side training rates of each release.
 - [torchrec-baseline](torchrec-baseline.md): Tuning TorchRec so that the comparison is fair.
-- [full-size-time-table](full-size-time-table.md): Where the time goes with 4 billion rows on 64 hosts.
+- [full-size-time-table](full-size-time-table.md): Where the time goes with 4 billion rows on 64 hosts, in 0.5.0.
+- [full-size-speed](full-size-speed.md): The same in 0.5.1, each change's gain, and what stands in the way.
 - [scaling](scaling.md): What failed on 16 to 1,000 machines, with its [data](scaling.csv) and [plot](scaling.svg).
 - [fault-campaign](fault-campaign.md): Fault injection on real agents, with the findings of each release.
 - [test-changes](test-changes.md): Reviews of changed and deleted tests for lost strictness.

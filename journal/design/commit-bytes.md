@@ -74,7 +74,7 @@ With relocation a host has a few hundred rows in each of thousands of ranges, an
 | The same if all have changed | 58 ms | 68 ms |
 | The pass that gives each of 32 million slots its source, while training waits, is a kernel | 50 ms | 25 ms |
 
-That pass and the one over the slots' entries also use all cores, which was not timed. The first row has not been measured at full size.
+That pass and the one over the slots' entries also use all cores, which was not timed. [full-size-speed](full-size-speed.md) has the last commit at full size.
 Chunks that span more positions would be fewer too, but a host with other shards would read more bytes in a recovery.
 
 ## What remains

@@ -2,7 +2,7 @@
 
 The job trains at **62,500 committed samples/s, 42% of what the links allow**, and all digests agree.
 **After the loss of a third of the hosts it did not resume with default timeouts** (defect 1).
-[restore-at-scale](restore-at-scale.md) has the fix of defects 1 and 2.
+[restore-at-scale](restore-at-scale.md) has the fix of defects 1 and 2, and [full-size-speed](full-size-speed.md) the table of 0.5.1.
 
 ## Conditions
 
@@ -111,8 +111,3 @@ The gains are inferred.
 3. **Shorten the step's tail.** The median host has sent its gradients after 0.05 s, and then waits 0.25 s. The dense parameters' hop alone takes 0.11 s for 0.9 MB.
 4. **Send commits faster, and fewer bytes.** They are 41% of the link's bytes and lengthen the mean step from 0.32 to 0.45 s. With two pending
    blocks per stripe (`checkpoint/redundancy/writer.py:35`), the slowest receiver of a group probably sets its pace: the unpaced last commit took 4.5 times its limit.
-
-## Questions for the second run at full size
-
-Do the new balancing, plan, commit format, choice of receivers and start shorten the job on machines with real steal time,
-beside 0.5.0 on the same machines? What limits it then? One machine has neither such hosts nor 16 GB of shards per host.

@@ -184,7 +184,7 @@ So neither was kept.
 Wrong guess: that an early phase hid a late one, or that the others waited for the slow host's moves. A host with few vectors is simply
 on time, while its link is still full. The margin was needed in 0.5.0 for the same reason. A larger one would keep a recovered host from
 taking its work back on large clusters, where giving up 3 micro-batches made a healthy host only 0.2 early.
-The subtracted mean, the median and the margin were not part of the cluster's comparison.
+[The patch](load-balancing-variants.patch) has the compared rules, for `2eb9aaf6`. The subtracted mean, the median and the margin were not part of the cluster's comparison.
 
 **On 64 hosts with real steal time** (14% on average, and about 50% on ten of them), with 4 billion rows and no commits, blocks of 22 steps
 alternated for 405 steps of about 420 ms. Without any balancing a step took 63 ± 20 ms longer than with the kept rule. Twice the gain with a smaller

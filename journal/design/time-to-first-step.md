@@ -22,7 +22,7 @@ Release 0.5.0 began after the listing, with one thread, and had 4 of 20 GiB when
 | Seeding on first use | Not built. One step touches every huge page, so it needs small pages, and a check in every kernel that reads a row |
 
 The wrong guess was that a low priority and few calls protect the agent. The late agents' main threads were blocked in imports, with no CPU time. `MADV_COLLAPSE` waits for
-all cores while it holds the process's `mmap` lock, which is the probable cause. The child process has not yet run on hosts with steal time.
+all cores while it holds the process's `mmap` lock, which is the probable cause. With the child process, the last of 66 agents [started after 5 to 7 s](full-size-speed.md#phases).
 
 The limit rises with what the agent knows: a third of the free memory, 65% after the model check, and all but 5 GiB after the listing if that is more.
 The last two exclude the dense model. Population also ends when the machine has less than 15% available, since several agents may share it.
