@@ -101,3 +101,17 @@ destroyed host. The pauses in run 2 were:
 This revision could also restart without a joining host after the stop for its join, because heartbeats still
 reported the snapshots that the stop's commit had replaced. A join is now deferred only after a member's restart.
 The runs were not repeated with that fix.
+
+## Release 0.5.0
+
+Single runs of the [recovery benchmark](../../docs/fault-testing.md#recovery-time), with a spare:
+
+| Faults | Rate kept | Target | Steps/s under faults; of 0.4.1 |
+|---|---|---|---|
+| 59 s apart: `destroy agent` alternately, ten in all | **61%** | 65% | 3.03; 2.92, which is 70% of its lower quiet rate |
+| 60 s apart: `agent destroy suspend sigterm worker agent destroy` | 73% to 77% | 65% | |
+| 150 s apart: `destroy suspend agent` | 84% to 89% | 85% | |
+
+The last two rows are of the earlier revision `61bafb7`, and their ranges are the uncertainty of its quiet rate.
+Destroyed hosts limit all three. `benchmarks.multihost.run_faults` applies such schedules to separate machines, where this release's
+rate was not measured.

@@ -201,7 +201,7 @@ Spares that replace slow hosts do not preload. On 500 machines that pause was 16
 
 ## Release 0.5.0, without overload
 
-Revision `71034bac` with the change of `6e5b76a2`, beside 0.4.1. [The manual](../../docs/fault-testing.md#recovery-time) has the commands and the means.
+Revision `71034bac` with the change of `6e5b76a2`, beside 0.4.1. [The manual](../../docs/fault-testing.md#recovery-time) has the commands.
 The state was on a tmpfs, all memory had been touched once, and at most 26 of the 32 cores were in use. Each schedule ran once.
 [piece-repair.md](piece-repair.md#a-shorter-repair) has the changes since the runs above.
 
@@ -232,6 +232,28 @@ instead of 3 was not found. Its nice value of 12 and the prefaulting beside it a
 | The load of 2 GB, with page faults | 3.8 |
 
 That is 4.7 s on two cores.
+
+### Means, beside 0.4.1 and the targets
+
+The table has mean seconds over five faults. Both releases ran at once, on separate cores of an idle AMD EPYC (family 25), with their state on a tmpfs.
+*Lost* is measured against the quiet rate. *Other* has slowed steps, such as those of a repair, and that rate's error of up to 5 s.
+
+| Fault | Release | Detection | Restore | Replay | Other | **Lost** | Range | Target | Link bound |
+|---|---|---|---|---|---|---|---|---|---|
+| Host destroyed, with a spare | 0.5.0 | 7.4 | 2.7 | 17.7 | 5.1 | **33** | 26 to 43 | 15 | 2.7 |
+| | 0.4.1 | 6.6 | 5.1 | 12.8 | -2.1 | 22 | 5 to 60 | | |
+| Host destroyed, 4 to 3 | 0.5.0 | 7.6 | 5.2 | 8.9 | -0.3 | **21** | 8 to 45 | 20 | 0.9 |
+| | 0.4.1 | 8.4 | 3.9 | 14.5 | -1.0 | 26 | 12 to 58 | | |
+| Agent killed and restarted | 0.5.0 | 2.5 | 8.3 | 3.4 | -1.5 | **13** | 7 to 20 | 8 | 0 |
+| | 0.4.1 | 0.9 | 8.3 | 8.8 | -4.8 | 13 | 9 to 21 | | |
+| A host joins, 3 to 4 | 0.5.0 | 0 | 1.2 | 0 | 7.2 | **8** | 7 to 11 | 5 | 2.7, during training |
+| | 0.4.1 | 0 | 1.3 | 0 | 4.5 | 6 | 2 to 8 | | |
+
+**All four targets are missed, and the runs show no overall gain over 0.4.1.** The replay depends on where a fault falls between two commits,
+which five faults do not average out. The first destroyed host of each run cost the most, since faults shorten the
+[commit interval](../../docs/operations.md#commit-interval). The reference reached 49 of this release's 88 commits, and all had its digest.
+
+On revision `61bafb7`, a killed worker paused training for 2 s, SIGTERM with a restart for 8 s, and a suspension of 20 s cost 24 s.
 
 ### The bound of the replay
 
