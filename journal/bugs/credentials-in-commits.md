@@ -19,7 +19,16 @@ resumes, and a rotated password no longer prevents a resume. The model's fingerp
 
 **Cause.** Redaction matches parts of names, so `tokenizer`, `design` and `partition_key` were not compared.
 
-**Fix.** Commits and the comparison keep a list of such names (`ARGUMENT_SECRET_PATTERN`). Exports and messages still redact them, so the hashes of
+**Fix.** Commits and the comparison keep a list of such names (`PUBLIC_PARAMETER_PATTERN`). Exports and messages still redact them, so the hashes of
 exported models stay the same. Matching whole words would store `authtoken`, and a hash of the value would prevent a rotation.
 
-**Open.** Any other name that could be a credential's, such as `cache_key`, is still not compared. The tests are in `tests/config/test_redaction.py`.
+## A resume still ignored a changed `?key=` or `?cache_key=`
+
+**Cause.** A name that was not on that list counted as a credential, so a wrong guess gave a wrong model. No rule can classify `key`: it names objects and API keys.
+
+**Fix.** There are three classes. Certain credentials are removed, and may change. Certain arguments are stored. All others are stored as an scrypt hash, which is
+compared. A wrong guess now refuses a resume, as 0.5.0 did for every credential. The salt is fixed, because hosts compare their identities.
+
+**Cost.** A credential that is named `key` cannot be rotated in the URL. A weak one can be guessed from a commit, at about 60 ms per guess, which each process also spends once per value.
+
+**Test.** `test_resume_refuses_another_url_parameter_with_an_ambiguous_name` in `tests/config/test_redaction.py`. `tokenizer_key` moved there from the test of rotations.

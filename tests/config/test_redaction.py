@@ -82,15 +82,28 @@ def test_resume_refuses_another_url_parameter_that_is_no_credential(name):
     assert redact_job(redact_committed_job(jobs[0])) == redact_job(jobs[1])  # As exports store it.
 
 
-@pytest.mark.parametrize("name", ["sig", "apikey", "tokenizer_key", "secret_design", "AccessKeyId"])
+@pytest.mark.parametrize(
+    "name",
+    [
+        *("sig", "apikey", "secret_design", "AccessKeyId", "token", "access_token", "api_key"),
+        *("X-Amz-Signature", "X-Amz-Security-Token", "Signature", "db_pwd", "authtoken"),
+    ],
+)
 def test_resume_accepts_another_credential(name):
     old, new = (build_url_job(f"tokenizer=v1&{name}=hunter{version}") for version in (1, 2))
     assert "hunter" not in repr(redact_committed_job(new))
     check_same_arithmetic(describe_arithmetic(old), describe_arithmetic(redact_committed_job(new)))
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="README.md")
-def test_resume_refuses_another_url_parameter_with_an_ambiguous_name():
-    jobs = (redact_committed_job(build_url_job(f"cache_key=v{version}")) for version in (1, 2))
-    with pytest.raises(InvalidJobError, match="kwargs"):
-        check_same_arithmetic(*map(describe_arithmetic, jobs))
+@pytest.mark.parametrize("name", ["key", "cache_key", "tokenizer_key", "pad_token", "second_pass"])
+def test_resume_refuses_another_url_parameter_with_an_ambiguous_name(name):
+    old, new = (build_url_job(f"{name}=hunter{version}&sig={version}") for version in (1, 2))
+    committed = redact_committed_job(old)
+    assert "hunter" not in repr(committed) and redact_committed_job(committed) == committed
+    assert redact_job(committed) == redact_job(old)  # As exports store it.
+    for stored in old, committed:  # Release 0.5.0 stored `old`.
+        rotated = build_url_job(f"{name}=hunter1&sig=3")
+        check_same_arithmetic(describe_arithmetic(stored), describe_arithmetic(rotated))
+        with pytest.raises(InvalidJobError, match=f"'{name}' in model.kwargs") as error:
+            check_same_arithmetic(describe_arithmetic(stored), describe_arithmetic(new))
+        assert "hunter" not in str(error.value)

@@ -9,7 +9,7 @@ import msgspec
 
 from shardembed.config.job import Job, TableConfig
 from shardembed.config.optimizers import list_schedules
-from shardembed.config.redaction import ARGUMENT_SECRET_PATTERN, redact_text
+from shardembed.config.redaction import QUERY_SECRET_PATTERN, redact_argument_parameter, redact_text
 from shardembed.errors import InvalidJobError
 
 # Every other setting counts, so a new one is checked unless it is listed here. The listing
@@ -123,12 +123,26 @@ def get_warm_start_paths(job: Job) -> tuple[str, str]:
     return path, os.path.relpath(path, job.base_directory) if os.path.isabs(path) else path
 
 
+def check_same_hashed_parameters(stored: str, current: str) -> None:
+    """Name the parameter, because messages show each of its values as REDACTED."""
+    if redact_text(stored) != redact_text(current):
+        return
+    for old, new in zip(*map(QUERY_SECRET_PATTERN.finditer, (stored, current)), strict=True):
+        if old[0] != new[0]:
+            raise InvalidJobError(
+                f"The URL parameter {new[1][1:-1]!r} in model.kwargs differs from the one that the "
+                "job was started with. Restore it, or use a new state directory. If it is a "
+                "credential, restore it and let the factory read the new one from the environment."
+            )
+
+
 def check_same_arithmetic(stored: Mapping[str, str], current: Mapping[str, str]) -> None:
     """Raise InvalidJobError with the first setting that differs between two descriptions."""
     for key in {**stored, **current}:
         old, new = stored.get(key, "unset"), current.get(key, "unset")
         if key == "model.kwargs":  # A commit omits the credentials in its URLs.
-            old, new = (redact_text(text, ARGUMENT_SECRET_PATTERN) for text in (old, new))
+            old, new = (redact_text(text, redact_argument_parameter) for text in (old, new))
+            check_same_hashed_parameters(old, new)
         # A resumed job takes over an unrecorded value. See `id_rules`.
         if old == new or UNRECORDED_VALUES.get(key) == old:
             continue
