@@ -21,7 +21,9 @@ a name and corrected code are the documented way to replace a withdrawn model.
 
 **Fix.** The job checks again after the swap, and before it deletes any export. If the check fails, another swap restores the replaced index, and the job exits with 3.
 
-**Not fixed.** Two locations have no common transaction, so a crash between the two swaps leaves the model. So does the first export of an output: a directory has no
-conditional deletion, and a plain one could delete a later job's index. That job ends with an error that says so.
+The first export of an output has no index to restore. A directory has no conditional deletion, and a plain one could delete a later job's index. So that swap writes
+an index without an export, which readers of every release refuse and the next publication replaces.
+
+**Not fixable.** Two locations have no common transaction, so a crash between the two swaps leaves the model, as a rollback just after the publication does.
 
 **Cost.** One more read of the warm start's index. An undone publication loses the oldest kept export.

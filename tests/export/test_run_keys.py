@@ -6,7 +6,7 @@ from shardembed import load_model
 from shardembed.config.loader import load_job
 from shardembed.errors import InvalidJobError, QualityGateError
 from shardembed.export.publishing.rollback import describe_history, restore_previous_export
-from shardembed.export_format.index import ExportError
+from shardembed.export_format.index import InvalidExportError
 from shardembed.reference.trainer import run_reference
 from tests.support.candidates import (
     offer_result,
@@ -239,9 +239,7 @@ def test_published_run_is_evaluated_on_data_that_is_added(tmp_path):
     [
         (1, 1),
         (2, 3),
-        pytest.param(
-            0, 3, marks=pytest.mark.xfail(raises=ExportError, strict=True, reason="README.md")
-        ),
+        (0, 3),
     ],
 )
 def test_rollback_in_another_location_during_the_swap_withholds_the_model(
@@ -261,13 +259,18 @@ def test_rollback_in_another_location_during_the_swap_withholds_the_model(
     fault_handlers.append(roll_back_warm_start)
     with pytest.raises(QualityGateError, match="rolled back"):
         run_stage(job_path, "model", "tuned")
-    assert [each["model_digest"] for each in describe_history(output)] == digests
-    assert load_model(output).summary["model_digest"] == digests[0]
+    if digests:
+        assert [each["model_digest"] for each in describe_history(output)] == digests
+        assert load_model(output).summary["model_digest"] == digests[0]
+    else:
+        assert not list(output.glob("*.safetensors"))
+        for read_output in load_model, describe_history, restore_previous_export:
+            with pytest.raises(InvalidExportError, match="has no published export"):
+                read_output(output)
     digest = run_stage(job_path, "model", "tuned")
     assert read_index(output).model_digest == digest not in digests
-    if keep_count > 1:
-        assert restore_previous_export(output)["model_digest"] == digests[0]
-        assert restore_previous_export(output)["model_digest"] == digests[1]
+    for earlier_digest in digests[: keep_count - 1]:
+        assert restore_previous_export(output)["model_digest"] == earlier_digest
 
 
 def test_retry_that_gains_its_first_name_is_still_withdrawn(nights):

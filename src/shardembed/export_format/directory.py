@@ -14,11 +14,13 @@ from shardembed.data.input_files.patterns import is_percent_encoded, join_url
 from shardembed.export_format.file_names import get_file_name
 from shardembed.export_format.index import (
     INDEX_FILE_NAME,
+    EmptyIndex,
     ExportIndex,
     FileInfo,
     InvalidExportError,
     compute_checksum,
-    decode_index,
+    decode_any_index,
+    require_export,
 )
 from shardembed.faults import reach_fault_point
 from shardembed.filesystems.file_operations import (
@@ -149,7 +151,7 @@ class ExportDirectory:
         except (FileNotFoundError, NotADirectoryError):
             return None
 
-    def find_index(self, name: str) -> tuple[bytes, ExportIndex] | None:
+    def find_any_index(self, name: str) -> tuple[bytes, ExportIndex | EmptyIndex] | None:
         """Return the bytes and the index in the file `name`, or None if there is no such file.
 
         Raise InvalidExportError if the file exists, but cannot be read or is not a valid index.
@@ -161,17 +163,22 @@ class ExportDirectory:
             except OSError as error:
                 raise InvalidExportError(f"cannot read {url}: {error}") from error
             try:
-                return None if content is None else (content, decode_index(content, url))
+                return None if content is None else (content, decode_any_index(content, url))
             except InvalidExportError:
                 # Arrow asks for the size first, so it truncates an object that is replaced then.
                 if content == invalid_content:
                     raise
                 invalid_content = content
 
+    def find_index(self, name: str) -> tuple[bytes, ExportIndex] | None:
+        """Do as `find_any_index`, but treat an index without an export as absent."""
+        content, index = self.find_any_index(name) or (b"", None)
+        return (content, index) if isinstance(index, ExportIndex) else None
+
     def read_index(self) -> ExportIndex:
         """Raise InvalidExportError unless the directory has a valid index."""
-        if found := self.find_index(INDEX_FILE_NAME):
-            return found[1]
+        if found := self.find_any_index(INDEX_FILE_NAME):
+            return require_export(found[1], self.url)
         message = f"{self.url} is not a complete export: {INDEX_FILE_NAME} does not exist"
         raise InvalidExportError(message)
 

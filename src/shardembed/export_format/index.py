@@ -21,6 +21,7 @@ from shardembed.models.layout import DenseLayout
 
 INDEX_FILE_NAME = "model.json"
 FORMAT_NAME = "shardembed-export"
+EMPTY_FORMAT_NAME = "shardembed-no-export"
 FORMAT_VERSION = 2
 VALUE_BYTES = 4
 
@@ -120,6 +121,12 @@ class Publication(Struct, frozen=True):
 class FormatHeader(Struct, frozen=True):
     format: str
     version: int
+
+
+class EmptyIndex(FormatHeader, frozen=True):
+    """A `model.json` that publishes no export. No storage can delete that file conditionally."""
+
+    publication: Publication
 
 
 class ExportIndex(FormatHeader, frozen=True):
@@ -268,17 +275,28 @@ def replace_publication(content: bytes, publication: Publication | None) -> byte
     return encode_document(document | {"publication": msgspec.to_builtins(publication)})
 
 
-def decode_index(content: bytes, url: str) -> ExportIndex:
+def encode_empty_index() -> bytes:
+    """Return the content to which `replace_publication` adds the record."""
+    return encode_document({"format": EMPTY_FORMAT_NAME, "version": FORMAT_VERSION})
+
+
+def decode_any_index(content: bytes, url: str) -> ExportIndex | EmptyIndex:
     """Parse and validate `content`. Error messages name `url`."""
     try:
         header = msgspec.json.decode(content, type=FormatHeader)
-        if header.format != FORMAT_NAME or not 1 <= header.version <= FORMAT_VERSION:
+        is_empty = header.format == EMPTY_FORMAT_NAME
+        if (
+            not (is_empty or header.format == FORMAT_NAME)
+            or not 1 <= header.version <= FORMAT_VERSION
+        ):
             raise InvalidExportError(
                 f"{url} has format {header.format!r} version {header.version}, but this release "
                 f"reads format {FORMAT_NAME!r} versions 1 to {FORMAT_VERSION}"
             )
         document = msgspec.json.decode(content)
         is_intact = document.pop("checksum", None) == compute_document_checksum(document)
+        if is_empty and is_intact:
+            return msgspec.convert(document, EmptyIndex)
         migrate_job(document)
         migrate_progress(document)
         index = msgspec.convert(document, ExportIndex, str_keys=True)
@@ -288,4 +306,17 @@ def decode_index(content: bytes, url: str) -> ExportIndex:
         raise InvalidExportError(f"{url} is corrupt or was edited: its checksum does not match")
     if reason := find_inconsistency(index.tables, index.parts):
         raise InvalidExportError(f"{url} is inconsistent: {reason}")
+    return index
+
+
+def decode_index(content: bytes, url: str) -> ExportIndex:
+    return require_export(decode_any_index(content, url), url)
+
+
+def require_export(index: ExportIndex | EmptyIndex, url: str) -> ExportIndex:
+    if isinstance(index, EmptyIndex):
+        raise InvalidExportError(
+            f"{url} has no published export: its publication was undone, because its warm start "
+            "was rolled back. Run the job again."
+        )
     return index

@@ -23,6 +23,7 @@ from shardembed.export_format.directory import ExportDirectory
 from shardembed.export_format.file_names import get_export_id
 from shardembed.export_format.index import (
     INDEX_FILE_NAME,
+    EmptyIndex,
     ExportIndex,
     InvalidExportError,
     Publication,
@@ -48,7 +49,7 @@ ExportState = Literal["published", "kept", "withdrawn"]
 
 
 class OutputState(NamedTuple):
-    # Both are None if `model.json` does not exist.
+    # Both are None if `model.json` does not exist. An `EmptyIndex` has only `content`.
     content: bytes | None
     published: ExportIndex | None
     publication: Publication
@@ -105,11 +106,13 @@ def find_exports_with_files(file_names: Collection[str]) -> set[str | None]:
 
 def read_output_state(directory: ExportDirectory) -> OutputState:
     """Raise InvalidExportError if an index exists but cannot be read or is invalid."""
-    content, index = directory.find_index(INDEX_FILE_NAME) or (None, None)
+    content, index = directory.find_any_index(INDEX_FILE_NAME) or (None, None)
     try:
         file_names = directory.list_files()
     except OSError as error:
         raise InvalidExportError(f"cannot read {directory.url}: {error}") from error
+    if isinstance(index, EmptyIndex):
+        return OutputState(content, None, add_marker_files(index.publication, file_names))
     if index and index.publication:
         publication = add_marker_files(index.publication, file_names)
         later_names = set(publication.marker_names).difference(index.publication.marker_names)

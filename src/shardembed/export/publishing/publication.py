@@ -38,6 +38,7 @@ from shardembed.export_format.index import (
     ExportIndex,
     Publication,
     StoredExport,
+    encode_empty_index,
     encode_index,
     replace_publication,
 )
@@ -226,29 +227,28 @@ def check_export_files(directory: ExportDirectory, index: ExportIndex) -> None:
 
 
 def undo_publication(directory: ExportDirectory, replaced: OutputState, export_id: str) -> bool:
-    """Restore the export of `replaced`. Return False if it has none, or another change followed.
+    """Restore the export of `replaced`, or its absence. Return False if another change followed.
 
     Unlike a rollback, this leaves no record, so the run may be published from another warm start.
     """
-    if not ((previous := replaced.published) and replaced.content):
-        return False
-    change_id = create_change_id()
+    previous, change_id = replaced.published, create_change_id()
+    restored = [describe_stored_export(previous, None)] if previous else []
+    restored_id = previous.export_id if previous else export_id
+    content = replaced.content or encode_empty_index()
+
+    def check_files() -> None:
+        if previous:
+            check_export_files(directory, previous)
+
     for swap_count in itertools.count(1):
         state = read_output_state(directory)
         if change_id in state.publication.change_ids:
             break
         if not state.published or state.published.export_id != export_id:
             return False
-        kept = [x for x in state.publication.exports if x.export_id != previous.export_id][1:]
-        exports = (describe_stored_export(previous, None), *kept)
-        change = (
-            previous.export_id,
-            replaced.content,
-            replace(replaced.publication, exports=exports),
-        )
-        if swap_index(
-            directory, state, change_id, *change, lambda: check_export_files(directory, previous)
-        ):
+        kept = [x for x in state.publication.exports[1:] if x.export_id != restored_id]
+        publication = replace(replaced.publication, exports=(*restored, *kept))
+        if swap_index(directory, state, change_id, restored_id, content, publication, check_files):
             break
         wait_after_conflict(directory, swap_count)
     directory.sync()
