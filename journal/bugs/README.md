@@ -144,6 +144,7 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [The rerun of a trained job exported below a bare mount point](rerun-below-a-mount-point.md)
 - [A restarted agent hid the last status of `train`](restarted-agent-hides-final-status.md)
 - [A restore from stripes silenced healthy hosts](restore-silences-hosts.md)
+- [A restored `commit.url` could not be resumed](restored-commit-url.md)
 - [Three faults around an output's index and a job's ID](restored-index-and-refused-launch.md)
 - [A resume accepted the same files in another order](resume-accepts-other-file-order.md)
 - [A frozen layer's cache kept its initial values after a warm start](retained-initial-values.md)

@@ -10,7 +10,7 @@ from shardembed.cluster.common.job_metadata import JobMetadata
 from shardembed.metadata.etcd import EtcdStore
 from shardembed.telemetry.status import read_latest_status
 from tests.support.checkpoints import read_files, read_latest_head
-from tests.support.clusters import JOB_ID, WAIT_TIMEOUT_SECONDS, wait_until
+from tests.support.clusters import JOB_ID, wait_until
 from tests.support.job_control import (
     delete_records,
     fetch_job_status,
@@ -148,7 +148,6 @@ def test_restored_backup_can_be_resumed_while_etcd_has_the_run(harness, etcd):
     assert harness.read_events("training_started")[-1]["step"] == 4
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="README.md")
 def test_restored_backup_of_the_commit_url_can_be_resumed(harness, etcd):
     url, backup = harness.directory / "url", harness.directory / "backup"
     harness.write_job(12, commit={"url": str(url)})
@@ -163,9 +162,8 @@ def test_restored_backup_of_the_commit_url_can_be_resumed(harness, etcd):
     agent.process.send_signal(signal.SIGTERM)
     agent.wait_for_exit(75)
     commit_id = read_latest_head(url).commit_id
-    command = start_control_command(harness, etcd, "resume", "--from-commit", commit_id)
-    if command.process.wait(WAIT_TIMEOUT_SECONDS) == 2:
-        pytest.fail(command.stderr)
-    command.wait_for_exit()
+    status = start_control_command(harness, etcd, "status").wait_for_exit().stdout
+    assert f"commit.url {commit_id} 4" in " ".join(status.split())
+    start_control_command(harness, etcd, "resume", "--from-commit", commit_id).wait_for_exit()
     harness.check_result(harness.start_agent("a", etcd, 1))
     assert harness.read_events("training_started")[-1]["step"] == 4

@@ -24,7 +24,7 @@ def run_resume(
         typer.Option(
             "--from-commit",
             metavar="COMMIT_ID",
-            help="Continue this commit of a state directory, which `status` lists.",
+            help="Continue this commit of a state directory or commit.url, which `status` lists.",
         ),
     ] = None,
     etcd_ca: EtcdCaOption = None,

@@ -109,6 +109,28 @@ def describe_disks(records: Iterable[AgentRecord], job_message: str) -> tuple[Di
     )
 
 
+def describe_shared_head(records: Mapping[AgentRecord, int], state: JobState) -> list[DiskStatus]:
+    """Return the commit that an agent has last found at `commit.url` instead of the job's."""
+    heads = {
+        revision: each.shared_head
+        for each, revision in records.items()
+        # A disk that has accepted files since then shows that the job has continued.
+        if each.shared_head or (each.has_commit_files and not each.head)
+    }
+    if not (heads and (head := heads[max(heads)])) or head == state.head:
+        return []
+    return [
+        DiskStatus(
+            name="commit.url",
+            commit_id=head.commit_id,
+            step=head.step,
+            commit_time=head.time,
+            exit_status=None,
+            exit_reason="",
+        )
+    ]
+
+
 def find_last_failure(records: Mapping[AgentRecord, int], state: JobState) -> AgentRecord | None:
     """Return the last agent to exit, if it has failed and the job has no final outcome."""
     if state.outcome and state.outcome.phase != "stopped":
@@ -122,7 +144,7 @@ def fetch_status(store: MetadataStore, job_id: str, token: str | None) -> JobSta
     metadata = JobMetadata(store, job_id)
     records = metadata.list_agent_records()
     status = fetch_job_status(metadata, records, token)
-    disks = list(records)
+    disks, shared = list(records), []
     if (state := metadata.read_state()).run:
         # An earlier commit, as of a restored backup, matters only if the run cannot continue.
         may_be_blocked = status.phase in ("waiting", "stopped", "failed")
@@ -132,7 +154,9 @@ def fetch_status(store: MetadataStore, job_id: str, token: str | None) -> JobSta
             else msgspec.structs.replace(each, head=None)
             for each in disks
         ]
-    return msgspec.structs.replace(status, disks=describe_disks(disks, status.waiting_for))
+        shared = describe_shared_head(records, state) if may_be_blocked else []
+    described = describe_disks(disks, status.waiting_for)
+    return msgspec.structs.replace(status, disks=(*described, *shared))
 
 
 def fetch_job_status(
@@ -333,16 +357,17 @@ def is_stop_confirmed(store: MetadataStore, job_id: str) -> bool:
 
 
 def resume_from_commit(store: MetadataStore, job_id: str, commit_id: str) -> int:
-    """Continue the commit of a disk in a new run, and return its step."""
+    """Continue the commit of a disk or of `commit.url` in a new run, and return its step."""
     metadata = JobMetadata(store, job_id)
     while True:
         state = read_existing_state(metadata)
-        heads = [state.head, *(each.head for each in metadata.list_agent_records())]
+        records = metadata.list_agent_records()
+        heads = [state.head, *(head for each in records for head in (each.head, each.shared_head))]
         head = next((each for each in heads if each and each.commit_id == commit_id), None)
         if head is None:
             raise InvalidJobError(
                 f"No agent of the job {job_id!r} has reported the commit {commit_id!r}. Start an "
-                "agent with its state directory. `shardembed status` then lists it."
+                "agent with its state directory or commit.url. `shardembed status` then lists it."
             )
         if state.run and metadata.list_members():
             raise InvalidJobError(

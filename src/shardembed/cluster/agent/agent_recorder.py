@@ -26,6 +26,7 @@ class AgentRecorder:
         self._stored_record: AgentRecord | None = None
         self._outcome: Outcome | None = None
         self.refused_head: CommitHead | None = None
+        self.shared_head: CommitHead | None = None
         host.checkpointer.before_accepting_files = self._record_commit_files
 
     def store_record(self, is_forced: bool = False) -> None:
@@ -49,6 +50,7 @@ class AgentRecorder:
             head=self.refused_head or (None if is_head_outdated else self._initial_head),
             exit_status=outcome.exit_status if outcome else None,
             exit_reason=outcome.message[:MAX_TEXT_LENGTH] if outcome else "",
+            shared_head=None if is_head_outdated else self.shared_head,
         )
 
     def _record_commit_files(self) -> None:

@@ -342,10 +342,12 @@ class Supervisor:
         self._end_agent(build_error_outcome(error, is_job_ended=False))
 
     def _read_shared_head(self, state: JobState) -> None:
-        """For a summary before the first generation, which reports an unreadable URL itself."""
+        """For `resume` and an early summary. The first generation reports an unreadable URL."""
         head = self._host.checkpointer.files.read_shared_head()
         if head and (state.run is None or (state.head and is_ancestor(state.head, head))):
             self._initial_head = head
+        elif head != state.reported_head:
+            self._recorder.shared_head = head
 
     def _find_final_outcome(self, state: JobState, fingerprint: str | None) -> Outcome | None:
         """Return the stored outcome if the job is unchanged and has nothing left to publish."""

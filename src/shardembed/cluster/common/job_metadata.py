@@ -59,6 +59,8 @@ class AgentRecord(MemberRecord, frozen=True):
     head: CommitHead | None = None  # Until the disk accepts a file of the run.
     exit_status: int | None = None  # None while the agent runs, and after it was killed.
     exit_reason: str = ""
+    # Of `commit.url` at the agent's start, if it lacks the job's head. It expires like `head`.
+    shared_head: CommitHead | None = None
 
     @property
     def has_failed(self) -> bool:
