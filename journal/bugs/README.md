@@ -90,6 +90,7 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 ## Found in 0.5.0 and later
 
 - [An aborted restore discarded all rows](aborted-restore-discards-rows.md)
+- [An adoption aborted the copies of leaving hosts](adoption-aborts-decommission.md)
 - [`resume --from-commit` refused a restored backup](backup-not-listed.md)
 - [The gate scored the warm start with other weights](baseline-with-other-weights.md)
 - [A blocked deletion kept an agent from exiting](blocked-deletion-prevents-exit.md)

@@ -195,12 +195,26 @@ Of the first 1,000 seeds, 339 have an adoption and 91 two groups, and none fails
 | A refilled group gets no more parity | 31 `tolerance` |
 | Groups are assigned round robin | 7 `tolerance` |
 | The policy omits contiguous thirds | 11 `tolerance` |
-| An adoption waits for absent members, or for a stalled store, although hosts are leaving | None. The copies do not wait for the adoption, so only the release is later |
-| The modeled adoption omits its fence, or its comparison of the heads | None. These are edits of the model, so `tests/cluster/test_adoption.py` remains the evidence for the fence |
 
 One of 5,701 further schedules failed `notice`: [a coordinator did not look for other receivers](../bugs/blocked-receiver-hides-peers.md). It needed none of the additions, only more seeds with two coordinators.
 Five more failed among the seeds from 20,000 to 32,180. In four, [a dedicated coordinator could have protected a rack](../bugs/unsafe-choice-of-members.md), but only by replacing a member.
 In one, [an adopted commit was published after its members were gone](../bugs/head-published-after-the-notice.md).
+
+## Four edits of the adoption
+
+Those schedules found none of these four. Two only delay a hand-over, which no check limited. The other two were edits of the model, and needed faults that no schedule had.
+`--adoption` generates only lost leases, faults of etcd and signals around an adoption, with working disks and links. The simulator now calls the product's
+`JobMetadata.adopt_generation` and `check_adoptable`, and its store compares the previous head, as `publish_head` does.
+
+| Edit | What was missing | Failing schedules of 500 |
+|---|---|---|
+| An adoption waits for absent members although hosts are leaving | The check `departure`: with a working etcd, a leaving host is released within 45 s | 24 |
+| It waits for a stalled store | The check `further_loss`: even without etcd, the commit survives several leaving hosts and one more after 45 s. A first version expected a release, which needs etcd by design | 4 |
+| It raises no term | A write of the predecessor that arrives late. The comparison of heads refuses a late head, but not a late `reported_head` | 16 `order` |
+| It does not compare the hosts' head with the stored one | A backup of the same generation. Even then no schedule fails, because the names of the later files refuse that head too. The edit removes both checks; either one alone passes all 500 | 41 `order` |
+
+The first 1,500 schedules without an edit failed `further_loss` 9 times. In the four traces read, the oracle was wrong: it expected the reported head where a restore selects a later one,
+or gave no time for a head that etcd had just applied. After those corrections, one of 3,000 failed, and [was a bug](../bugs/adoption-aborts-decommission.md).
 
 ## Wrong guesses
 

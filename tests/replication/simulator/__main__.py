@@ -12,6 +12,7 @@ from collections import Counter
 from tests.replication.simulator.schedules import (
     Fault,
     Schedule,
+    generate_adoption_schedule,
     generate_extended_schedule,
     generate_membership_schedule,
     generate_schedule,
@@ -71,10 +72,12 @@ def main():
     parser.add_argument("--slow-notices", action="store_true", help="revoke hosts with slow links")
     parser.add_argument("--extended", action="store_true", help="add URLs, snapshots, partitions")
     parser.add_argument("--membership", action="store_true", help="add adoption, racks, groups")
+    parser.add_argument("--adoption", action="store_true", help="only faults of adoptions")
     options = parser.parse_args()
     generate = generate_slow_notice if options.slow_notices else generate_schedule
     generate = generate_extended_schedule if options.extended else generate
     generate = generate_membership_schedule if options.membership else generate
+    generate = generate_adoption_schedule if options.adoption else generate
     if options.replay:
         return bool(print_trace(generate, options.replay))
     seeds = range(options.first_seed, options.first_seed + options.count)

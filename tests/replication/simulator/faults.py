@@ -18,7 +18,7 @@ from tests.replication.simulator.schedules import COORDINATOR, NEWEST_HOST, RECE
 POINT_TIMEOUT_SECONDS = 10
 URL_CHECK_SECONDS = 0.5
 UNLIMITED_NOTICE_SECONDS = 120  # Such a notice never ends, so only a release is progress.
-COMMIT_POINTS = ("commit", "publication", "report")
+COMMIT_POINTS = ("commit", "publication", "confirmation", "report")
 # These leave a notice usable, if one receiver has a working disk.
 DISK_FAULTS = ("blocked_disk", "full_disk")
 RATE_FAULTS = ("slow_link", "slow_outbound_link")
@@ -125,7 +125,24 @@ class FaultInjector:
             heads = [oracle.stored_head, store.proposed_heads.get(store.state.generation)]
             heads = list(filter(None, heads))
             oracle.check_notice(heads, disks, *self._measure_notice(heads))
+            if self._cluster.schedule.checks_departures:
+                self._check_departures()
             yield POLL_SECONDS
+
+    def _check_departures(self):
+        """Both checks need a coordinator that hears the leaving hosts and a remaining one."""
+        cluster, coordinator, now = self._cluster, self._cluster.coordinator, self._loop.now
+        if not (coordinator and cluster.has_store_route(coordinator.agent)):
+            return
+        heard = [agent for agent in cluster.agents.values() if coordinator.is_heard(agent)]
+        leaving = [a.disk for a in heard if a.is_leaving and a is not coordinator.agent]
+        remaining = [a.disk for a in heard if not a.is_leaving]
+        if not (leaving and remaining):
+            return
+        seconds = now - max(self._fault_time, cluster.change_time)
+        cluster.oracle.check_departure(leaving, min(seconds, now - cluster.store.stall_end_time))
+        if len(leaving) > 1 and len(remaining) > 1:
+            cluster.oracle.check_further_loss(leaving, seconds)
 
     def _measure_notice(self, heads):
         """Return for how long nothing has prevented copies, and the rate to the best receiver."""
@@ -303,6 +320,18 @@ class FaultInjector:
     def stall_store_and_crash_coordinator(self, agents, seconds):
         self.stall_store(agents, seconds)
         self.crash_hosts(self._select_agents([COORDINATOR]), POLL_SECONDS)
+
+    def delay_store_requests(self, agents, seconds):
+        """The coordinator's running writes arrive after `seconds`, and its lease expires."""
+        store = self._cluster.store
+        store.delay_end_times = dict.fromkeys(store.delay_end_times, self._extend_faults(seconds))
+        self._cluster.end_term(HOST_SECONDS)
+
+    def restore_previous_head(self, agents, seconds):
+        """The backup is from just before the last commit, so usually of the same generation."""
+        store = self._cluster.store
+        backups = [each for each in store.backups if each.head not in (None, store.state.head)]
+        self._restore_backup(backups[-1] if backups else store.state)
 
     def empty_store(self, agents, seconds):
         self._restore_backup(self._cluster.store.backups[0])

@@ -25,7 +25,7 @@ from shardembed.checkpoint.redundancy.locations import Locations
 from shardembed.checkpoint.redundancy.remote import WRITE_TIMEOUT_SECONDS
 from shardembed.checkpoint.redundancy.retention import get_proven_sequence
 from shardembed.checkpoint.redundancy.stripes import get_piece_size
-from shardembed.cluster.coordinator.generation.run_selection import select_run
+from shardembed.cluster.coordinator.generation.run_selection import check_adoptable, select_run
 from shardembed.errors import InvalidJobError, PeerError, RecoverableError
 from shardembed.redundancy.groups import assign_groups
 from shardembed.redundancy.regrouping import update_groups
@@ -160,10 +160,9 @@ class Generation:
         cluster, store = self._cluster, self._cluster.store
         yield from self._wait_for_route()
         yield from store.wait_for_reply()
-        if store.state.generation != self.member_state.record:
-            raise PeerError("the store no longer has the generation")
-        self._record = self.member_state.record = store.raise_generation(increment=0)
-        head = self.head = store.state.head
+        self._nonce = len(store.backups)
+        self._record, head = store.adopt_generation(self.member_state.record)
+        self.member_state.record, self.head = self._record, head
         cluster.reach_fault_point("adoption")
         replies = yield from self._call_agents(lambda agent: agent.get_inventory())
         yield from self._put_records()
@@ -175,9 +174,9 @@ class Generation:
         self._inventories = {
             each.address: each for each in selection.inventories if each.generation == self.number
         }
-        is_outdated = any(each.generation > self.number for each in selection.inventories)
-        if selection.head != head or is_outdated or self.members.keys() - self._inventories.keys():
-            raise PeerError("the hosts have a newer head or generation than the store")
+        check_adoptable(selection, head, self.number)
+        if self.members.keys() - self._inventories.keys():
+            raise PeerError("a member is in another generation")
         self._read_manifest()
         if head and head.generation == self.number:
             replies = yield from self._call_agents(lambda agent: agent.handle_head(head))
@@ -210,7 +209,7 @@ class Generation:
             raise PeerError("a member has the commits of another run")
         locations = [*inventories, *([self._url.get_inventory()] if self._url else [])]
         self._record = store.raise_generation(0, 1 + max(each.generation for each in locations))
-        self.number = self._record[0]
+        self.number, self._nonce = self._record
         self._run, self._inventories = selection.run, {i.address: i for i in selection.inventories}
         yield from self._put_records(run=self._run)
         if selection.head != self.head:
@@ -257,7 +256,7 @@ class Generation:
 
     def _make_commit(self):
         cluster, generator, parent = self._cluster, self._cluster.generator, self.head
-        sequence, (number, nonce) = get_next_sequence(parent), self._record
+        sequence, number, nonce = get_next_sequence(parent), self.number, self._nonce
         cluster.reach_fault_point("commit")
         segments = yield from self._collect_segments(sequence)
         address = self._coordinator.agent.address
@@ -304,7 +303,7 @@ class Generation:
 
     def _write_segments(self, sequence):
         """Return an error, or the kept names and the new segments, which replace a random part."""
-        generator, (number, nonce) = self._cluster.generator, self._record
+        generator, number, nonce = self._cluster.generator, self.number, self._nonce
         kept = [each for each in self._manifest.segments if generator.random() < 0.7]
         if kept and not self.is_redundant:
             rewritten = self._degraded_files.select_rewritten_segments(self._manifest, self.head)
@@ -366,7 +365,7 @@ class Generation:
     def _publish_head(self, head):
         self._coordinator.proposed_head = head
         self._cluster.reach_fault_point("publication")
-        yield from self._put_records(head=head)
+        yield from self._put_records(previous_head=self.head, head=head)
         self.head, self.pending_head = head, None
 
     def _put_records(self, **records):
@@ -392,6 +391,7 @@ class Generation:
         if is_stored:
             if self._url:
                 self._url.disk.write_head(head)
+            self._cluster.reach_fault_point("confirmation")
             yield from self._put_records(reported_head=head)
             self._cluster.reach_fault_point("report")
         referenced = group_pieces(files)

@@ -8,8 +8,11 @@ from typing import NamedTuple
 from shardembed.checkpoint.degraded_files import DegradedFiles
 from shardembed.checkpoint.directory import DurableFile
 from shardembed.checkpoint.format import ancestry
+from shardembed.checkpoint.redundancy import retention
 from shardembed.cluster.agent import peer_decommission
-from shardembed.cluster.coordinator.rules import leaving, members, running
+from shardembed.cluster.common.job_metadata import JobMetadata
+from shardembed.cluster.coordinator.generation import run_selection
+from shardembed.cluster.coordinator.rules import adoption, leaving, members, running
 from shardembed.redundancy import groups, regrouping
 from shardembed.replication import (
     commit_point,
@@ -171,6 +174,46 @@ MEMBERSHIP_BUGS = {
         "tolerance", 28, regrouping.refill_groups, "if is_safe(option, policy)", "if True"
     ),
     "round-robin-groups": Bug("tolerance", 47, groups.build_groups, "% period %", "%"),
+}
+
+# This check refuses an outdated head too, in every generation.
+NO_CHECK_OF_LATER_FILES = Bug(
+    "order", 0, retention.get_proven_sequence, "for name in names", "for name in ()"
+)
+# They need `generate_adoption_schedule`.
+ADOPTION_BUGS = {
+    "adoption-waits-for-absent-members": Bug(
+        "departure",
+        77,
+        adoption.decide_adoption,
+        " and not any(b.is_leaving for b in connected)",
+        "",
+    ),
+    "adoption-waits-for-stalled-store": Bug(
+        "further_loss",
+        75,
+        running.decide_during_generation,
+        "departure or Continue()",
+        "Continue()",
+    ),
+    "adoption-aborts-decommission": Bug(
+        "further_loss",
+        931,
+        adoption.decide_adoption,
+        "observation.decommission.is_running",
+        "False",
+    ),
+    "adoption-without-fence": Bug(
+        "order", 23, JobMetadata.adopt_generation, "generation.term + 1", "generation.term"
+    ),
+    "adoption-of-outdated-head": Bug(
+        "order",
+        22,
+        run_selection.check_adoptable,
+        "selection.head != head or ",
+        "",
+        NO_CHECK_OF_LATER_FILES,
+    ),
 }
 
 

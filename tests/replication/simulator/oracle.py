@@ -11,6 +11,8 @@ from typing import NamedTuple
 DETECTION_SECONDS = 4
 # For an election or a hedge, and the requests before the first copy.
 REACTION_SECONDS = 7
+# A host may stay for 20 s to add redundancy, after an election, a last commit and its copies.
+MAX_DEPARTURE_SECONDS = 45
 # More hosts survive a contiguous third, and a third of their smallest group, which has at least 10.
 MAX_SINGLE_GROUP_SIZE, MIN_LOSS_COUNT_OF_GROUPS = 24, 4
 
@@ -98,6 +100,7 @@ class Oracle:
         self.first_signal_time, self.report_time = math.inf, 0.0
         self._loss_count = self._generation_loss_count = 0
         self._omitted_disks = []
+        self._store_time = 0.0  # When the store last applied a head.
 
     def is_readable(self, head, disks, corruption_time=math.inf):
         return all(is_file_readable(f, disks, corruption_time) for f in self.commits[head].files)
@@ -129,6 +132,7 @@ class Oracle:
         if not self.continues_report(head):
             raise Violation("order", f"stored step {head.step} does not continue the reported one")
         self.stored_head, self.unreported_head, self.has_loss = head, None, True
+        self._store_time = self._loop.now
 
     def check_selection(self, head, known_heads, member_count):
         """A generation restores `head`. `known_heads` are those of etcd and the connected disks."""
@@ -220,3 +224,19 @@ class Oracle:
             if is_due and not self.is_readable(head, remaining, -math.inf):
                 message = f"step {head.step} is unsafe after {usable_seconds:.0f} s of notice"
                 raise Violation("notice", message)
+
+    def check_departure(self, disks, waiting_seconds):
+        """A host that stays for minutes delays a rolling restart, or outlives its notice."""
+        if waiting_seconds > MAX_DEPARTURE_SECONDS:
+            addresses = [disk.address for disk in disks]
+            raise Violation("departure", f"{addresses} have waited for {waiting_seconds:.0f} s")
+
+    def check_further_loss(self, leaving_disks, waiting_seconds):
+        """Even without etcd, the copies let the commit survive the leaving hosts and one more."""
+        remaining = [disk for disk in self.list_existing_disks() if disk not in leaving_disks]
+        head = self._select_restored_head(self.stored_head, remaining)
+        seconds = min(waiting_seconds, self._loop.now - self._store_time)
+        for lost in remaining if seconds > MAX_DEPARTURE_SECONDS else ():
+            if not self.is_readable(head, [disk for disk in remaining if disk is not lost]):
+                message = f"step {head.step} needs {lost.address} or a leaving host"
+                raise Violation("further_loss", message)

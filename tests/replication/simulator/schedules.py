@@ -59,6 +59,7 @@ class Schedule(NamedTuple):
     has_membership: bool = False  # See `MembershipCoordinator`, which the next two fields need.
     host_racks: tuple[int, ...] = ()  # Replaces `rack_count`. Later hosts repeat it.
     coordinator_host_count: int = 0
+    checks_departures: bool = False  # Those limits hold only if all disks and links work.
 
 
 def generate_hosts(generator, kind, host_count, rack_count):
@@ -182,6 +183,35 @@ def generate_membership_schedule(seed):
         has_membership=True,
         host_racks=tuple(generator.choices(range(3), weights, k=len(hosts) + 2)) if weights else (),
         coordinator_host_count=int(spare_count > 0 and generator.random() < 0.6),
+    )
+
+
+def generate_adoption_schedule(seed):
+    """A coordinator loses its lease, and etcd fails or hosts leave while a successor adopts."""
+    generator = random.Random(seed + 2**35)
+    member_count, spare_count = generator.choice([4, 5, 6, 7]), generator.choice([0, 1, 2])
+    hosts = generator.sample(range(member_count + spare_count), 3)
+    leaving, cut_off = tuple(sorted(hosts[: generator.choice([1, 2, 2])])), (hosts[2],)
+    point = generator.choice(["commit", "publication", "confirmation", "confirmation", "report"])
+    kind = generator.choice(["end_term", "delay_store_requests", "restore_previous_head"])
+    faults = [Fault(kind, (), generator.choice([6, 12, 30]), point)]
+    if generator.random() < 0.3:
+        faults.insert(0, Fault("cut_store_routes", cut_off, generator.choice([12, 120])))
+    if generator.random() < 0.4:
+        point = generator.choice([None, "adoption", "adoption", "adopted"])
+        faults.append(Fault("stall_store", (), generator.choice([3, 12, 120, 120]), point))
+    if generator.random() < 0.7:
+        kind = generator.choice(["revoke_hosts", "restart_hosts"])
+        delay_seconds = round(generator.choice([0, 1, 8]) * generator.random(), 3)
+        faults.append(Fault(kind, leaving, generator.choice([30, 120, 120]), None, delay_seconds))
+    return Schedule(
+        seed,
+        member_count,
+        spare_count,
+        faults=tuple(faults),
+        has_membership=True,
+        coordinator_host_count=int(spare_count > 0 and generator.random() < 0.6),
+        checks_departures=True,
     )
 
 

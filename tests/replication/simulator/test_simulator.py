@@ -6,6 +6,7 @@ import pytest
 
 from shardembed.cluster.coordinator.rules.adoption import Adoption
 from tests.replication.simulator.injected_bugs import (
+    ADOPTION_BUGS,
     BUGS,
     EXTENDED_BUGS,
     MEMBERSHIP_BUGS,
@@ -14,6 +15,7 @@ from tests.replication.simulator.injected_bugs import (
 from tests.replication.simulator.schedules import (
     Fault,
     Schedule,
+    generate_adoption_schedule,
     generate_extended_schedule,
     generate_membership_schedule,
     generate_schedule,
@@ -79,11 +81,23 @@ def test_membership_schedules_that_once_failed_violate_no_promise(seed):
     assert run_schedule(generate_membership_schedule(seed)).outcome == "recovered"
 
 
-@pytest.mark.parametrize("name", BUGS | EXTENDED_BUGS | MEMBERSHIP_BUGS)
+def test_faults_during_adoptions_violate_no_promise():
+    for schedule in map(generate_adoption_schedule, range(BATCH_SIZE // 2)):
+        assert run_schedule(schedule).outcome == "recovered", describe_failure(schedule)
+
+
+def test_comparison_of_heads_alone_refuses_the_adoption_of_a_backup():
+    bug = ADOPTION_BUGS["adoption-of-outdated-head"]
+    with inject_bug(bug.prerequisite):
+        assert run_schedule(generate_adoption_schedule(bug.first_seed)).outcome == "recovered"
+
+
+@pytest.mark.parametrize("name", BUGS | EXTENDED_BUGS | MEMBERSHIP_BUGS | ADOPTION_BUGS)
 def test_reintroduced_bug_is_found_and_minimized(name):
-    bug = (BUGS | EXTENDED_BUGS | MEMBERSHIP_BUGS)[name]
+    bug = (BUGS | EXTENDED_BUGS | MEMBERSHIP_BUGS | ADOPTION_BUGS)[name]
     generate = generate_schedule if name in BUGS else generate_extended_schedule
     generate = generate_membership_schedule if name in MEMBERSHIP_BUGS else generate
+    generate = generate_adoption_schedule if name in ADOPTION_BUGS else generate
     schedule = find_bug(bug, range(bug.first_seed, bug.first_seed + BATCH_SIZE), generate)
     assert schedule, f"`find_bug` needs another first_seed for {name}, or a check no longer fails"
     with inject_bug(bug):

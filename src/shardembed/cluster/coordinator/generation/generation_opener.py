@@ -14,7 +14,6 @@ from shardembed.checkpoint.format.records import (
     StoredFile,
 )
 from shardembed.checkpoint.redundancy.piece_copier import INVENTORY_METHOD
-from shardembed.cluster.common.job_metadata import FencedError
 from shardembed.cluster.common.live_state import (
     BeginResult,
     LiveState,
@@ -27,6 +26,7 @@ from shardembed.cluster.common.messages import (
 from shardembed.cluster.coordinator.generation.generation_context import GenerationContext
 from shardembed.cluster.coordinator.generation.generation_records import GenerationRecords
 from shardembed.cluster.coordinator.generation.location_survey import LocationSurvey
+from shardembed.cluster.coordinator.generation.run_selection import check_adoptable
 from shardembed.cluster.coordinator.replicator import Replicator
 from shardembed.config.deadline import Deadline
 from shardembed.config.id_rules import adopt_unrecorded_settings, list_unrecorded_settings
@@ -98,12 +98,10 @@ class GenerationOpener:
         """Locate the files of the head on the agents that take part in the generation."""
         stored, head = self._records.read_records(), self._context.state.head
         number = self._context.get_generation().number
-        run, latest_head, inventories, refusals = self._records.select_run(
-            stored, self._collect_inventories()
-        )
+        selection = self._records.select_run(stored, self._collect_inventories())
+        run, _, inventories, refusals = selection
         self._refuse_disks(refusals)
-        if latest_head != head or any(each.generation > number for each in inventories):
-            raise FencedError("the hosts have a newer head or generation than the metadata store")
+        check_adoptable(selection, head, number)
         self._records.register_generation(stored, inventories)
         self._records.publish_run(run)
         inventories = [each for each in inventories if each.generation == number]

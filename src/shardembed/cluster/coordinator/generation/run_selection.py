@@ -16,7 +16,7 @@ from shardembed.checkpoint.format.ancestry import (
 )
 from shardembed.checkpoint.format.names import HEAD_LABEL
 from shardembed.checkpoint.format.records import CommitHead, Inventory, collect_reported_steps
-from shardembed.cluster.common.job_metadata import JobState
+from shardembed.cluster.common.job_metadata import FencedError, JobState
 from shardembed.config.run_record import RunRecord
 from shardembed.errors import InvalidJobError
 from shardembed.replication.heads import select_restored_head
@@ -137,3 +137,9 @@ def select_run(
     accepted = [each for each in inventories if each.address not in refusals]
     check_reported_steps([each for each in accepted if each.reported_run_id == run.run_id], head)
     return RunSelection(run, head, accepted, refusals)
+
+
+def check_adoptable(selection: RunSelection, head: CommitHead | None, number: int) -> None:
+    """`head` and the generation `number` are from the metadata store, which may be a backup."""
+    if selection.head != head or any(each.generation > number for each in selection.inventories):
+        raise FencedError("the hosts have a newer head or generation than the metadata store")

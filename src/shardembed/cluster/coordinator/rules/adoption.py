@@ -36,7 +36,8 @@ def decide_adoption(
     connected: Sequence[Heartbeat],
 ) -> Adoption | Wait | None:
     """`generation` is the stored one. Return None if it cannot continue."""
-    if generation is None:
+    # An adoption would abort a running decommission, which a stalled store then never repeats.
+    if generation is None or (observation.decommission and observation.decommission.is_running):
         return None
     members = [b for b in connected if b.generation and b.generation.nonce == generation.nonce]
     member_ids = {beat.training_index: beat.member.agent_id for beat in members}
