@@ -40,3 +40,13 @@ was later found by reasoning, and fixed. The test is unchanged.
 
 One job of the fault suite failed from a reused ID. The harness took any process of a host for a worker if an earlier `worker_started` event had its ID, however old.
 It now also requires that the process began before that event. The failed job was not repeated.
+
+## Tests that needed free huge pages
+
+Five tests of prefaulting counted the resident bytes of the arena. Without a free huge page, MADV_COLLAPSE fails, and `populate_pages` leaves one small page
+of each 2 MiB, which is the product's documented behavior. `prctl(PR_SET_THP_DISABLE)` reproduces that state: all five failed, and the test of the stopped
+prefaulting process could fail if the state changed while it ran.
+
+The tests now count the 2 MiB ranges that have any resident page, with `SEEK_DATA`. They pass with and without huge pages, and none is skipped on a kernel
+without MADV_COLLAPSE. A leaked range now counts as 2 MiB in both states, and one bound, `0 < populated_bytes <= 4 * CHUNK_BYTES`, became an equality.
+No test requires that a collapse succeeds, since that depends on the machine.

@@ -1,5 +1,4 @@
 import contextlib
-import os
 
 import pytest
 
@@ -11,6 +10,7 @@ from shardembed.planner.statistics import collect_statistics, list_vector_rates
 from shardembed.system.arena import Arena
 from shardembed.system.prefaulted_block import PrefaultedBlock
 from shardembed.workers.pool import WorkerPool
+from tests.support.arenas import count_populated_bytes
 from tests.support.jobs import DEFAULT_TABLES, write_job
 from tests.support.stateful_models import create_model_job
 
@@ -88,11 +88,11 @@ def test_measurement_uses_prefaulted_pages_and_frees_them(tmp_path):
     prefaulted = PrefaultedBlock(arena := Arena())
     prefaulted.reserve_addresses(2**28)
     prefaulted.populate_pages(2**28, lambda: True)
-    resident_bytes = 512 * os.fstat(arena.descriptor).st_blocks
+    populated_bytes = count_populated_bytes(arena)
     with contextlib.closing(WorkerPool(job, arena, 1, lambda _: None)) as pool:
         pool.describe_model()
         assert measure_kernels(job, pool, rates, prefaulted=prefaulted).model_seconds > 0
-    assert 512 * os.fstat(arena.descriptor).st_blocks < resident_bytes + 2**25
+    assert count_populated_bytes(arena) < populated_bytes + 2**25
     prefaulted.close()
     arena.release_free_memory()
-    assert 512 * os.fstat(arena.descriptor).st_blocks < 2**25
+    assert count_populated_bytes(arena) < 2**25

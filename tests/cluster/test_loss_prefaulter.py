@@ -1,6 +1,5 @@
 """A member faults in pages while others are silent, and keeps them only for a new plan."""
 
-import os
 from types import SimpleNamespace
 
 import pytest
@@ -9,6 +8,7 @@ from shardembed.cluster.agent import loss_prefaulter
 from shardembed.config.tables import build_table_layouts
 from shardembed.storage.shards import ShardStore
 from shardembed.system.arena import Arena
+from tests.support.arenas import count_populated_bytes
 from tests.support.checkpoints import build_job, build_row_wise_plan
 
 MIB = 2**20
@@ -22,7 +22,7 @@ class Member:
         self.layouts = build_table_layouts(build_job([(3 * 2**18, 128)], "sgd"), 1)
         self.store = ShardStore(Arena(), self.layouts)
         self.apply_plan(4)
-        self.initial_bytes = self.count_resident_bytes()
+        self.initial_bytes = count_populated_bytes(self.store.arena)
         prepared = SimpleNamespace(store=self.store)
         handler = SimpleNamespace(prepared=prepared, has_started_training=True)
         self.executor = SimpleNamespace(handler=handler, is_aborted=False, addresses=ADDRESSES)
@@ -31,28 +31,21 @@ class Member:
     def apply_plan(self, host_count):
         self.store.apply_plan(build_row_wise_plan(self.layouts, host_count), 0)
 
-    def count_resident_bytes(self):
-        return os.fstat(self.store.arena.descriptor).st_blocks * 512
-
     def report_silence(self, silent_addresses, spare_addresses=()):
-        """Return the growth of the resident memory since the start, in units of 16 MiB."""
+        """Return the growth of the populated memory since the start, in units of 16 MiB."""
         self.heartbeat_response = SimpleNamespace(
             silent_addresses=silent_addresses, spare_addresses=spare_addresses
         )
         if population := self.prefaulter.update_pages():
             population.result()
-        return round((self.count_resident_bytes() - self.initial_bytes) / (16 * MIB))
+        return round((count_populated_bytes(self.store.arena) - self.initial_bytes) / (16 * MIB))
 
 
 @pytest.fixture
 def member(monkeypatch):
     monkeypatch.setattr(loss_prefaulter, "has_free_memory", lambda: True)
     monkeypatch.setattr(loss_prefaulter, "PREFAULT_NICENESS", 0)  # Other tests would starve it.
-    member = Member()
-    if member.store.arena.allocate(4 * MIB) and member.count_resident_bytes() < 100 * MIB:
-        pytest.skip("the kernel has no MADV_COLLAPSE")
-    member.initial_bytes = member.count_resident_bytes()
-    return member
+    return Member()
 
 
 def test_pages_follow_the_silent_members_that_no_spare_replaces(member):

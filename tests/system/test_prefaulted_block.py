@@ -1,6 +1,5 @@
 """Memory that is faulted in before a host's first plan."""
 
-import os
 import queue
 import signal
 
@@ -10,10 +9,7 @@ from shardembed.system.arena import Arena
 from shardembed.system.prefault_process import PrefaultProcess
 from shardembed.system.prefaulted_block import CHUNK_BYTES, PrefaultedBlock
 from shardembed.system.threads import start_thread
-
-
-def get_resident_bytes(arena):
-    return os.fstat(arena.descriptor).st_blocks * 512
+from tests.support.arenas import count_populated_bytes
 
 
 def test_large_blocks_keep_their_pages_and_the_rest_is_returned():
@@ -22,16 +18,16 @@ def test_large_blocks_keep_their_pages_and_the_rest_is_returned():
     block.reserve_addresses(8 * CHUNK_BYTES)
     block.populate_pages(4 * CHUNK_BYTES + 1, lambda: True)
     block.populate_pages(4 * CHUNK_BYTES + 1, lambda: True)
-    populated_bytes = get_resident_bytes(arena)
-    assert 0 < populated_bytes <= 4 * CHUNK_BYTES
+    populated_bytes = count_populated_bytes(arena)
+    assert populated_bytes == 4 * CHUNK_BYTES
     first, small, second = map(block.reserve_block, (CHUNK_BYTES - 64, 100, CHUNK_BYTES - 64))
     assert second == first + CHUNK_BYTES and not first <= small < first + 8 * CHUNK_BYTES
     block.close()
-    assert get_resident_bytes(arena) == populated_bytes // 2
+    assert count_populated_bytes(arena) == populated_bytes // 2
     for offset in (first, second):
         arena.free(offset)
     arena.release_free_memory()
-    assert get_resident_bytes(arena) == 0
+    assert count_populated_bytes(arena) == 0
 
 
 def test_nothing_is_populated_after_close_or_when_it_is_not_needed():
@@ -42,7 +38,7 @@ def test_nothing_is_populated_after_close_or_when_it_is_not_needed():
     closed.close()
     closed.populate_pages(CHUNK_BYTES, lambda: True)
     unneeded.populate_pages(CHUNK_BYTES, lambda: False)
-    assert get_resident_bytes(arena) == 0
+    assert count_populated_bytes(arena) == 0
 
 
 def test_block_that_exceeds_the_reserved_range_does_not_overlap_later_ones():
@@ -83,4 +79,4 @@ def test_stopped_process_blocks_no_caller_and_leaves_no_pages(monkeypatch, signa
     task.result()
     assert process.returncode is not None
     assert (shard == 7).all()
-    assert get_resident_bytes(arena) == 2 * CHUNK_BYTES
+    assert count_populated_bytes(arena) == 2 * CHUNK_BYTES

@@ -24,6 +24,7 @@ from shardembed.training.host.host_trainer import HostTrainer
 from shardembed.training.optimizer import split_rows
 from tests.fault_injection import handler
 from tests.support import hosts
+from tests.support.arenas import count_populated_bytes
 from tests.support.mesh import connect_meshes
 from tests.training.test_task_order import (
     STEP_COUNT,
@@ -198,7 +199,7 @@ def test_failed_generations_return_their_arena_memory(tmp_path, trigger_director
             assert run.undo_steps(run.run_generation(lambda names: "update_rows"))
             free_count = sum(map(len, arena._free_blocks.values()))
             allocated_counts.append(len(arena._block_sizes) - free_count)
-            resident_bytes.append(512 * os.fstat(arena.descriptor).st_blocks)
+            resident_bytes.append(count_populated_bytes(arena))
     assert len(set(allocated_counts)) == 1
     # Generations may use the blocks of one size in different roles, until each has had the largest.
     assert resident_bytes[-1] - resident_bytes[5] < resident_bytes[0] / 2, resident_bytes
