@@ -383,3 +383,17 @@ one of them after its pattern for a new message was removed.
 
 `compatibility/chunks-0.5.0.tar.xz` covers the change to commit format 4. Release 0.5.0 reads it as format 3 with slot maps, and its
 `reference` gives the digest that the test expects.
+
+### Weak tests of 0.5.0 that were tightened
+
+No other review has read these changes.
+
+| Test | Weakness | Change |
+|---|---|---|
+| `cluster/test_superseded_start.py` | It passed if a start deleted its successor's files at the URL, for two reasons. The members refuse a late start, so it never reached the deletion. And the successor had already deleted its own first commit, the only one at risk | A third case pauses the coordinator after the members have accepted its start, and pins the commits at the URL. It fails if `delete_abandoned_files` also deletes the files of later generations |
+| `training/test_dynamic_tables.py` | `182007e6` killed workers in only seven tasks | `test_crash_in_each_task_is_undone` is back unchanged, beside the narrower test, which guarantees both settings of relocation. It took 119 s at a load of 80 on 32 cores |
+| `cluster/test_receiver_slowdowns.py` | No test connected the tracker's slowdowns with the writers | Five real agents, of which one reports steal time. It fails if the heartbeat response omits `receiver_slowdowns` |
+| Tests of prefaulting | They needed [free huge pages](tests-under-load.md#tests-that-needed-free-huge-pages) | They count populated ranges |
+
+Without the pin, the superseded coordinator of the third case writes its old head file to the URL again, after the successor has deleted it.
+That head was committed, readers take the latest one, and the next commit deletes it. Only a conditional write could prevent it, so it was left.

@@ -179,6 +179,18 @@ def run_action(action, released_path, context):
         from tests.support import plan_reviews
 
         getattr(plan_reviews, action)()
+    elif action == "report_steal_time":
+        from shardembed.cluster.agent.cpu_meter import StealMeter
+
+        StealMeter.measure_steal = lambda *_: (0.98, 50.0)
+    elif action == "keep_stragglers":
+        from shardembed.cluster.coordinator.stragglers.straggler_tracker import StragglerTracker
+
+        StragglerTracker.penalize_hosts = lambda *_: []
+    elif action == "rebalance_small_commits":
+        from shardembed.cluster.coordinator.generation import straggler_monitor
+
+        straggler_monitor.MIN_REBALANCED_COMMIT_BYTES = 0
     elif action == "predict_slow_transfers":
         from shardembed.cluster.coordinator.generation import generation_state
 

@@ -166,6 +166,11 @@ def test_delayed_tasks_equal_the_reference(tmp_path, monkeypatch, seed, worker_c
     test_task_order.test_delayed_tasks_equal_the_reference(*arguments)
 
 
+@pytest.mark.usefixtures("dynamic_tables")
+def test_crash_in_each_task_is_undone(tmp_path, monkeypatch, trigger_directory):  # noqa: F811
+    test_undo.test_crash_in_each_task_is_undone(tmp_path, monkeypatch, trigger_directory, 0, True)
+
+
 @pytest.mark.parametrize("is_relocating", [False, True])
 @pytest.mark.usefixtures("dynamic_tables")
 def test_crash_in_a_key_task_is_undone(tmp_path, trigger_directory, is_relocating):  # noqa: F811

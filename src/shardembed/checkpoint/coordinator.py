@@ -161,6 +161,7 @@ class CommitCoordinator:
                 head=self.head,
             ),
         )
+        reach_fault_point("commit.generation_started")
         if self._shared_store:
             job_tag, sequence = self._checkpointer.job_tag, get_next_sequence(self.head)
             with contextlib.suppress(OSError):  # The next confirmed commit deletes them too.
