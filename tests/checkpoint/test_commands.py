@@ -1,11 +1,13 @@
 import json
 import sys
+from unittest import mock
 
 import pytest
 
-from shardembed.checkpoint import inspection
+from shardembed.checkpoint import inspection, restore
+from shardembed.checkpoint.snapshot import tracker
 from shardembed.cli.main import main
-from tests.support.checkpoints import draw_plan, flip_byte
+from tests.support.checkpoints import CheckpointCluster, build_job, draw_plan, flip_byte
 
 
 @pytest.fixture
@@ -60,6 +62,20 @@ def test_export_of_a_commit_has_its_digest(trained, run_command, monkeypatch, gr
     status, output, _ = run_command("verify", output_directory, "--json")
     assert (status, json.loads(output)["model_digest"]) == (0, trained.model.get_digest())
     assert "exported_commit" in run_command("inspect", output_directory)[1]
+
+
+def test_the_work_of_verify_is_linear_in_the_rows_of_a_table(tmp_path, run_command, monkeypatch):
+    monkeypatch.setattr(inspection, "GROUP_BYTES", 2000)
+    monkeypatch.setattr(tracker, "MAX_CHUNK_SPAN", 16)
+    comparison_counts = []
+    for row_count in (500, 5000):
+        with CheckpointCluster(tmp_path / str(row_count), build_job([(row_count, 4)])) as cluster:
+            cluster.begin_generation(range(2))
+            cluster.train()
+        with mock.patch.object(restore, "may_overlap", wraps=restore.may_overlap) as may_overlap:
+            assert run_command("verify", cluster.directory)[0] == 0
+        comparison_counts.append(may_overlap.call_count)
+    assert comparison_counts[1] < 12 * comparison_counts[0]
 
 
 def test_incomplete_commit_is_not_exported(trained, run_command):

@@ -2,7 +2,7 @@
 
 import contextlib
 import datetime
-import functools
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence, Set
 from itertools import chain
@@ -245,6 +245,32 @@ def divide_tables(commit: StoredCommit) -> Iterator[list[Shard]]:
     yield group
 
 
+def assign_entries(
+    commit: StoredCommit, groups: Sequence[list[Shard]]
+) -> list[dict[Segment, list[ChunkEntry]]]:
+    """Return, for each of the `groups` of `divide_tables`, the chunks that can have its rows."""
+    table_shards = defaultdict[int, list[tuple[Shard, int]]](list)
+    for group_index, shards in enumerate(groups):
+        for shard in shards:
+            table_shards[shard.table_index].append((shard, group_index))
+    group_entries: list[dict[Segment, list[ChunkEntry]]] = [{} for _ in groups]
+    segments = commit.manifest.segments
+    indices = map_lazily(lambda each: read_index(commit.reader, each, commit.layouts), segments)
+    for segment, entries in zip(segments, indices, strict=True):
+        segment_entries = defaultdict[int, list[ChunkEntry]](list)
+        for entry in entries:
+            region, pairs = entry.region, table_shards[entry.region.table_index]
+            if region.row_multiplier == pairs[0][0].row_multiplier:
+                start = bisect_right(pairs, region.position_start, key=lambda p: p[0].position_stop)
+                stop = bisect_left(pairs, region.position_stop, key=lambda p: p[0].position_start)
+                pairs = pairs[start:stop]
+            for _, group_index in pairs:
+                segment_entries[group_index].append(entry)
+        for group_index, selected in segment_entries.items():
+            group_entries[group_index][segment] = selected
+    return group_entries
+
+
 def allocate_shards(
     commit: StoredCommit, shards: list[Shard], buffer: np.ndarray
 ) -> list[LocalShard]:
@@ -262,30 +288,17 @@ def allocate_shards(
 def iterate_restored_shards(commit: StoredCommit) -> Iterator[list[LocalShard]]:
     """Yield all rows, each group overwriting the previous one. Finally check the model digest."""
     check_readable(commit.head, commit.files)
-    segments = commit.manifest.segments
-
-    @functools.cache
-    def read_table_entries(segment: Segment) -> defaultdict[int, list[ChunkEntry]]:
-        entries = defaultdict(list)
-        for entry in read_index(commit.reader, segment, commit.layouts):
-            entries[entry.region.table_index].append(entry)
-        return entries
-
+    groups = list(divide_tables(commit))
     max_row_bytes = max(layout.get_row_bytes(layout.width) for layout in commit.layouts)
     buffer = np.empty(max(GROUP_BYTES, max_row_bytes) // 4, np.float32)
     digest = 0
-    for shards in divide_tables(commit):
-
-        def get_index(segment: Segment, shards: list[Shard] = shards) -> list[ChunkEntry]:
-            entries = read_table_entries(segment)
-            return [entry for shard in shards for entry in entries.get(shard.table_index, ())]
-
-        cancellation, names = Cancellation(), [segment.name for segment in segments]
+    for shards, entries in zip(groups, assign_entries(commit, groups), strict=True):
+        cancellation, names = Cancellation(), [segment.name for segment in entries]
         tracker = RowTracker(allocate_shards(commit, shards, buffer), names, cancellation)
         loader = RowLoader(
             tracker, commit.layouts, commit.reader, cancellation, LocalShard.initialize_range
         )
-        loader.load_segments(segments, get_index)
+        loader.load_segments(list(entries), entries.__getitem__)
         digest += tracker.digest
         yield tracker.shards
     if (actual := format_digest(digest)) != commit.head.model_digest:
