@@ -132,12 +132,14 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [Generated code selected other buckets, and omitted range checks](operators-differ-from-aten.md)
 - [An ORC stripe was decoded whole](orc-stripe-decoded-whole.md)
 - [A hung mount at `commit.url` kept agents from a signal, and discarded their steps](outage-of-the-commit-location.md)
+- [A step above the limit of a message ended with status 1](oversized-step-status.md)
 - [An S3 store that ignores `If-None-Match` was accepted](partial-s3-conditions.md)
 - [The coordinator did not see the micro-batches that a slow host had passed on](passed-samples-unreported.md)
 - [A spare did not preload for a member that fell silent during a confirmation](preload-of-a-deleted-commit.md)
 - [Another user's job blocked a shared `commit.url`](private-job-at-shared-url.md)
 - [The program cache changed a job's result](program-cache-changed-results.md)
 - [Pruning dropped files with matching rows](pruning-drops-matching-files.md)
+- [`export` and `verify` of a commit were quadratic in the size of a table](quadratic-commit-export.md)
 - [A rename changed the columns that a resumed job read from imported files](rename-changes-imported-columns.md)
 - [Reordering merged separate requests](reordered-requests.md)
 - [Replacements eroded the tolerance of a large cluster](replacements-erode-the-tolerance.md)

@@ -8,7 +8,7 @@ import socket
 import pytest
 
 from shardembed.engine import task as task_module
-from shardembed.errors import AbortedError, PeerError, ShardembedError, WorkerError
+from shardembed.errors import AbortedError, InvalidJobError, PeerError, WorkerError
 from shardembed.transport import tuning
 from tests.support.clusters import wait_until
 from tests.support.engines import MessageGraph, start_engines
@@ -124,9 +124,8 @@ def test_oversized_message_ends_the_job_at_the_sender(monkeypatch):
     graph = MessageGraph()
     with start_engines([graph]) as ((engine,), _, _):
         graph.start_exchange(engine, [bytes(101)], 1)
-        with pytest.raises(ShardembedError, match="101 bytes") as raised:
+        with pytest.raises(InvalidJobError, match=r"101 bytes.*limit is 100\. Add hosts"):
             graph.finish_exchange(engine)
-    assert type(raised.value) is ShardembedError
 
 
 @pytest.mark.parametrize("has_small_buffers", [False, True])

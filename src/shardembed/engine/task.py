@@ -10,7 +10,7 @@ from shardembed.engine.graph import Argument, Node, Result
 from shardembed.engine.kernels import heap, messages
 from shardembed.engine.kernels.frames import MAX_PAYLOAD_BYTES
 from shardembed.engine.kernels.state import ENGINE, INSTANCE, SLOT, SLOT_COUNT, WORKER
-from shardembed.errors import PeerError, ShardembedError
+from shardembed.errors import InvalidJobError, PeerError
 from shardembed.system.addresses import Address
 from shardembed.system.arena import Arena, Scope
 from shardembed.workers.serialization import deserialize_value, serialize_value
@@ -148,9 +148,9 @@ class Task:
     def send_messages(self, node: Node, ranges: Ranges) -> None:
         """Send each host, this one too, a copy of its range unless its length is NO_MESSAGE."""
         if (byte_count := ranges.lengths.max()) > MAX_PAYLOAD_BYTES:
-            raise ShardembedError(
-                f"a message between two hosts has {byte_count} bytes and the limit is "
-                f"{MAX_PAYLOAD_BYTES}: reduce training.batch_size"
+            raise InvalidJobError(
+                f"One step sends {byte_count} bytes of samples or requests to one host, and the "
+                f"limit is {MAX_PAYLOAD_BYTES}. Add hosts, or lower training.batch_size."
             )
         messages.send_ranges(self._worker, node.index, *ranges)
 
