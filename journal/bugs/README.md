@@ -135,6 +135,7 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [A step above the limit of a message ended with status 1](oversized-step-status.md)
 - [An S3 store that ignores `If-None-Match` was accepted](partial-s3-conditions.md)
 - [The coordinator did not see the micro-batches that a slow host had passed on](passed-samples-unreported.md)
+- [The planner accepted more keys per host than a host can hold](planned-buckets-above-the-limit.md)
 - [A spare did not preload for a member that fell silent during a confirmation](preload-of-a-deleted-commit.md)
 - [Another user's job blocked a shared `commit.url`](private-job-at-shared-url.md)
 - [The program cache changed a job's result](program-cache-changed-results.md)

@@ -12,7 +12,7 @@ from shardembed.config.loader import load_job
 from shardembed.data.generator.synthetic import generate_workload
 from shardembed.data.listing import list_dataset
 from shardembed.planner.cost.keys import MAX_KEY_IMBALANCE
-from shardembed.planner.search import create_plan
+from shardembed.planner.search import InfeasiblePlanError, create_plan
 from shardembed.planner.statistics import collect_statistics
 from shardembed.reference.trainer import run_reference
 from tests.support.dynamic_tables import (
@@ -26,9 +26,11 @@ from tests.support.dynamic_tables import (
 from tests.support.hosts import ThreadCluster, train_reference
 from tests.support.jobs import create_job
 from tests.support.planning import (
+    GIB,
     SMALL_TABLES,
     build_cluster,
     build_job,
+    change_table,
     create_checked_plan,
     draw_statistics,
 )
@@ -71,6 +73,17 @@ def test_survivors_keep_their_key_shards_and_share_the_lost_ones():
         if plan.host_count <= previous.host_count:
             kept = {(indices[host], shard) for host, shard in list_key_shards(plan)}
             assert {each for each in list_key_shards(previous) if each[0] in indices} <= kept
+
+
+def test_no_plan_gives_a_host_more_buckets_than_its_undo_log_can_address():
+    job = change_table(build_job(SMALL_TABLES), 0, dynamic=True, num_embeddings=3 * 10**9)
+    statistics = draw_statistics(SMALL_TABLES)
+    clusters = {count: build_cluster(count, memory_bytes=4096 * GIB) for count in (2, 3)}
+    plan = create_checked_plan(job, statistics, clusters[3]).plan
+    assert 432 * count_buckets(plan).max() <= 2**32
+    for previous in ((), (plan, [0, 2])):
+        with pytest.raises(InfeasiblePlanError, match=r"3,000,000,000 rows.*Use 3 hosts"):
+            create_checked_plan(job, statistics, clusters[2], *previous)
 
 
 def test_traffic_matches_the_prediction(tmp_path):

@@ -6,9 +6,12 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
+from shardembed.config.job import BUCKET_ROW_COUNT
 from shardembed.config.tables import TableLayout
+from shardembed.numerics.key_directory.undo_log import MAX_WORD_COUNT
 from shardembed.numerics.rows import choose_row_multiplier
 from shardembed.planner.cost.keys import MAX_KEY_IMBALANCE
+from shardembed.planner.feasibility import InfeasiblePlanError
 from shardembed.planner.options import divide_range
 from shardembed.storage.plan import Plan, TablePlan
 
@@ -16,8 +19,23 @@ from shardembed.storage.plan import Plan, TablePlan
 MAX_BLOCKS_PER_HOST = 6
 
 
+def check_bucket_count(layout: TableLayout, host_count: int) -> None:
+    """`keep_key_shards` gives no host more than an even share, or than it had before."""
+    max_count = MAX_WORD_COUNT // layout.width
+    if host_count < (required_count := -(-layout.row_count // max_count)):
+        raise InfeasiblePlanError(
+            f"The dynamic tables have {BUCKET_ROW_COUNT * layout.row_count:,} rows, and each of "
+            f"the {host_count} host(s) can hold the keys of {BUCKET_ROW_COUNT * max_count:,}. Use "
+            f"{required_count} hosts, or lower num_embeddings.",
+            "memory",
+            4 * layout.width * (layout.row_count - host_count * max_count),
+            required_count,
+        )
+
+
 def build_key_table(layout: TableLayout, host_count: int) -> TablePlan:
     """The permutation spreads the buckets of each dynamic table over all hosts."""
+    check_bucket_count(layout, host_count)
     block_count = min(host_count, layout.row_count)
     return TablePlan(
         position_boundaries=divide_range(layout.row_count, block_count),

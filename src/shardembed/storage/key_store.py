@@ -50,11 +50,7 @@ class KeyStore:
 
     def __init__(self, scope: Scope, stored: dict[int, Buckets], width: int) -> None:
         arena, counts = scope.arena, [len(buckets) for buckets in stored.values()]
-        if sum(counts) * width > undo_log.MAX_WORD_COUNT:
-            raise InvalidJobError(
-                f"One host manages {sum(counts)} buckets of dynamic tables, and the limit is "
-                f"{undo_log.MAX_WORD_COUNT // width}. Add hosts, or lower num_embeddings."
-            )
+        assert sum(counts) * width <= undo_log.MAX_WORD_COUNT  # The planner ensures it.
         self._arena, self.stored = arena, stored
         self.starts = dict(zip(stored, itertools.accumulate(counts, initial=0), strict=False))
         offset = arena.reserve(4 * sum(counts) * width)
