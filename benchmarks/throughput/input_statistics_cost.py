@@ -64,9 +64,11 @@ def main():
     report["snapshot_ms"], parts = measure_milliseconds(collector.begin_commit, range(step_count))
     report["first_part_bytes"] = len(parts[0].content)
     initial = create_statistics(job, listing.sample_count)
+    # All hosts together send one sample subset.
+    other = msgspec.structs.replace(parts[0], sample_subset=b"")
     for host_count in (1000, 64, 1):
         report[f"merge_{host_count}_hosts_ms"], statistics = measure_milliseconds(
-            add_host_counts, job, initial, 0, parts * host_count
+            add_host_counts, job, initial, 0, [*parts, *[other] * (host_count - 1)]
         )
     report["manifest_bytes"] = len(msgspec.msgpack.encode(statistics))
     print(json.dumps(report))

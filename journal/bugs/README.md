@@ -153,6 +153,7 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [A resume accepted the same files in another order](resume-accepts-other-file-order.md)
 - [A frozen layer's cache kept its initial values after a warm start](retained-initial-values.md)
 - [A retry with other columns trained twice](retry-with-other-columns.md)
+- [A retry with a much smaller or larger input trained twice](retry-with-other-size.md)
 - [A rollback did not withhold a model](rollback-missed-by-a-publication.md)
 - [The reader tried every subset of stripes](search-for-corrupt-stripes.md)
 - [The loaders depended on the state of their process](serving-depends-on-host-process.md)

@@ -99,12 +99,15 @@ Two cases are limits of this sketch.
 | Case | Option | Outcome |
 |---|---|---|
 | One input has over 25 times the samples of the other | More registers | Finding `m` samples among `n` needs a record that grows with `n / m`, so any size only moves the limit. Each host also sends its registers with its first commit: 4,096 would be 64 MB from 1,000 hosts |
+| | Every sample whose selection hash is below a threshold (chosen) | The listing gives the row count, and so a threshold for 16,384 samples, or for one in 32. All hosts together send each once. The smaller input's registers are looked up in it, with the same test. That needs 19 of them: a ratio of 860 on average, and of 500 in 99% of the cases |
 | | Refuse a job that cannot be compared, unless it has a `run_name` | It refuses the first ordinary night after a first run of a month |
 | The job reads other columns | A second sketch of the ancestor's columns, during training | Doubles the decoding and the hashing for each distinct set of columns in the lineage |
 | | A sketch of each column | A key's count in a month differs from that in a day, so it finds only inputs of equal extent. It also refuses a log with one row per user and day |
 | | One host decodes the warm start's columns before training (chosen) | We had thought that this works only for added columns, but rewritten files keep those that the job no longer reads. A random 1/25 of the input suffices, so 2^30 cells cover inputs of about 2^35. Only the warm start's job is stored, so an older ancestor with a third set of columns is missed |
 
-The first case has a strict expected-failure test.
+A ratio of 2,000 has a strict expected-failure test. The subset adds 131 KB to a manifest of `marketplace`. With 560,000 samples, the worst case, counting took 4.1 to 6.1 ms per step instead of
+2.9 to 3.6 on a busy machine. That is a fixed 0.3 s per run, so a larger input hardly notices it. A lineage file keeps the subsets of 100 runs, at 64 KiB each.
+Three would fill a commit's room for ancestors, so commits omit them, and the publication reads them from the warm start. If that is gone, the sketches alone decide.
 
 `validate` used to accept a warm start that `train` refused, because it had its own subset of the checks. `validate --full` now
 calls `check_new_run`, the part of a run's start that writes nothing. Without `--full` it says that it has not compared the files:

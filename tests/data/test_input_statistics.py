@@ -11,7 +11,7 @@ from shardembed.data.loading.sample_loader import SampleLoader
 from shardembed.data.reader import iterate_batches
 from shardembed.data.reading.invalid_rows import SkippedRows
 from shardembed.data.reading.schedule import StepSchedule
-from shardembed.data.statistics import counter
+from shardembed.data.statistics import counter, sample_subsets
 from shardembed.data.statistics.collector import RECENT_STEP_COUNT, CountCollector
 from shardembed.data.statistics.counts import add_host_counts, create_statistics
 from shardembed.data.statistics.summary import summarize_input
@@ -105,6 +105,7 @@ def test_each_commit_is_independent_of_hosts_and_resumes(
     tmp_path, monkeypatch, samples, shuffle, sketched_extent_count
 ):
     monkeypatch.setattr(counter, "MAX_SENT_REGISTER_COUNT", 2048 * sketched_extent_count)
+    monkeypatch.setattr(sample_subsets, "MIN_SAMPLING_INTERVAL", 4)
     job, listing = create_input(tmp_path, samples, shuffle)
     statistics = initial = create_statistics(job, ROW_COUNT)
     for steps, host_count, thread_count in (
@@ -115,6 +116,7 @@ def test_each_commit_is_independent_of_hosts_and_resumes(
         statistics = count_steps(job, listing, statistics, steps, host_count, thread_count)
         assert statistics == count_steps(job, listing, initial, [0, steps[-1]])
     assert statistics == decode_all_rows(job, listing, SkippedRows())[1]
+    assert len(statistics.sample_subset) / 8 == pytest.approx(ROW_COUNT / 4, rel=0.1)
     assert (statistics.size.sketched_count <= 4 * 900) == (sketched_extent_count == 4)
 
 

@@ -10,10 +10,10 @@ import shardembed
 from shardembed.config.loader import load_job
 from shardembed.data.listing import list_dataset
 from shardembed.data.reading.invalid_rows import SkippedRows
-from shardembed.data.statistics.sample_sketches import compress_sample_sketch
 from shardembed.errors import InvalidJobError, QualityGateError
 from shardembed.export.lineage import changed_columns
 from shardembed.export.lineage.repeated_samples import find_repeated_samples
+from shardembed.export.publishing.trained_files import add_sample_sketches
 from shardembed.export_format.provenance import TrainedFiles
 from shardembed.reference.input_validation import decode_all_rows
 from shardembed.reference.preflight import run_checks
@@ -140,7 +140,7 @@ def compare_inputs(directory, first, second):
             row_group_size=8192,
         )
         statistics.append(decode_all_rows(job, list_dataset(job, "train"), SkippedRows())[1])
-    run = TrainedFiles(sample_sketch=compress_sample_sketch(statistics[0].sample_sketch))
+    run = add_sample_sketches(TrainedFiles(), statistics[0])
     return find_repeated_samples(job, statistics[1], [run])
 
 
@@ -153,10 +153,35 @@ def test_independent_inputs_with_recurring_samples_are_distinct(tmp_path, value_
     assert compare_inputs(tmp_path, {"id_0": first}, {"id_0": first[::-1]})
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md")
 def test_repeated_part_of_a_200_times_larger_input_is_found(tmp_path):
     ids = np.arange(200_000)
     assert compare_inputs(tmp_path, {"id_0": ids}, {"id_0": ids[:1000]})
+    assert compare_inputs(tmp_path, {"id_0": ids[-1000:]}, {"id_0": ids})
+
+
+@pytest.mark.parametrize("value_count", [3, 2000, 100_000, 200_000, 10**9])
+def test_independent_inputs_of_very_different_sizes_are_distinct(tmp_path, value_count):
+    rng = np.random.default_rng(value_count)
+    large, small = ({"id_0": rng.integers(0, value_count, count)} for count in (200_000, 2000))
+    assert compare_inputs(tmp_path, large, small) is compare_inputs(tmp_path, small, large) is None
+
+
+def test_rewritten_part_of_a_much_larger_ancestor_is_withheld(tmp_path):
+    options = {"training": {"batch_size": 1024}, "export": {"max_log_loss_increase": "off"}}
+    nights = JobSequence(tmp_path, data={"eval": None}, **options)
+    job = load_job(nights.write_job(sample_count=100_000, commit={"interval_steps": 40}))
+    shardembed.train(job, hosts=2, state_dir=tmp_path / "state", output=nights.output_directory)
+    digest = nights.run_night(sample_count=1200)["model_digest"]
+    path = rewrite_night(nights, 0, lambda table: table.slice(50_000, 1200))
+    with pytest.raises(QualityGateError, match=r"about 100% .* its ancestor 2 runs back"):
+        nights.run_job(path)
+    assert nights.read_published_digest() == digest
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md")
+def test_repeated_part_of_a_2000_times_larger_input_is_found(tmp_path):
+    ids = np.arange(200_000)
+    assert compare_inputs(tmp_path, {"id_0": ids}, {"id_0": ids[:100]})
 
 
 def test_each_column_distinguishes_samples(tmp_path):

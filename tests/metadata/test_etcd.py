@@ -207,6 +207,15 @@ def test_writes_of_several_times_the_space_quota_succeed(tmp_path, frequent_comp
         assert store.get("/shardembed/earlier-job/state/head").value == b"head"
 
 
+@pytest.mark.xfail(raises=MetadataUnavailableError, strict=True, reason="README.md")
+def test_writes_beyond_the_space_quota_of_a_shared_etcd_succeed(tmp_path, frequent_compactions):
+    options = [f"--quota-backend-bytes={2**20}", "--backend-batch-limit=1"]
+    with start_etcd(tmp_path, options=options) as cluster, open_store(cluster.urls) as store:
+        store.transact({}, {"/other": b"first"})
+        for _ in range(400):
+            assert store.transact({}, {"/shardembed/job/state/head": bytes(10_000)})
+
+
 def test_history_is_kept_if_another_application_has_a_key(tmp_path, frequent_compactions):
     with start_etcd(tmp_path) as cluster, open_store(cluster.urls) as store:
         store.transact({}, {"/other": b"first"})

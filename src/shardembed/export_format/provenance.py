@@ -37,6 +37,9 @@ class TrainedFiles(Struct, frozen=True):
     run_name: str | None = None
     table_selections: tuple[TableSelection, ...] = ()  # A compaction does not change them.
     sample_sketch: bytes = b""  # See `compress_sample_sketch`. Set when the run is exported.
+    # See `compress_subset`. The threshold is 0 without one. A commit omits the subset itself.
+    subset_threshold: int = 0
+    sample_subset: bytes | None = None
 
 
 class OutputRecord(Struct, frozen=True):

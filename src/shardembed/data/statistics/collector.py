@@ -59,4 +59,4 @@ class CountCollector:
         totals = copy.deepcopy(self._totals)
         for index in range(steps.stop - self._first_recent_step):
             totals.add_samples(self._recent_steps[index])
-        return (*parts, EncodedCounts(self._start_step, totals.encode_totals()))
+        return (*parts, totals.encode_totals(self._start_step))

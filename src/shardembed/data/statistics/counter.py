@@ -19,6 +19,7 @@ from shardembed.data.statistics.defaults import (
 )
 from shardembed.data.statistics.kernels import count_bags, sketch_bags, sum_labels
 from shardembed.data.statistics.sample_sketches import build_column_salts, sketch_samples
+from shardembed.data.statistics.sample_subsets import choose_subset_threshold, select_subset
 
 # Limits the extents whose IDs are sketched, and so the registers that any number of hosts send to
 # the coordinator.
@@ -33,7 +34,8 @@ class SampleCounter:
         self, job: Job, listing: Listing, extents: Extents, known_sketches: Sketches
     ) -> None:
         self._layout, self._known_sketches = CountLayout(job), known_sketches
-        self._salts, self._groups = build_column_salts(job), job.data.sequences
+        self._salts = build_column_salts(job, choose_subset_threshold(listing.sample_count))
+        self._groups = job.data.sequences
         self._job, self._listing, self._file_indices = job, listing, extents.file_indices
         # Each counted feature that has a column in `SampleBatch.is_defaulted`, with that column.
         self._defaulted_features = [
@@ -104,4 +106,5 @@ class SampleCounter:
         if is_sketched:
             updates = sketch_bags(batch.offsets, batch.ids, start, stop, known.ids, half)
         registers = sketch_samples(batch, start, stop, self._salts, known.samples)
-        return SampleCounts(values, updates, registers)
+        subset = select_subset(registers, self._salts.subset_threshold)
+        return SampleCounts(values, updates, registers, subset)

@@ -29,7 +29,15 @@ from shardembed.data.statistics.sample_sketches import (
     decode_sample_sketch,
     merge_sample_registers,
 )
+from shardembed.data.statistics.sample_subsets import (
+    SampleSubset,
+    choose_subset_threshold,
+    decode_subset,
+    merge_subsets,
+)
 from shardembed.data.statistics.sketches import EMPTY_REGISTER, Sketch, choose_register_count
+
+MAX_UNMERGED_SUBSET_COUNT = 64
 
 
 class CountArrays(NamedTuple):
@@ -78,6 +86,7 @@ class SampleCounts(NamedTuple):
     values: NDArray[np.int64]
     updates: NDArray[np.int64]  # See `sketch_bags`.
     sample_registers: SampleSketch  # See `sketch_samples`.
+    sample_subset: SampleSubset
 
     def update_sketches(self, sketches: Sketches) -> None:
         merge_sample_registers(self.sample_registers, sketches.samples)
@@ -89,6 +98,7 @@ class EncodedCounts(Struct, frozen=True, array_like=True):
 
     start_step: int
     content: bytes
+    sample_subset: bytes = b""
 
 
 class CountTotals:
@@ -96,18 +106,25 @@ class CountTotals:
         self._layout = layout
         self._values = np.zeros(layout.value_count, np.int64)
         self.sketches = layout.create_sketches()
+        self._subsets: list[SampleSubset] = []
 
     def add_samples(self, parts: Iterable[SampleCounts]) -> None:
         for part in parts:
             self._values += part.values
             part.update_sketches(self.sketches)
+            if len(part.sample_subset):
+                self._subsets.append(part.sample_subset)
+        if len(self._subsets) > MAX_UNMERGED_SUBSET_COUNT:
+            self._subsets = [merge_subsets(self._subsets)]
 
-    def encode_totals(self) -> bytes:
+    def encode_totals(self, start_step: int) -> EncodedCounts:
         content = b"".join(array.tobytes() for array in (self._values, *self.sketches))
-        return pa.compress(content, "zstd", asbytes=True)
+        subset = merge_subsets(self._subsets).tobytes()
+        return EncodedCounts(start_step, pa.compress(content, "zstd", asbytes=True), subset)
 
-    def add_encoded(self, content: bytes) -> None:
-        ids, samples = self.sketches
+    def add_encoded(self, part: EncodedCounts) -> None:
+        (ids, samples), content = self.sketches, part.content
+        self._subsets.append(decode_subset(part.sample_subset))
         arrays = pa.decompress(content, self._values.nbytes + ids.nbytes + samples.nbytes, "zstd")
         self._values += np.frombuffer(arrays, np.int64, len(self._values))
         added_ids = np.frombuffer(arrays, np.uint16, ids.size, self._values.nbytes)
@@ -140,12 +157,14 @@ class CountTotals:
         )
         sample_sketch = decode_sample_sketch(statistics.sample_sketch)
         merge_sample_registers(self.sketches.samples, sample_sketch)
+        subsets = [decode_subset(statistics.sample_subset), *self._subsets]
         return replace(
             statistics,
             size=size,
             labels=labels,
             features=features,
             sample_sketch=sample_sketch.tobytes(),
+            sample_subset=merge_subsets(subsets).tobytes() if statistics.subset_threshold else b"",
         )
 
 
@@ -168,6 +187,7 @@ def create_statistics(job: Job, row_count: int) -> InputStatistics:
         (*features, *(FeatureStatistics(name, None) for name in list_dense_names(job))),
         create_sample_sketch().tobytes(),
         has_raw_null_counts=True,
+        subset_threshold=choose_subset_threshold(row_count),
     )
 
 
@@ -178,5 +198,5 @@ def add_host_counts(
     totals = CountTotals(CountLayout(job))
     for part in parts:
         if part.start_step >= step:
-            totals.add_encoded(part.content)
+            totals.add_encoded(part)
     return totals.extend_statistics(statistics)

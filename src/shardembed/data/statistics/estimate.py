@@ -103,4 +103,5 @@ def estimate_input(
     estimate = totals.extend_statistics(uncounted)
     sketched_count = min(estimate.size.sketched_count, listing.sample_count)
     size = replace(estimate.size, sketched_count=sketched_count)
-    return replace(estimate, size=size, sample_sketch=trained.sample_sketch)
+    sketch, subset = trained.sample_sketch, trained.sample_subset
+    return replace(estimate, size=size, sample_sketch=sketch, sample_subset=subset)

@@ -89,6 +89,9 @@ class InputStatistics(Struct, frozen=True):
     previous_row_counts: tuple[int, ...] = ()
     # Whether a value that a default has replaced counts as null. False in release 0.5.0.
     has_raw_null_counts: bool = False
+    # See `sample_subsets`. The threshold is 0 for a run that began with release 0.5.0.
+    subset_threshold: int = 0
+    sample_subset: bytes = b""  # An export has it in its lineage file instead.
 
     def get_coverage(self, feature: FeatureStatistics) -> Proportion:
         return Proportion(feature.non_null_count, self.size.sample_count)

@@ -22,6 +22,7 @@ SampleSketch = NDArray[np.uint64]
 
 SAMPLE_REGISTER_COUNT = 512
 EMPTY_HASH = np.uint64(2**64 - 1)
+NO_SUBSET_THRESHOLD = np.uint64(0)
 # Of the sparse features, and of the dense ones.
 MAX_SELECTION_COLUMN_COUNT = 16
 # The part of a compressed register that orders it: the high half of its hash as a float32.
@@ -39,9 +40,11 @@ class ColumnSalts(NamedTuple):
     # The indices of the columns in the selection hash.
     selected_dense: NDArray[np.int64]
     selected_features: NDArray[np.int64]
+    # Every sample with a lower selection hash gets a fingerprint. See `sample_subsets`.
+    subset_threshold: np.uint64 = NO_SUBSET_THRESHOLD
 
 
-def build_column_salts(job: Job) -> ColumnSalts:
+def build_column_salts(job: Job, subset_threshold: int = 0) -> ColumnSalts:
     value_names = []
     for group in job.data.sequences:
         indices = range(group.max_length)
@@ -55,10 +58,18 @@ def build_column_salts(job: Job) -> ColumnSalts:
             value_names,
         )
     )
-    selected = (
+    dense_indices, feature_indices = (
         salts.argsort(kind="stable")[:MAX_SELECTION_COLUMN_COUNT] for salts in (dense, features)
     )
-    return ColumnSalts(labels, dense, features, sequence_values, *selected)
+    return ColumnSalts(
+        labels,
+        dense,
+        features,
+        sequence_values,
+        dense_indices,
+        feature_indices,
+        np.uint64(subset_threshold),
+    )
 
 
 def create_sample_sketch() -> SampleSketch:
@@ -120,12 +131,11 @@ def compute_sample_registers(
         if not np.signbit(weights[sample]):  # Otherwise it is a placeholder.
             register = selection % np.uint64(SAMPLE_REGISTER_COUNT)
             minima[register] = min(minima[register], selection)
-    registers = np.zeros((SAMPLE_REGISTER_COUNT, 2), np.uint64)
-    registers[:, 0] = EMPTY_HASH
+    registers, register_count = np.empty((stop - start, 2), np.uint64), 0
     for sample in range(start, stop):
         selection = selections[sample - start]
         is_lowest = selection == minima[selection % np.uint64(SAMPLE_REGISTER_COUNT)]
-        if not is_lowest or np.signbit(weights[sample]):
+        if not (is_lowest or selection < salts.subset_threshold) or np.signbit(weights[sample]):
             continue
         fingerprint = hash_number(weights[sample], selection)
         for column in range(len(salts.dense)):
@@ -137,33 +147,37 @@ def compute_sample_registers(
             for index in range(offsets[bag], offsets[bag + 1]):
                 bag_hash = mix_bits(bag_hash + np.uint64(keys[index]))
             fingerprint += bag_hash
-        add_fingerprint(registers, selection, mix_bits(fingerprint))
-    register_count = 0
-    for index in range(SAMPLE_REGISTER_COUNT):
-        if registers[index, 0] != EMPTY_HASH:
-            registers[register_count, 0] = registers[index, 0]
-            registers[register_count, 1] = registers[index, 1]
-            register_count += 1
+        registers[register_count, 0] = selection
+        registers[register_count, 1] = mix_bits(fingerprint)
+        register_count += 1
     return registers[:register_count].copy()
 
 
 def sketch_samples(
     batch: SampleBatch, start: int, stop: int, salts: ColumnSalts, known_sketch: SampleSketch
 ) -> SampleSketch:
-    """Return the registers of samples `start` to `stop` that would change `known_sketch`.
+    """Return a register for each sample of `start` to `stop` that would change `known_sketch`.
 
-    Another thread may lower `known_sketch`.
+    Those below `salts.subset_threshold` have one too. Another thread may lower `known_sketch`.
     """
     values = NO_SEQUENCE_VALUES if batch.sequence_values is None else batch.sequence_values
     arrays = (batch.labels, batch.sample_weights, batch.dense, values, batch.offsets, batch.ids)
     return compute_sample_registers(*arrays, start, stop, salts, known_sketch)
 
 
+def encode_hashes(hashes: NDArray[np.uint64]) -> NDArray[np.uint32]:
+    """Keep their order, and the same number of significant bits of each."""
+    return hashes.astype(np.float32).view(np.uint32)
+
+
+def compress_registers(hashes: NDArray[np.uint32], sums: NDArray[np.integer]) -> bytes:
+    return (hashes >> RANK_SHIFT << RANK_SHIFT | sums.astype(np.uint16)).astype("<u4").tobytes()
+
+
 def compress_sample_sketch(content: bytes) -> bytes:
     """Return 4 bytes for each register, which can be compared but no longer merged."""
     hashes, sums = decode_sample_sketch(content).T
-    ranks = hashes.astype(np.float32).view(np.uint32) >> RANK_SHIFT << RANK_SHIFT
-    return (ranks | sums.astype(np.uint16)).astype("<u4").tobytes()
+    return compress_registers(encode_hashes(hashes), sums)
 
 
 def estimate_repetition(compressed: bytes, other: bytes) -> Proportion:

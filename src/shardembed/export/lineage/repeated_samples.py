@@ -5,8 +5,10 @@ from collections.abc import Iterable
 
 from shardembed.config.job import Job
 from shardembed.data.statistics.records import InputStatistics, Proportion
-from shardembed.data.statistics.sample_sketches import compress_sample_sketch, estimate_repetition
+from shardembed.data.statistics.sample_sketches import estimate_repetition
+from shardembed.data.statistics.sample_subsets import estimate_subset_repetition
 from shardembed.export.lineage.start_decision import REPEAT_REMEDY
+from shardembed.export.publishing.trained_files import add_sample_sketches
 from shardembed.export_format.provenance import TrainedFiles
 
 # Whatever its frequency, a sample occurs equally often in an independent input with at most this
@@ -36,17 +38,25 @@ def find_repeated_samples(
     """Return the reason to withhold the model, or None. `runs` are its ancestors, latest first."""
     if job.data.allow_repeated_files or statistics is None or not statistics.size.sample_count:
         return None
-    repetition = describe_repetition(statistics.sample_sketch, runs)
+    repetition = describe_repetition(add_sample_sketches(TrainedFiles(), statistics), runs)
     return repetition and f"it has trained twice on the same samples: {repetition}"
 
 
-def describe_repetition(sample_sketch: bytes, runs: Iterable[TrainedFiles]) -> str | None:
-    sketch = compress_sample_sketch(sample_sketch)
+def find_repetition(own: TrainedFiles, other: TrainedFiles) -> Proportion | None:
+    estimates = [estimate_repetition(own.sample_sketch, other.sample_sketch)]
+    if own.sample_sketch == other.sample_sketch:
+        return estimates[0]
+    estimates += (
+        estimate_subset_repetition(small.sample_sketch, large.sample_subset, large.subset_threshold)
+        for small, large in ((own, other), (other, own))
+        if large.sample_subset
+    )
+    return next(filter(is_repetition, estimates), None)
+
+
+def describe_repetition(own: TrainedFiles, runs: Iterable[TrainedFiles]) -> str | None:
     for index, run in enumerate(runs):
-        if not run.sample_sketch:
-            continue
-        repetition = estimate_repetition(sketch, run.sample_sketch)
-        if sketch == run.sample_sketch or is_repetition(repetition):
+        if run.sample_sketch and (repetition := find_repetition(own, run)):
             ancestor = f"its ancestor {index + 1} runs back" if index else "the previous run"
             return (
                 f"about {repetition.value:.0%} of the smaller input are both in data.train and in "

@@ -15,6 +15,7 @@ from shardembed.config.job import Job
 from shardembed.config.redaction import redact_text
 from shardembed.config.run_record import RunIdentity
 from shardembed.data.statistics.counts import EncodedCounts, add_host_counts, create_statistics
+from shardembed.data.statistics.sample_sketches import compress_sample_sketch
 from shardembed.data.table_overlap import add_missing_pins
 from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
 from shardembed.export.gate.input_baselines import add_export_baselines, remove_default_coverages
@@ -56,6 +57,7 @@ from shardembed.export_format.provenance import (
     EndReason,
     OutputRecord,
     Provenance,
+    TrainedFiles,
     hash_document,
 )
 from shardembed.system.threads import start_thread
@@ -215,7 +217,8 @@ def check_changed_columns(
     if provenance.run_name and runs[0].run_name:  # The name would have shown a retry.
         return
     sketch = sketch_stored_columns(job, warm_start.job, inputs.listing, on_progress)
-    if sketch and (repetition := describe_repetition(sketch, runs)):
+    own = sketch and TrainedFiles(sample_sketch=compress_sample_sketch(sketch))
+    if own and (repetition := describe_repetition(own, runs)):
         raise InvalidJobError(f"The job would train twice on the same samples: {repetition}.")
 
 
