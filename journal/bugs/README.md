@@ -171,6 +171,7 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [`import-torchrec` dropped the graph, or one of two tied tensors](torchrec-import-drops-records.md)
 - [MLflow printed a password, and its run stayed RUNNING](tracking-password-and-status.md)
 - [Trained rows were recognized by names](trained-rows-by-names.md)
+- [A step's input, and the tracking of rows, were outside the memory budget](input-outside-the-budget.md)
 - [Allocations that grew with the input had no limit](unbounded-allocations.md)
 - [The members could not give a commit its tolerance, although other agents could](unsafe-choice-of-members.md)
 - [An unsynced log line decided whether a commit was deleted](unsynced-report-log.md)

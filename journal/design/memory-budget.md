@@ -13,14 +13,15 @@ from the host's budget.
 | Allocation | Limit | Beyond it |
 |---|---|---|
 | Heap, pre-images, input vectors, activations, operands, keys of early replies | The budget: all memory that the plan gives to nothing else | A worker fault that commits the finished steps |
+| The samples that the agent holds: encoded ranges, a shuffle buffer that is being decoded, and the shared copy | Their planned size, and then the budget | The same |
 | Scores and keys of the grouped AUC | 8 MiB per store | A temporary file, which the disk check counts |
 | The planner's sample | 2^23 decoded IDs | Fewer samples |
-| A Parquet batch | 64 MiB of decoded values | Fewer rows |
+| A Parquet batch | 64 MiB of decoded values, and a sixteenth of the free memory | Fewer rows |
 | Crosses of lists | 2^21 pairs per batch | Fewer rows |
 | The shuffle window | Planned | The job is refused |
 
-Not bounded: ORC rows that are much longer than the mean of their file; a single row; and a row group whose long rows
-are much longer than those before them, for one batch. The undo log of dynamic tables' keys is planned for
+Not bounded: ORC rows that are much longer than the mean of their file; a single row; and dictionary-encoded strings
+that are much longer than those before them, for one batch. The undo log of dynamic tables' keys is planned for
 the usual step, but is not drawn from the budget.
 
 ## The budget
@@ -30,14 +31,18 @@ its block's new size and sums all of them, so the heap's kernel and Python need 
 simultaneous requests may both fail, or exceed the limit by one request. A freed block counts while
 its pages are resident, since the next generation reuses them.
 
-The limit excludes what the plan gives to readers, shuffling, metrics, the coordinator and PyTorch's
+The limit excludes what the plan gives to the tracking of rows, readers, shuffling, metrics, the coordinator and PyTorch's
 activations, which 0.5.0 left to the heap. In 24 steps on 2 hosts, the buffers of `marketplace`, `uniform`, `multihot` and
 `long_bags` took 79%, 76%, 99% and 103% of their planned size. The limit is about 60 MiB above that size on a full host.
 
 That was not enough for a step with 16 times the usual IDs on a host of 3.2 GiB, which had one OOM kill among its
-faults: the agent decodes and copies such a step outside the budget. So half of the unplanned memory, up to 480 MiB per
-decoding thread, is a margin. Four runs then had no kill, but peaks of 3.11 to 3.19 GiB. A still larger step can
-exceed the margin, and drawing the agent's copies from the budget remains to be done.
+faults: the agent decodes and copies such a step outside the budget. A margin of up to 480 MiB per
+decoding thread gave four runs without a kill, at peaks of 3.11 to 3.19 GiB, but a larger step exceeded it.
+
+The agent's samples now count ([the bug](../bugs/input-outside-the-budget.md)). The plan gives them the shuffle window, 32 MiB per thread and four copies of what
+the host decodes of a usual step, and the budget has any excess. Counting all of them was rejected, because the heap keeps its peak: it would take the
+window's memory between two extents. The margin remains for what is not counted: 240 MiB per thread for one batch, and an eighth of the unplanned memory for the
+private arrays of the index kernels, which took 94 MiB beside a heap of 930. It is at most half of the unplanned memory.
 
 Pre-images are the only buffer that a step can do without.
 
@@ -67,3 +72,15 @@ They are now in the arena, and the peak is 0.97 GiB.
 The footer has the number of values of each column, which bounds numbers. It does not have the
 decoded size of dictionary-encoded strings. A read with string columns therefore begins with 64 rows,
 and each batch sets the size of the next.
+
+Nor does it say which rows have a row group's list values. With PyArrow's default of a million rows per group, one step can have nearly all of them.
+
+| Option | Result |
+|---|---|
+| Batches of 16 or 64 rows while the remaining values exceed the rate so far | Arrow read 32,768 rows of 614 columns in 16.5 and 4.9 s instead of 0.64. A drift of a few percent would select that, and later empty rows would hide a burst |
+| A limit on Arrow's memory pool | PyArrow exposes none |
+| The page index | PyArrow does not write it by default, and a page of equal values has any number of them |
+| Count the repetition levels first | Chosen. It is exact, and lazy, so the planner's sample reads one page per column. The smallest columns are not scanned, nor any if the host has 64 times their decoded size free |
+
+ORC has the lengths in a stream of their own, but PyArrow neither exposes it nor changes the size of its batches during a read. Fixed small batches would
+cost as in the first row. That case remains open.

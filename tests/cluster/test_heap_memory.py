@@ -1,5 +1,6 @@
 """The free memory of an agent's allocators does not accumulate over generations."""
 
+import os
 import subprocess
 import sys
 import textwrap
@@ -34,6 +35,26 @@ def test_buffers_of_the_current_size_are_reused(empty_pool):
     del array, arrays
     arrays = [buffers.acquire_buffer(18 * MEBIBYTE) for _ in range(4)]
     assert [array[0] for array in arrays] == [1] * 4
+
+
+def test_arrow_memory_is_released_by_a_thread_that_has_not_used_arrow():
+    script = """
+        import threading
+        import numpy, psutil, pyarrow
+        from shardembed.cluster.common.heap_memory import release_heap_memory
+
+        blocks = [numpy.frombuffer(pyarrow.allocate_buffer(2**20), "u1") for _ in range(128)]
+        for block in blocks:
+            block[:] = 1
+        resident_bytes = psutil.Process().memory_info().rss
+        blocks.clear()
+        (thread := threading.Thread(target=release_heap_memory)).start()
+        thread.join()
+        print(resident_bytes - psutil.Process().memory_info().rss)
+    """
+    command = [sys.executable, "-c", textwrap.dedent(script)]
+    environment = os.environ | {"MIMALLOC_PURGE_DELAY": "600000"}
+    assert int(subprocess.check_output(command, env=environment)) > 100 * MEBIBYTE
 
 
 def test_memory_that_ended_threads_have_freed_is_released():

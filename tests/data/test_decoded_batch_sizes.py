@@ -9,7 +9,7 @@ import pytest
 from shardembed.data.batch import concatenate_batches
 from shardembed.data.decoding import transforms
 from shardembed.data.decoding.decode import SampleDecoder
-from shardembed.data.formats import parquet
+from shardembed.data.formats import list_lengths, parquet
 from shardembed.data.formats.orc import OrcSource
 from shardembed.data.input_files.input_storage import create_handle
 from shardembed.data.listing import list_dataset
@@ -38,6 +38,75 @@ def test_dictionary_encoded_cells_are_read_in_small_batches(tmp_path, monkeypatc
     ]
     assert sum(batch.num_rows for batch in batches) == ROW_COUNT - 5
     assert 2**18 < max(batch.nbytes for batch in batches) < 1.1 * 2**20
+
+
+def write_uneven_lists(path, **options):
+    """Write 1.2 million values in 40 consecutive rows of 20,000. Return each row's count."""
+    lengths = np.random.default_rng(0).integers(0, 4, 20_000)
+    lengths[12_345:12_385] = 30_000
+    offsets = np.append(0, np.cumsum(lengths))
+    lists = pa.LargeListArray.from_arrays(offsets, np.arange(offsets[-1]) % 100)
+    nested = pa.LargeListArray.from_arrays(np.arange(len(lists) + 1), lists)
+    table = pa.table({"row": np.arange(len(lists)), "item": lists, "nested": nested})
+    pq.write_table(table, path, data_page_size=2**14, **options)
+    return lengths
+
+
+def read_batches(path, leaves, start=0, stop=20_000):
+    return [x.batch for x in parquet.ParquetSource(str(path)).read_rows(leaves, start, stop, False)]
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        *({"compression": name} for name in ("none", "snappy", "zstd", "gzip", "brotli", "lz4")),
+        {"data_page_version": "2.0"},
+        {"row_group_size": 6173},
+        {"use_dictionary": False, "write_page_checksum": True},
+    ],
+    ids=str,
+)
+@pytest.mark.parametrize("block_count", [2**20, 2**13])
+def test_consecutive_long_lists_are_read_in_small_batches(
+    tmp_path, monkeypatch, options, block_count
+):
+    monkeypatch.setattr(parquet, "read_available_memory", lambda: 0)
+    monkeypatch.setattr(list_lengths, "MAX_BLOCK_COUNT", block_count)
+    write_uneven_lists(path := tmp_path / "items.parquet", **options)
+    batches = read_batches(path, [0, 1, 2], 7000, 19_000)
+    assert pa.Table.from_batches(batches) == pq.read_table(path)[7000:19_000]
+    assert max(batch.nbytes for batch in batches) < 1.1 * parquet.MIN_BATCH_BYTES
+    assert len(batches) < 40
+
+
+@pytest.mark.xfail(strict=True, reason="README.md")
+def test_consecutive_long_orc_lists_are_read_in_small_batches(tmp_path, monkeypatch):
+    monkeypatch.setattr(parquet, "read_available_memory", lambda: 0)
+    write_uneven_lists(path := tmp_path / "items.parquet")
+    pyarrow.orc.write_table(pq.read_table(path, columns=["item"]), path := tmp_path / "items.orc")
+    batches = OrcSource(create_handle(str(path))).read_rows([0], 0, 20_000, False)
+    assert max(rows.batch.nbytes for rows in batches) < 2 * parquet.MIN_BATCH_BYTES
+
+
+def test_scanner_counts_the_values_of_each_row(tmp_path):
+    lengths = write_uneven_lists(path := tmp_path / "items.parquet", row_group_size=6173)
+    sums = np.append(0, np.cumsum(2 * np.maximum(lengths, 1)))  # An empty list has one level.
+    with pa.OSFile(str(path)) as file:
+        scanner = list_lengths.ListScanner(file, pq.read_metadata(path), range(4), [1, 2])
+        for start in range(0, 19_000, 97):
+            expected = sums.searchsorted(sums[start] + 1000, "right") - 1 - start
+            assert scanner.count_rows(start, 1000, 1000) == max(1, expected)
+
+
+def test_corrupt_pages_are_left_to_arrow(tmp_path):
+    write_uneven_lists(path := tmp_path / "items.parquet", compression="none")
+    metadata, content = pq.read_metadata(path), np.fromfile(path, np.uint8)
+    rng, start = np.random.default_rng(0), metadata.row_group(0).column(1).data_page_offset
+    for _ in range(200):
+        corrupt = content.copy()
+        corrupt[start + rng.integers(0, 200, 3)] = rng.integers(0, 256, 3)
+        scanner = list_lengths.ListScanner(pa.BufferReader(corrupt), metadata, range(1), [1])
+        assert 1 <= scanner.count_rows(0, 20_000, 10**5) <= 20_000
 
 
 def test_crosses_are_expanded_for_few_rows_at_once(tmp_path, monkeypatch):

@@ -61,6 +61,11 @@ class SampleBatch(NamedTuple):
         return self.offsets, self.ids, self.id_weights
 
 
+def count_batch_bytes(batch: SampleBatch) -> int:
+    arrays = (*batch, *(batch.sequence_masks or ()))
+    return sum(array.nbytes for array in arrays if isinstance(array, np.ndarray))
+
+
 def create_empty_bags(bag_count: int) -> Bags:
     return np.zeros(bag_count + 1, np.int32), np.empty(0, np.int64), np.empty(0, np.float32)
 

@@ -4,7 +4,7 @@ import numpy as np
 
 from shardembed.data.batch import allocate_bags
 from shardembed.data.formats.page_decoder import MIN_ROW_COUNT
-from shardembed.data.kernels import arrow_bags, parquet_pages, transforms
+from shardembed.data.kernels import arrow_bags, parquet_pages, repetition_levels, transforms
 from shardembed.data.kernels.bags import gather_bags, slice_bags
 from shardembed.data.kernels.keys import hash_bags
 from shardembed.data.listing import Listing
@@ -24,6 +24,12 @@ def load_arrow_kernels() -> None:
     bags = allocate_bags(0, 0, False)
     load_kernel(arrow_bags.convert_bags, 0, FEATURES, 0, *bags, *bags[:2])
     load_kernel(arrow_bags.count_elements, 0, FEATURES, 0)
+
+
+def load_level_kernels() -> None:
+    content = np.frombuffer(b"", np.uint8)
+    load_kernel(repetition_levels.read_page_header, content)
+    load_kernel(repetition_levels.count_row_levels, content, 0, 0, 0, 0, np.empty(0, np.int64))
 
 
 def load_transform_kernels() -> None:
@@ -68,6 +74,7 @@ def load_statistics_kernels() -> None:
 
 def load_input_kernels() -> None:
     load_arrow_kernels()
+    load_level_kernels()
     load_transform_kernels()
     load_statistics_kernels()
 

@@ -14,9 +14,11 @@ MAX_BUFFER_BYTES = 2**36
 MAX_BUFFER_COUNT = 128
 BUDGET_OFFSET = 4096  # Offset 0 means no block.
 MAX_BYTES_INDEX, IS_EXCEEDED_INDEX, FIRST_SIZE_INDEX = range(3)
-WORD_COUNT = FIRST_SIZE_INDEX + MAX_BUFFER_COUNT + 1
+WORD_COUNT = FIRST_SIZE_INDEX + MAX_BUFFER_COUNT + 2
 # Stands for the offset of the host's one pre-image log, whose block has another size.
 PRE_IMAGE_OFFSET = ArenaOffset(MAX_BUFFER_COUNT * MAX_BUFFER_BYTES)
+# Stands for the samples that the agent holds beyond their planned size.
+INPUT_OFFSET = ArenaOffset(PRE_IMAGE_OFFSET + MAX_BUFFER_BYTES)
 
 
 def get_size_index(offset: ArenaOffset) -> int:
@@ -47,7 +49,10 @@ class BufferBudget:
         return int(self._words[get_size_index(offset)])
 
     def clear_size(self, offset: ArenaOffset) -> None:
-        self._words[get_size_index(offset)] = 0
+        self.decrease_size(offset, 0)
+
+    def decrease_size(self, offset: ArenaOffset, byte_count: int) -> None:
+        self._words[get_size_index(offset)] = byte_count
 
     def increase_size(self, offset: ArenaOffset, byte_count: int) -> None:
         """Raise WorkerError unless the block at `offset` may have `byte_count` resident bytes."""

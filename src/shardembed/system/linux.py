@@ -14,6 +14,8 @@ import signal
 from collections.abc import Iterator
 from pathlib import Path
 
+import psutil
+
 MFD_CLOEXEC = 1
 PR_SET_PDEATHSIG = 1
 # The same on x86-64 and AArch64. glibc has no wrappers for them before version 2.36.
@@ -94,9 +96,8 @@ def read_cgroup_limits(
                 yield list(map(int, words))
 
 
-def read_cgroup_memory_fraction() -> float:
-    """Return the highest used fraction of a cgroup's limit, without the reclaimable page cache."""
-    fractions = [0.0]
+def iterate_cgroup_memory() -> Iterator[tuple[int, int]]:
+    """Yield each memory limit, and its cgroup's use without the reclaimable page cache."""
     for directory, is_v1 in iterate_cgroup_directories("memory", MEMBERSHIP_PATH, CGROUP_ROOT):
         keys = ("total_rss", "total_shmem") if is_v1 else ("anon", "shmem")
         for name in ("memory.limit_in_bytes",) if is_v1 else ("memory.max", "memory.high"):
@@ -105,8 +106,17 @@ def read_cgroup_memory_fraction() -> float:
                 if 0 < limit < get_physical_bytes():
                     lines = (directory / "memory.stat").read_text().splitlines()
                     statistics = dict(map(str.split, lines))
-                    fractions.append(sum(int(statistics.get(key, 0)) for key in keys) / limit)
-    return max(fractions)
+                    yield limit, sum(int(statistics.get(key, 0)) for key in keys)
+
+
+def read_cgroup_memory_fraction() -> float:
+    return max((used / limit for limit, used in iterate_cgroup_memory()), default=0.0)
+
+
+def read_available_memory() -> int:
+    """Return the bytes that this process can allocate now, on the machine and in its cgroups."""
+    free_bytes = [limit - used for limit, used in iterate_cgroup_memory()]
+    return min([int(psutil.virtual_memory().available), *free_bytes])
 
 
 def get_physical_bytes() -> int:

@@ -2,19 +2,27 @@
 
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.optimizers import list_schedules
+from shardembed.data.loading.input_memory import InputMemory
 from shardembed.data.loading.sample_loader import HostShare, SampleLoader
+from shardembed.data.loading.sample_messages import Buffer
 from shardembed.engine.engine import Engine, Request
 from shardembed.engine.kernels.messages import NO_MESSAGE
 from shardembed.engine.task import Ranges
 from shardembed.errors import AbortedError
 from shardembed.numerics.learning_rate import compute_rate_factor
+from shardembed.system.addresses import ArenaOffset
+from shardembed.system.arena import Arena
+
+# A step's samples stay in their buffer until a worker has sent them.
+SAMPLE_BUFFER_COUNT = 2
+BUFFER_GROWTH_FACTOR = 1.125
 
 
 class StepInput(NamedTuple):
@@ -29,6 +37,36 @@ class StepInput(NamedTuple):
     decoded: Ranges  # The samples that this host has for each host.
 
 
+class SampleBuffer:
+    """Shared memory for the messages of one step, which counts in `memory`."""
+
+    def __init__(self, arena: Arena, memory: InputMemory) -> None:
+        self._arena, self._memory = arena, memory
+        self._offset: ArenaOffset | None = None
+        self._capacity = 0
+
+    def copy_messages(self, messages: Mapping[int, Buffer], host_count: int) -> Ranges:
+        """Overwrite the previous messages. Return the range of each host."""
+        if (byte_count := sum(map(len, messages.values()))) > self._capacity:
+            self.release()
+            capacity = int(BUFFER_GROWTH_FACTOR * byte_count)
+            self._memory.set_size(self, capacity)
+            self._offset, self._capacity = self._arena.allocate(capacity), capacity
+        ranges, offset = Ranges(*np.full((2, host_count), NO_MESSAGE)), self._offset or 0
+        for host, content in messages.items():
+            copy = self._arena.get_array(ArenaOffset(offset), np.uint8, len(content))
+            copy[:] = np.frombuffer(content, np.uint8)
+            ranges.offsets[host], ranges.lengths[host] = offset, len(content)
+            offset += len(content)
+        return ranges
+
+    def release(self) -> None:
+        if self._offset:
+            self._arena.release_block(self._offset)
+        self._offset, self._capacity = None, 0
+        self._memory.set_size(self, 0)
+
+
 class SampleForwarder:
     """Answers one request of `queue_name` for each of `steps`, until `loader` is closed."""
 
@@ -36,12 +74,13 @@ class SampleForwarder:
         self,
         engine: Engine,
         queue_name: str,
+        buffers: list[SampleBuffer],
         loader: SampleLoader,
         steps: range,
         commit_interval_steps: int | None = None,
         before_step: Callable[[], object] = lambda: None,
     ) -> None:
-        self._before_step = before_step
+        self._before_step, self._buffers = before_step, buffers
         self._engine, self._queue_name, self._loader = engine, queue_name, loader
         self._steps, self._commit_interval_steps = steps, commit_interval_steps
         self._schedules = list_schedules(loader.job)
@@ -64,11 +103,8 @@ class SampleForwarder:
         loader, start_time = self._loader, time.monotonic()
         decoded = loader.read_messages(step)
         self.read_seconds += time.monotonic() - start_time
-        ranges = Ranges(*np.full((2, loader.host_count), NO_MESSAGE))
-        for host, content in decoded.items():
-            copy = request.scope.copy_bytes(content)
-            ranges.offsets[host] = request.scope.arena.get_offset(copy)
-            ranges.lengths[host] = len(copy)
+        buffer = self._buffers[request.iteration % SAMPLE_BUFFER_COUNT]
+        ranges = buffer.copy_messages(decoded, loader.host_count)
         interval = self._commit_interval_steps or self._steps.stop
         evaluation_interval = loader.job.evaluation.interval_steps or self._steps.stop
         return StepInput(

@@ -117,7 +117,7 @@ class CommandHandler:
         self._skipped_samples = SkippedSampleQueue(host.job)
         self._input_counts = CountCollector(host.job)
         self._plan: Plan | None = None
-        self._private_bytes = 0
+        self._private_bytes = self._input_bytes = 0
         self._has_shards = False  # False while a preload has them.
         self.early_evaluation: Future[ScoredSamples] | None = None
         self.prepared = prepared
@@ -302,6 +302,7 @@ class CommandHandler:
         connect_time = time.monotonic()
         self._plan, live_progress = plan, command.live_progress
         self._private_bytes = command.private_bytes[self.host_index]
+        self._input_bytes = command.input_bytes[self.host_index]
         if live_progress and not self._has_shards:
             self._take_over_preload(plan)
         if command.deletes_snapshots:
@@ -387,6 +388,7 @@ class CommandHandler:
                 prepared.description,
                 self._private_bytes,
             ),
+            self._input_bytes,
         )
         with self._abort_lock:
             self.trainer = trainer

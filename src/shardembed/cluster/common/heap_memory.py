@@ -1,7 +1,6 @@
 """Limits the free memory that the agent's allocators keep, which no plan accounts for."""
 
-import pyarrow
-
+from shardembed.system.arrow_memory import release_arrow_memory
 from shardembed.system.buffers import release_free_buffers
 from shardembed.system.linux import libc, trim_heap
 
@@ -22,5 +21,5 @@ def limit_malloc_arenas() -> None:
 def release_heap_memory() -> None:
     """Planning, restores and repairs leave up to 500 MB in the allocators."""
     release_free_buffers()
-    pyarrow.default_memory_pool().release_unused()
+    release_arrow_memory()
     trim_heap()

@@ -232,6 +232,7 @@ class Restore(Struct, frozen=True, tag=True):
     snapshot_nonce: str | None = None
     deletes_snapshots: bool = False
     private_bytes: tuple[int, ...] = ()  # `HostEstimate.count_reserved_bytes` of each host.
+    input_bytes: tuple[int, ...] = ()  # `HostEstimate.input_bytes` of each host.
 
 
 class RestoreResult(Struct, frozen=True):

@@ -29,6 +29,7 @@ from shardembed.data.kernels import parquet_pages
 from shardembed.data.kernels.snappy import SLACK_BYTES
 from shardembed.errors import InvalidInputError
 from shardembed.outages import is_outage
+from shardembed.system.linux import read_available_memory
 
 VALUE_BYTES = {"INT32": 4, "INT64": 8}
 MAX_DEFINITION_LEVEL = 3
@@ -37,6 +38,10 @@ MIN_ROW_COUNT = 4096
 # A row group is decoded at once, into at most 12 bytes per level. Arrow streams larger ones.
 MAX_LEVEL_COUNT = 12 << 20
 MAX_CHUNK_BYTES = 64 << 20
+# It also streams a row group unless the host has this much free memory per level: three times its
+# chunks, its IDs and their encoding. Checking that for fewer levels would cost more than it saves.
+AVAILABLE_LEVEL_BYTES = 3 * 20
+MAX_UNCHECKED_LEVEL_COUNT = 1 << 20
 # Column chunks that are at most this far apart are read together.
 MAX_GAP_BYTES = 8 << 10
 # The other path sends its requests to an object store in parallel.
@@ -102,6 +107,11 @@ def supports_chunks(chunks: NDArray, row_count: int, file_size: int) -> bool:
         and chunks["uncompressed_size"].max() <= MAX_CHUNK_BYTES
         and (chunks["start"] + chunks["size"]).max() <= file_size
     )
+
+
+def has_memory_for_levels(level_count: int) -> bool:
+    is_small = level_count <= MAX_UNCHECKED_LEVEL_COUNT
+    return is_small or AVAILABLE_LEVEL_BYTES * level_count <= read_available_memory()
 
 
 def read_chunks(file: pa.NativeFile, chunks: NDArray, is_remote: bool) -> NDArray[np.uint8] | None:
@@ -192,7 +202,9 @@ class PageDecoder:
         chunks, decoder = chunk_table[group, plan.feature_leaves], self._stored_decoder
         if not supports_chunks(chunks, row_count, source.size):
             return None
-        if chunk_table[group, plan.arrow_leaves]["level_count"].sum() > MAX_LEVEL_COUNT:
+        arrow_level_count = int(chunk_table[group, plan.arrow_leaves]["level_count"].sum())
+        level_count = int(chunks["level_count"].sum()) + arrow_level_count
+        if arrow_level_count > MAX_LEVEL_COUNT or not has_memory_for_levels(level_count):
             return None
         with source.open_chunks(plan.arrow_leaves, [group]) as file:
             if (

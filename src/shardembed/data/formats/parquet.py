@@ -13,17 +13,24 @@ from numpy.typing import NDArray
 from shardembed.data.decoding.decode import RawRows
 from shardembed.data.decoding.nested import list_leaf_paths
 from shardembed.data.formats.columnar import MAX_BATCH_ROW_COUNT, ColumnarSource
+from shardembed.data.formats.list_lengths import ListScanner, get_chunk_start
 from shardembed.data.formats.parquet_schema import find_unsupported_column
 from shardembed.data.input_files.handles import ByteRange, InputHandle
 from shardembed.data.input_files.input_storage import create_handle
 from shardembed.errors import InvalidInputError
 from shardembed.outages import is_outage
+from shardembed.system.linux import read_available_memory
 
 MAGIC = b"PAR1"
 TRAILER_BYTES = 8
 # Of the decoded values. Each takes at least VALUE_BYTES, however it is encoded.
 MAX_BATCH_BYTES = 64 << 20
 VALUE_BYTES = 8
+MIN_BATCH_BYTES = 2 << 20
+# A batch takes up to 4 times its size while it is decoded, and gets a quarter of the free memory.
+AVAILABLE_MEMORY_DIVISOR = 4 * 4
+# A read lasts longer than one batch, so its unscanned lists get a smaller part of the free memory.
+UNSCANNED_MEMORY_DIVISOR = 4 * AVAILABLE_MEMORY_DIVISOR
 # The footer does not have the decoded size of strings, so a first batch measures it.
 FIRST_STRING_BATCH_ROW_COUNT = 64
 # Larger reads are streamed through one buffer per column, so that memory does not grow with them.
@@ -98,8 +105,7 @@ class ParquetSource(ColumnarSource):
     def iterate_chunks(self, leaves: list[int], groups: Iterable[int]) -> Iterator[ByteRange]:
         for group in map(self.metadata.row_group, groups):
             for chunk in map(group.column, leaves):
-                offsets = (chunk.dictionary_page_offset or 0, chunk.data_page_offset)
-                start = min((offset for offset in offsets if offset > 0), default=0)
+                start = get_chunk_start(chunk)
                 yield start, min(start + chunk.total_compressed_size, self.size)
 
     def open_chunks(self, leaves: list[int], groups: Iterable[int]) -> pa.NativeFile:
@@ -149,11 +155,27 @@ class ParquetSource(ColumnarSource):
     def has_strings(self, leaves: list[int]) -> bool:
         return any("BYTE_ARRAY" in self.parquet_schema.column(x).physical_type for x in leaves)
 
+    def select_scanned_leaves(self, leaves: list[int], groups: range) -> list[int]:
+        """Return the largest list columns, so that the host has memory for all other lists."""
+        metadata = list(map(self.metadata.row_group, groups))
+        counts = {
+            leaf: sum(group.column(leaf).num_values for group in metadata)
+            for leaf in leaves
+            if self.parquet_schema.column(leaf).max_repetition_level
+        }
+        if VALUE_BYTES * sum(counts.values()) <= MIN_BATCH_BYTES:
+            return []
+        max_bytes = max(get_batch_bytes(), read_available_memory() // UNSCANNED_MEMORY_DIVISOR)
+        max_count = max_bytes // VALUE_BYTES
+        ordered = sorted(counts, key=counts.__getitem__)
+        sums = itertools.accumulate(counts[leaf] for leaf in ordered)
+        return [leaf for leaf, total in zip(ordered, sums, strict=True) if total > max_count]
+
     def iterate_batches(
         self, leaves: list[int], start: int, stop: int, uses_threads: bool
     ) -> Iterator[RawRows]:
         groups = self.find_groups(start, stop)
-        row = self.group_starts[groups.start]
+        row = group_start = self.group_starts[groups.start]
         row_count = self.group_starts[groups.stop] - row
         byte_count = max(1, sum(self.group_byte_counts[groups.start : groups.stop]))
         row_bytes = self.estimate_row_bytes(leaves, groups)
@@ -165,9 +187,16 @@ class ParquetSource(ColumnarSource):
         with self.open_chunks(leaves, () if is_streamed else groups) as file:
             reader = self.create_arrow_reader(file, buffer_bytes if is_streamed else 0)
             uses_threads &= row_count >= MIN_THREADED_ROW_COUNT
-            for batch in reader.iter_batches(batch_size, groups, leaves, uses_threads):
+            scanned_leaves = self.select_scanned_leaves(leaves, groups)
+            scanner = ListScanner(file, self.metadata, groups, scanned_leaves)
+
+            def limit_size(size: int) -> int:
+                if not scanned_leaves:
+                    return size
+                return scanner.count_rows(row - group_start, size, get_batch_bytes() // VALUE_BYTES)
+
+            for batch in reader.iter_batches(limit_size(batch_size), groups, leaves, uses_threads):
                 measured_bytes = batch.get_total_buffer_size() / max(1, batch.num_rows)
-                reader.set_batch_size(min(max_size, count_batch_rows(measured_bytes)))
                 self.handle.on_progress()
                 first_row, row = row, row + batch.num_rows
                 if row > start:
@@ -176,6 +205,7 @@ class ParquetSource(ColumnarSource):
                     yield RawRows(self.rename_columns(batch), self.url, max(first_row, start))
                 if row >= stop:
                     return
+                reader.set_batch_size(limit_size(min(max_size, count_batch_rows(measured_bytes))))
         raise pa.ArrowInvalid(f"the data ends at row {row}, before the end in the footer.")
 
     def create_arrow_reader(self, file: pa.NativeFile, buffer_bytes: int = 0) -> pq.ParquetReader:
@@ -192,8 +222,15 @@ class ParquetSource(ColumnarSource):
         return reader
 
 
+def get_batch_bytes() -> int:
+    available_bytes = read_available_memory() // AVAILABLE_MEMORY_DIVISOR
+    return min(MAX_BATCH_BYTES, max(MIN_BATCH_BYTES, available_bytes))
+
+
 def count_batch_rows(row_bytes: float) -> int:
-    return max(1, min(MAX_BATCH_ROW_COUNT, int(MAX_BATCH_BYTES / max(1, row_bytes))))
+    if MAX_BATCH_ROW_COUNT * row_bytes <= MIN_BATCH_BYTES:
+        return MAX_BATCH_ROW_COUNT
+    return max(1, min(MAX_BATCH_ROW_COUNT, int(get_batch_bytes() / row_bytes)))
 
 
 def merge_ranges(ranges: Iterable[ByteRange]) -> list[ByteRange]:

@@ -19,6 +19,7 @@ from shardembed.data.batch import (
     Allocator,
     SampleBatch,
     allocate_array,
+    count_batch_bytes,
     permute_batch,
     rebatch_samples,
     slice_batch,
@@ -26,6 +27,7 @@ from shardembed.data.batch import (
 from shardembed.data.decoding.row_limits import limit_row_counts
 from shardembed.data.kernels.keys import hash_bags
 from shardembed.data.listing import Listing, Split
+from shardembed.data.loading.input_memory import InputMemory
 from shardembed.data.loading.interleaving import PREDICTION_STEP, compute_interleaved_order
 from shardembed.data.loading.sample_messages import Buffer, SampleCodec
 from shardembed.data.reading.extents import InputReader
@@ -48,6 +50,8 @@ MAX_THREAD_COUNT = 8
 # A thread pauses while either limit is exceeded, unless the next step needs it.
 MAX_BUFFERED_BYTES = 32 << 20
 MAX_LOOKAHEAD_STEPS = 256
+# A decoded shuffle buffer exists as its parts, their concatenation and its permutation.
+SHUFFLE_COPY_COUNT = 3
 # It grows by one per step. Otherwise all hosts would delay the first step's reads with later ones.
 INITIAL_LOOKAHEAD_STEPS = 4
 EXIT_TIMEOUT_SECONDS = 5
@@ -77,12 +81,16 @@ class HostShare(NamedTuple):
     order: NDArray[np.int64] | None
 
     def assemble_batch(
-        self, codec: SampleCodec, sample_messages: Iterable[Buffer], allocate: Allocator
+        self,
+        codec: SampleCodec,
+        sample_messages: Iterable[Buffer],
+        allocate: Allocator = allocate_array,
+        allocate_temporary: Allocator = allocate_array,
     ) -> SampleBatch:
         """Return a copy of the samples. `allocate` provides the memory of its bags."""
         if self.order is None:
             return codec.decode_messages(sample_messages, self.start, self.stop, allocate)
-        batch = codec.decode_messages(sample_messages, self.start, self.stop, allocate_array)
+        batch = codec.decode_messages(sample_messages, self.start, self.stop, allocate_temporary)
         return permute_batch(batch, self.order, allocate)
 
 
@@ -98,6 +106,7 @@ class DecoderState:
     skipped_samples: dict[int, list[tuple[int, SkippedSample]]]
     counts: dict[int, list[SampleCounts]]  # By step.
     buffered_bytes: int = 0
+    shuffled_bytes: int = 0  # Of the shuffle buffer that is being decoded.
     read_index: int = 0  # The one that is being decoded, or that raised `error`.
     error: Exception | None = None
 
@@ -128,17 +137,20 @@ class SampleLoader:
         row_counts: dict[str, int] | None = None,
         collector: CountCollector | None = None,
         yields_to_workers: bool = False,
+        memory: InputMemory | None = None,
     ) -> None:
         """`row_counts` limits the decoded IDs, not the tables for which messages are encoded.
 
         `collector` receives the input statistics of each step that is read. With
         `yields_to_workers`, a thread that reads large batches takes the priority of the workers.
+        `read_messages` raises WorkerError at a step whose samples exceed the budget of `memory`.
         """
         self.job = job
         self.skipped_samples = skipped_samples or SkippedSampleQueue(job)
         self.is_training = split == "train"
         self.is_interleaved = is_interleaved
         self.yields_to_workers = yields_to_workers
+        self.memory = memory
         self.schedule = StepSchedule(job, listing, split, host_weights)
         self.host_index = host_index
         self.host_count = host_count
@@ -159,6 +171,7 @@ class SampleLoader:
         # The following attributes are guarded by `condition`.
         self.next_step = start_step
         self.is_closed = False
+        self.message_bytes = 0  # Of the latest result of `read_messages`.
         self.states = []
         decoding_job = limit_row_counts(job, row_counts) if row_counts else job
         for _ in range(thread_count):
@@ -186,6 +199,13 @@ class SampleLoader:
         if self.is_closed:
             raise AbortedError("The sample loader was closed.")
         self.activity_counter += 1
+
+    def update_budget(self) -> None:
+        """Raise WorkerError if the samples in memory exceed the budget. Hold `condition`."""
+        if self.memory:
+            byte_count = sum(state.buffered_bytes + state.shuffled_bytes for state in self.states)
+            byte_count += self.message_bytes
+            self.memory.set_size(self, 0 if self.is_closed else byte_count)
 
     def get_source_hosts(self, step: int) -> list[int]:
         """Return the hosts, possibly this one too, that have samples of `step` for this host."""
@@ -233,6 +253,10 @@ class SampleLoader:
             for state in self.states:
                 sample_ranges += (taken := state.sample_ranges.pop(step, []))
                 state.buffered_bytes -= sum(len(sample_range) for _, sample_range in taken)
+            # The ranges of each host are concatenated.
+            has_copies = len(sample_ranges) > len({host_index for host_index, _ in sample_ranges})
+            self.message_bytes = (1 + has_copies) * sum(len(each) for _, each in sample_ranges)
+            self.update_budget()
             counts = [each for state in self.states for each in state.counts.pop(step, ())]
             self.next_step = step + 1
             if any(map(self.may_decode, self.states)):
@@ -255,9 +279,7 @@ class SampleLoader:
 
     def assemble_batch(self, step: int, sample_messages: Mapping[int, Buffer]) -> SampleBatch:
         """Return a copy of this host's samples of `step`, from the messages by source host."""
-        return self.get_share(step).assemble_batch(
-            self.codec, sample_messages.values(), allocate_array
-        )
+        return self.get_share(step).assemble_batch(self.codec, sample_messages.values())
 
     def close(self) -> None:
         """Make `read_messages` raise AbortedError. Each thread ends after its current read."""
@@ -265,6 +287,7 @@ class SampleLoader:
             self.is_closed = True
             for state in self.states:
                 state.sample_ranges.clear()
+            self.update_budget()
             self.condition.notify_all()
 
     def may_decode(self, state: DecoderState) -> bool:
@@ -280,7 +303,7 @@ class SampleLoader:
         try:
             for step in self.decode_extents(thread_index):
                 with self.condition:
-                    state.first_incomplete_step = step
+                    state.first_incomplete_step, state.shuffled_bytes = step, 0
                     self.condition.notify_all()
                     self.condition.wait_for(lambda: self.is_closed or self.may_decode(state))
                     if self.is_closed:
@@ -376,6 +399,13 @@ class SampleLoader:
             with self.condition:
                 state.sample_ranges[step].append((host_index, sample_range))
                 state.buffered_bytes += len(sample_range)
+        with self.condition:
+            self.update_budget()
+
+    def set_shuffled_bytes(self, state: DecoderState, byte_count: int) -> None:
+        with self.condition:
+            state.shuffled_bytes = byte_count
+            self.update_budget()
 
     def decode_extent(self, state: DecoderState, read_index: int) -> Iterator[int]:
         """Encode the extent of `read_index`, and yield the step that needs each read before it."""
@@ -386,7 +416,7 @@ class SampleLoader:
             start = run.start
             if batches is None:
                 batches, batch_stop = (
-                    self.read_extent(state.reader, read_index, start, errors),
+                    self.read_extent(state, read_index, start, errors),
                     start,
                 )
             while start < run.stop:
@@ -416,7 +446,7 @@ class SampleLoader:
                     state.skipped_samples[step].append((read_index, sample))
 
     def read_extent(
-        self, reader: InputReader, read_index: int, start: int, errors: dict[int, str]
+        self, state: DecoderState, read_index: int, start: int, errors: dict[int, str]
     ) -> Iterator[tuple[SampleBatch, NDArray[np.int64]]]:
         """Return an extent's samples from `start` on, in the order in which steps take them.
 
@@ -430,7 +460,7 @@ class SampleLoader:
         buffer_index, skipped_count = divmod(start, buffer_size)
         row_errors = {} if schedule.is_shuffled else errors
         batches = read_valid_batches(
-            reader,
+            state.reader,
             schedule.listing.files[file_index],
             row_start + start - skipped_count,
             row_start + row_count,
@@ -445,10 +475,17 @@ class SampleLoader:
         if not schedule.is_shuffled:
             return map(number_rows, batches)
 
+        def add_part(part: SampleBatch) -> SampleBatch:
+            byte_count = count_batch_bytes(part) * min(1, buffer_size / part.sample_count)
+            byte_count = state.shuffled_bytes + SHUFFLE_COPY_COUNT * byte_count
+            self.set_shuffled_bytes(state, int(byte_count))
+            return part
+
         def shuffle_batch(batch: SampleBatch) -> tuple[SampleBatch, NDArray[np.int64]]:
             nonlocal buffer_index, skipped_count
             order = draw_permutation(batch.sample_count, schedule.seed, read_index, buffer_index, 1)
             batch = permute_batch(batch, order)
+            self.set_shuffled_bytes(state, count_batch_bytes(batch))
             if row_errors:
                 offset = buffer_index * buffer_size
                 for index in np.flatnonzero(np.isin(offset + order, list(row_errors))).tolist():
@@ -459,4 +496,4 @@ class SampleLoader:
             buffer_index, skipped_count = buffer_index + 1, 0
             return batch, rows
 
-        return map(shuffle_batch, rebatch_samples(batches, buffer_size))
+        return map(shuffle_batch, rebatch_samples(map(add_part, batches), buffer_size))

@@ -16,6 +16,8 @@ from shardembed.storage.commit_sizes import get_snapshot_budget
 
 # The fields of HostEstimate that running hosts count.
 COUNTER_NAMES = ("lookup_count", "request_count", "served_row_count", "updated_row_count")
+# The index kernels have private arrays of about a tenth of the size of a step's buffers.
+SCRATCH_FRACTION = 1 / 8
 
 
 class HostEstimate(Struct, frozen=True):
@@ -41,12 +43,15 @@ class HostEstimate(Struct, frozen=True):
     served_row_count: float
     updated_row_count: float
     private_bytes: float = 0.0  # The part of `process_bytes` that `compute_private_bytes` gives.
+    bookkeeping_bytes: float = 0.0  # The part of `shard_bytes` that is not in the shards.
+    input_bytes: float = 0.0  # See `compute_input_bytes`.
 
     def count_reserved_bytes(self, host: HostDescription) -> int:
-        """Return `private_bytes` and a margin, since a large step also takes more to decode."""
+        """Return the planned private memory, and a margin for what a large step adds to it."""
         unplanned_bytes = max(0, host.memory_bytes - self.memory_bytes)
-        max_bytes = 2 * memory.MAX_READER_BYTES * count_decoding_threads(host.worker_count)
-        return int(self.private_bytes + min(unplanned_bytes / 2, max_bytes))
+        reader_bytes = memory.MAX_READER_BYTES * count_decoding_threads(host.worker_count)
+        margin_bytes = min(unplanned_bytes / 2, reader_bytes + SCRATCH_FRACTION * unplanned_bytes)
+        return int(self.private_bytes + self.bookkeeping_bytes + margin_bytes)
 
 
 class Estimate(Struct, frozen=True):
@@ -190,6 +195,8 @@ class CostModel(TimeModel):
             "dense_seconds": compute_dense_seconds(profile),
             **self.estimate_counters(),
             "private_bytes": memory.compute_private_bytes(profile),
+            "bookkeeping_bytes": self.sum_by_host(self.loads.stored_bytes - self.loads.value_bytes),
+            "input_bytes": memory.compute_input_bytes(profile),
         }
         host_values = zip(*(column.tolist() for column in columns.values()), strict=True)
         return Estimate(

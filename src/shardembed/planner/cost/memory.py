@@ -7,7 +7,11 @@ import numpy as np
 
 from shardembed.config.job import Job
 from shardembed.config.tables import KEY_TABLE_NAME, TableLayout, get_relocation_class
-from shardembed.data.loading.sample_loader import count_decoding_threads
+from shardembed.data.loading.sample_loader import (
+    MAX_BUFFERED_BYTES,
+    SHUFFLE_COPY_COUNT,
+    count_decoding_threads,
+)
 from shardembed.data.loading.sample_messages import SampleCodec
 from shardembed.data.reading.schedule import SHUFFLE_WINDOW_EXTENT_COUNT
 from shardembed.models.evaluation.grouped_auc import MAX_RECORD_BYTES, create_record_dtype
@@ -50,8 +54,10 @@ LABEL_METRIC_BYTES = 24 * 2**20
 # The grouped AUC: its buffered records and their sorting, and the copies of a record on disk.
 GROUPED_AUC_BYTES = 20 * MAX_RECORD_BYTES
 GROUPED_AUC_COPY_COUNT = 3.6  # With the keys.
-# A decoded shuffle buffer exists as its parts, their concatenation and its permutation.
-SHUFFLE_COPY_COUNT = 3
+# The encoded samples of a step exist as ranges, as messages and in the two buffers of the agent.
+MESSAGE_COPY_COUNT = 4
+# The part of them for other hosts that HOST_BYTES includes.
+FITTED_MESSAGE_BYTES = 160 * 2**20
 # Buffer bytes per byte that a host sends or receives, and per byte of its model input, in a step.
 # A model with factored gradients stores few input vectors, but its measured peak is no lower.
 LINK_BUFFER_FACTOR = 2.2
@@ -116,11 +122,9 @@ def count_host_decoding_threads(profile: AccessProfile) -> FloatArray:
     return np.array([count_decoding_threads(int(count)) for count in profile.worker_counts], float)
 
 
-def compute_shuffle_bytes(profile: AccessProfile) -> FloatArray:
-    """Return each host's encoded buffers of open extents, and those that its threads decode."""
-    job, statistics = profile.job, profile.statistics
-    if not job.data.shuffle:
-        return np.zeros(profile.host_count)
+def compute_sample_bytes(profile: AccessProfile) -> tuple[float, float]:
+    """Return the mean size of an encoded sample, and of a decoded one."""
+    job = profile.job
     codec, rates = SampleCodec(job), profile.input_lookup_counts / profile.batch_size
     tables = [feature.table_index for feature in job.features]
     id_bytes = np.zeros(profile.table_count)
@@ -128,6 +132,34 @@ def compute_shuffle_bytes(profile: AccessProfile) -> FloatArray:
     encoded_bytes = rates @ id_bytes + 4 * codec.float_count + len(tables)
     decoded_bytes = (8 + 4 * codec.has_id_weights + 8 * bool(codec.mask_count)) * rates.sum()
     decoded_bytes += 4 * (codec.float_count + len(tables))
+    return float(encoded_bytes), float(decoded_bytes)
+
+
+def compute_sample_message_bytes(profile: AccessProfile) -> tuple[FloatArray, FloatArray]:
+    """Return the memory of each host for its own share of a step, and for other hosts' samples.
+
+    One host decodes an extent, which can have a whole step.
+    """
+    own_counts = profile.batch_size * profile.sample_shares
+    extent_count = profile.statistics.max_extent_sample_count
+    other_counts = np.minimum(profile.batch_size - own_counts, extent_count)
+    sample_bytes = MESSAGE_COPY_COUNT * compute_sample_bytes(profile)[0]
+    return sample_bytes * own_counts, sample_bytes * other_counts
+
+
+def compute_input_bytes(profile: AccessProfile) -> FloatArray:
+    """Return the usual size of the samples that each agent holds. Its budget has any excess."""
+    own_bytes, other_bytes = compute_sample_message_bytes(profile)
+    buffered_bytes = MAX_BUFFERED_BYTES * count_host_decoding_threads(profile)
+    return own_bytes + other_bytes + buffered_bytes + compute_shuffle_bytes(profile)
+
+
+def compute_shuffle_bytes(profile: AccessProfile) -> FloatArray:
+    """Return each host's encoded buffers of open extents, and those that its threads decode."""
+    job, statistics = profile.job, profile.statistics
+    if not job.data.shuffle:
+        return np.zeros(profile.host_count)
+    encoded_bytes, decoded_bytes = compute_sample_bytes(profile)
     own_extent_count = -(-statistics.extent_count * job.training.epochs // profile.host_count)
     thread_counts = np.minimum(count_host_decoding_threads(profile), own_extent_count)
     open_count = min(-(-SHUFFLE_WINDOW_EXTENT_COUNT // profile.host_count), own_extent_count)
@@ -183,6 +215,7 @@ def compute_private_bytes(profile: AccessProfile) -> FloatArray:
         + LABEL_METRIC_BYTES * (len(job.data.label_names) - 1) * has_evaluation
         + GROUPED_AUC_BYTES * min(1, count_grouped_auc_bytes(profile) / MAX_RECORD_BYTES)
         + compute_shuffle_bytes(profile)
+        + np.maximum(compute_sample_message_bytes(profile)[1] - FITTED_MESSAGE_BYTES, 0)
         + profile.worker_counts.astype(np.float64) * worker_bytes
     )
 

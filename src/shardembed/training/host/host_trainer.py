@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.listing import Listing
+from shardembed.data.loading.input_memory import InputMemory
 from shardembed.data.loading.sample_loader import SampleLoader, count_decoding_threads
 from shardembed.data.reading.invalid_rows import SkippedSampleQueue
 from shardembed.data.reading.schedule import StepSchedule
@@ -36,7 +37,7 @@ from shardembed.training.host.loop import TrainingLoop
 from shardembed.training.host.replicas import ReplicaGraph
 from shardembed.training.host.step_history import StepHistory
 from shardembed.training.lookahead.indexing import OPEN_STEP_COUNT
-from shardembed.training.samples import SampleForwarder
+from shardembed.training.samples import SAMPLE_BUFFER_COUNT, SampleBuffer, SampleForwarder
 from shardembed.transport.mesh import Mesh
 from shardembed.workers.pool import WorkerPool
 
@@ -64,9 +65,14 @@ class HostTrainer:
         dense_layout: DenseLayout,
         hooks: StepHooks,
         max_heap_bytes: int = ARENA_BYTES,
+        input_bytes: int = ARENA_BYTES,
     ) -> None:
-        """`max_heap_bytes` limits the heap and all other growing buffers together."""
+        """`max_heap_bytes` limits the heap and all other growing buffers together.
+
+        The samples that the agent holds count toward it as far as they exceed `input_bytes`.
+        """
         store.arena.budget.set_limit(max_heap_bytes)
+        self._input_memory = memory = InputMemory(store.arena.budget, input_bytes)
         self._job, self._pool, self._mesh = job, pool, mesh
         self._dense_layout, self._hooks = dense_layout.remove_large_graph(), hooks
         self._scope = Scope(store.arena)
@@ -80,6 +86,10 @@ class HostTrainer:
         self._loader: SampleLoader | None = None
         self._loop: TrainingLoop | None = None
         self._forwarders: list[SampleForwarder] = []
+        self._training_buffers, self._evaluation_buffers = (
+            [SampleBuffer(store.arena, memory) for _ in range(SAMPLE_BUFFER_COUNT)]
+            for _ in range(2)
+        )
         self._waiting_for = "the first step"
         self._is_aborted = False
         self._history: StepHistory | None = None
@@ -130,6 +140,7 @@ class HostTrainer:
             host_weights=self._routing.plan.micro_batch_counts,
             collector=collector,
             yields_to_workers=True,
+            memory=self._input_memory,
         )
         return self._loader
 
@@ -165,9 +176,9 @@ class HostTrainer:
                 if job.evaluation.interval_steps:
                     evaluate_model(progress)
                 history.record_progress(progress)
-            interval_steps = job.commit.interval_steps
+            buffers, interval_steps = self._training_buffers, job.commit.interval_steps
             forwarder = SampleForwarder(
-                engine, step_graph.SAMPLE_QUEUE, loader, steps, interval_steps
+                engine, step_graph.SAMPLE_QUEUE, buffers, loader, steps, interval_steps
             )
             self._forwarders.append(forwarder)
             if not steps:
@@ -223,10 +234,11 @@ class HostTrainer:
             thread_count=count_decoding_threads(self._pool.worker_count),
             host_weights=self._routing.plan.micro_batch_counts,
             row_counts=row_counts,
+            memory=self._input_memory,
         )
         with contextlib.closing(loader):
             steps = range(loader.schedule.step_count)
-            arguments = engine, evaluation.SAMPLE_QUEUE, loader, steps
+            arguments = engine, evaluation.SAMPLE_QUEUE, self._evaluation_buffers, loader, steps
             self._forwarders.append(SampleForwarder(*arguments, before_step=before_step))
             return self._evaluator.compute_metrics(loader, temporary_directory)
 
@@ -280,6 +292,8 @@ class HostTrainer:
         self._pool.end_call()
         self.has_corrupt_replicas = not are_replicas_intact(self._routing)
         self._scope.free()
+        for buffer in (*self._training_buffers, *self._evaluation_buffers):
+            buffer.release()
         if (store := self._routing.store).arena.budget.is_exceeded:
             store.pre_images.reduce_limit()
             store.arena.release_free_memory()

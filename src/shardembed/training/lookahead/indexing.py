@@ -19,7 +19,7 @@ from shardembed.training.balancing.sample_passing import SamplePassing, copy_to_
 from shardembed.training.lookahead.key_resolution import KeyNodes, ResetNodes
 from shardembed.training.lookahead.relocation import RelocationNodes
 from shardembed.training.lookahead.request_nodes import RequestNodes
-from shardembed.training.samples import StepInput
+from shardembed.training.samples import SAMPLE_BUFFER_COUNT, StepInput
 
 # The steps whose samples have been read: the running one, and those after it.
 OPEN_STEP_COUNT = 9
@@ -60,6 +60,7 @@ class IndexNodes:
         sent = graph.add_node(
             "send_samples", [self.input], self._send_samples, priority=priorities.SAMPLES.task
         )
+        self.input.add_dependencies(sent.get_earlier(SAMPLE_BUFFER_COUNT))
         self.batch = self.assembled = graph.add_node(
             "assemble_batch",
             [sent],
@@ -128,7 +129,9 @@ class IndexNodes:
 
     def _assemble_batch(self, task: Task) -> SampleBatch:
         share, contents = task.get_result(self.input).share, list_contents(task, self.assembled)
-        batch = share.assemble_batch(self._codec, contents, task.scope.create_array)
+        with task.scope.create_child() as temporary:
+            allocators = task.scope.create_array, temporary.create_array
+            batch = share.assemble_batch(self._codec, contents, *allocators)
         if self._passing:
             self._passing.send_samples(task, batch)
         return copy_to_arena(task, batch)

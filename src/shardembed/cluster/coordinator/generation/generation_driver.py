@@ -243,6 +243,7 @@ class GenerationDriver:
             snapshot_nonce=live_state.snapshot_nonce if live_state else None,
             deletes_snapshots=not self.request.trusts_snapshots,
             private_bytes=tuple(map(HostEstimate.count_reserved_bytes, estimate.hosts, hosts)),
+            input_bytes=tuple(int(host.input_bytes) for host in estimate.hosts),
         )
         results: list[RestoreResult] = self._context.run_command(restore, RestoreResult)
         if manifest and not self._context.state.has_live_state:

@@ -1,0 +1,43 @@
+# A step's input, and the tracking of rows, were outside the memory budget
+
+[memory-budget.md](../design/memory-budget.md) has the rule and the options. Each run had one agent per memory cgroup.
+
+## A step with far more IDs than usual
+
+**Found by** the project, as a known issue.
+
+**Symptom.** One step of 200 had 60,000 IDs per sample instead of 20. Under a limit of 1.5 GiB and a plan of 0.9, the agent was killed.
+
+**Cause.** A Parquet batch was sized by the mean row of its row group, so Arrow decoded the whole step at once. The encoded samples, the shuffle buffer and the
+copies in shared memory, one per open step, had no limit either. Nor had a worker's copy for interleaving.
+
+**Fix.** The lengths of large lists are read first. The agent's samples count toward the budget, in two reused shared buffers, and the worker's copy is in the heap.
+
+| Limit, GiB | IDs per sample in that step | Peak, GiB | Result |
+|---|---|---|---|
+| 1.5; 0.93; 1.5 on two hosts | 60,000 | 1.35; 0.86; 1.26 | The fault names memory. All 37 earlier steps are committed |
+| 1.5 | 3,000 | 1.20 | The same |
+| 3; 1.5 with shuffling; 2 on two hosts with dynamic tables | 3,000 | 1.79; 1.22; 1.76 | The job finishes |
+
+**Tests.** `tests/data/test_input_memory.py` and `tests/data/test_decoded_batch_sizes.py`, which has the expected failure for ORC.
+
+**Cost.** The plan counts the samples that a host decodes for others, as far as their four copies exceed 160 MiB.
+
+## The budget included the memory that tracks rows
+
+**Found by** a model-run review of the plan for 4 billion rows on 64 hosts.
+
+**Symptom.** The fullest host's step buffers could take 8.2 GiB, of which 2.9 were free. On 43 hosts, the figures were 3.2 and 0.7 GiB. A large step
+would have been killed before its fault. The pages that a member faults in for silent hosts have the same limit.
+
+**Cause.** The limit subtracted the shards' values, but not the 24 bytes per row of the tracker, or 64 with relocation. Small tests have too few rows to show it.
+
+**Fix and test.** The coordinator sends them with the other private memory. `tests/planner/test_planned_memory.py`.
+
+## Arrow's free memory was not released
+
+**Symptom.** After the first fix, an agent kept 600 MiB through the recovery from that fault, of which Arrow had 76 in use.
+
+**Cause.** mimalloc ignores a request to release memory from a thread that has never allocated from it, and each generation restores in a new thread.
+
+**Fix and test.** The thread allocates a byte first. `tests/cluster/test_heap_memory.py`.

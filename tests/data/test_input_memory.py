@@ -1,0 +1,74 @@
+"""The samples that an agent holds beyond their planned size count toward its host's budget."""
+
+import contextlib
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from shardembed.data.formats import parquet
+from shardembed.data.listing import list_dataset
+from shardembed.data.loading.input_memory import InputMemory
+from shardembed.data.loading.sample_loader import SampleLoader
+from shardembed.errors import WorkerError
+from shardembed.system.arena import Arena
+from shardembed.training.samples import SampleBuffer
+from tests.support.jobs import create_job
+
+MIB = 2**20
+BATCH_SIZE, STEP_COUNT, LARGE_STEP = 256, 8, 5
+LARGE_ID_COUNT = BATCH_SIZE * 2**14  # 32 MiB as keys.
+
+
+def create_uneven_job(directory, shuffle):
+    lengths = np.full((STEP_COUNT, BATCH_SIZE), 2)
+    lengths[LARGE_STEP] = LARGE_ID_COUNT // BATCH_SIZE
+    offsets = np.append(0, np.cumsum(lengths))
+    item = pa.LargeListArray.from_arrays(offsets, np.zeros(offsets[-1], np.int32))
+    return create_job(
+        directory,
+        tables=[{"name": "item", "num_embeddings": 1024, "embedding_dim": 4, "dynamic": True}],
+        train_data=[{"item": item, "label": np.arange(len(item)) % 2}],
+        dense_feature_count=0,
+        eval_sample_count=0,
+        row_group_size=len(item),
+        training={"batch_size": BATCH_SIZE},
+        data={"shuffle": shuffle, "shuffle_buffer_size": BATCH_SIZE},
+    )
+
+
+@pytest.mark.parametrize("shuffle", [False, True])
+@pytest.mark.parametrize("max_bytes", [8 * MIB, 256 * MIB])
+def test_large_step_is_decoded_only_within_the_budget(tmp_path, monkeypatch, shuffle, max_bytes):
+    monkeypatch.setattr(parquet, "read_available_memory", lambda: 0)
+    job, budget = create_uneven_job(tmp_path, shuffle), Arena().budget
+    budget.set_limit(max_bytes)
+    memory, listing = InputMemory(budget, MIB), list_dataset(job, "train")
+    initial_bytes = pa.total_allocated_bytes()
+    with contextlib.closing(SampleLoader(job, listing, "train", 0, 1, 0, memory=memory)) as loader:
+        for step in range(LARGE_STEP):
+            loader.read_messages(step)
+        if max_bytes < 8 * LARGE_ID_COUNT:
+            with pytest.raises(WorkerError, match="out of memory"):
+                loader.read_messages(LARGE_STEP)
+            assert pa.total_allocated_bytes() - initial_bytes < 20 * MIB
+        else:
+            assert len(loader.read_messages(LARGE_STEP)[0]) > 8 * LARGE_ID_COUNT
+            assert max_bytes - budget.count_free_bytes() > 8 * LARGE_ID_COUNT
+    assert budget.count_free_bytes() == max_bytes
+
+
+def test_shared_copy_of_the_messages_counts_until_it_is_released():
+    arena = Arena()
+    arena.budget.set_limit(8 * MIB)
+    buffer = SampleBuffer(arena, InputMemory(arena.budget, 4 * MIB))
+    buffer.copy_messages({0: bytes(3 * MIB)}, 2)
+    assert arena.budget.count_free_bytes() == 8 * MIB
+    offsets, lengths = buffer.copy_messages({2: b"a" * 6 * MIB, 0: b"bc"}, 3)
+    assert arena.memory[offsets[0] :][: lengths[0]] == b"bc"
+    assert arena.memory[offsets[2] :][: lengths[2]] == b"a" * 6 * MIB
+    assert arena.budget.count_free_bytes() < 6 * MIB
+    with pytest.raises(WorkerError, match="out of memory"):
+        buffer.copy_messages({0: bytes(13 * MIB)}, 1)
+    buffer.release()
+    assert arena.budget.count_free_bytes() == 8 * MIB
