@@ -2,6 +2,8 @@
 
 import os
 import signal
+import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -48,6 +50,32 @@ def test_child_predicts_after_a_fork_during_a_call(tmp_path, monkeypatch):
     is_forked.set()
     thread.join()
     assert os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1]) == 0
+
+
+def test_fork_waits_before_a_later_library_takes_its_lock():
+    script = """
+import os, sys, threading, time
+from shardembed.export.inference import fork_barrier
+
+library_lock, is_inside = threading.Lock(), threading.Event()
+fork_barrier.delay_forks(int)()
+sys.modules["library"] = sys
+os.register_at_fork(before=library_lock.acquire, after_in_parent=library_lock.release)
+
+@fork_barrier.delay_forks
+def use_library():
+    is_inside.set()
+    while not fork_barrier.registry_lock.locked():
+        time.sleep(0.001)
+    if library_lock.locked():
+        os._exit(1)
+
+threading.Thread(target=use_library).start()
+is_inside.wait()
+os.fork()
+os._exit(0)
+"""
+    subprocess.run([sys.executable, "-c", script], check=True)
 
 
 def test_fork_inside_a_call_does_not_wait_for_that_call():
