@@ -71,6 +71,8 @@ def test_graph_with_other_outputs_than_the_code_is_refused(tmp_path, forward):
     "expression",
     [
         "self.layer.to(dense.device)(dense)",
+        "setattr(view := dense[:, :1], 'data', view.clamp(0, 1)) or view + dense",
+        "setattr(x := dense * 2, 'data', y := dense + 0) or y.clamp_(0, 1) + x",
         "torch.autograd.Variable(dense).type(torch.FloatTensor)",
         "torch.FloatTensor(dense.size(0), 2).fill_(2) * dense",
         "nn.init.constant_(dense.new(dense.size()), 2) * dense",

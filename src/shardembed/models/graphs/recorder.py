@@ -171,6 +171,7 @@ class GraphRecorder(TorchFunctionMode):
         self._dependences: list[Dependence] = []
         # By ID. The references keep the IDs and the storage keys unique.
         self._tensors: dict[int, tuple[Tensor, int]] = {}
+        self._replaced_tensors: list[Tensor] = []
         self._input_storages: dict[int, int] = {}  # By node.
         self._storage_dependences: dict[int, Dependence] = {}
         self._written_storages: set[int] = set()
@@ -314,8 +315,7 @@ class GraphRecorder(TorchFunctionMode):
         accessor, name = get_call_names(function)
         if (accessor, name) == ("__set__", "data") and len({(x.shape, x.dtype) for x in args}) == 1:
             if not args[0].is_set_to(args[1]):  # As after `data -= 1`, or in `Module.to`.
-                target = self._record_call(Tensor.detach, args[:1], {})
-                self._record_call(Tensor.copy_, (target, args[1]), {})
+                self._record_data_assignment(*args)
             return None
         for tensor in list_tensors((args, kwargs)):
             self._find_node(tensor)  # The call may change a constant.
@@ -364,6 +364,17 @@ class GraphRecorder(TorchFunctionMode):
         if self._splits_selection(name, args, kwargs):
             return self._trace_result(result, index, Dependence.VALUES)
         return self._trace_result(result, index)
+
+    def _record_data_assignment(self, tensor: Tensor, value: Tensor) -> None:
+        """`tensor` becomes an alias of `value`, and its previous aliases keep their values."""
+        if not (self._is_stored or self._negated_guard_number):
+            # This graph is only hashed, and commits have the hash of a write.
+            target = self._record_call(Tensor.detach, (tensor,), {})
+            self._record_call(Tensor.copy_, (target, value), {})
+            return
+        self._replaced_tensors.append(tensor.detach())
+        tensor.data = alias = self._record_call(Tensor.detach, (value,), {})
+        self._register_tensor(tensor, self._tensors[id(alias)][1])
 
     def _splits_selection(self, name: str, args: tuple[Any, ...], kwargs: dict[str, Any]) -> bool:
         """Return whether a call returns a part for each row, or rows, of a selection."""
