@@ -1,6 +1,8 @@
 """Hosts commit the relocated rows that they hold, and a restore leaves them there."""
 
+import gc
 import threading
+import weakref
 from collections import Counter
 
 import numpy as np
@@ -31,6 +33,7 @@ from tests.support.checkpoints import (
     build_row_wise_plan,
     draw_plan,
 )
+from tests.support.clusters import wait_until
 
 # Two relocation classes. The last table is not relocated.
 SHAPES = ((200, 32), (7, 32), (60, 5), (40, 32))
@@ -269,6 +272,27 @@ def test_unchanged_rows_move_to_their_new_slots_in_memory(cluster, decoded_rows,
     assert decoded_rows.total() == len(moved) < len(holders) / 2
     assert not any(host.store.dropped_shards for host in cluster.members)
     cluster.train(2)
+
+
+def test_arrays_of_a_restore_are_freed_without_a_garbage_collection(cluster, monkeypatch):
+    cluster.begin_relocation(range(3))
+    cluster.train(2, 1.0)
+    old = [host.checkpointer.rows.committer.tracker.slot_contents for host in cluster.members]
+    arrays = [weakref.ref(x) for each in old for x in (each.entries, each.snapshot_entries)]
+    apply_slot_map = slot_loader.SlotLoader._apply_slot_map
+
+    def record_arrays(loader, slot_map):
+        arrays.append(weakref.ref(is_missing := apply_slot_map(loader, slot_map)))
+        return is_missing
+
+    monkeypatch.setattr(slot_loader.SlotLoader, "_apply_slot_map", record_arrays)
+    gc.disable()
+    try:
+        cluster.begin_generation(range(3), cluster.build_plan(3, 200))
+        assert len(arrays) == 9
+        wait_until(lambda: all(array() is None for array in arrays), "the release of the arrays")
+    finally:
+        gc.enable()
 
 
 def test_rows_of_dropped_shards_are_read_again_without_spare_memory(

@@ -79,6 +79,20 @@ def test_heap_of_a_full_host_gets_none_of_the_memory_for_tracking_rows(relocatio
         assert 0 <= heap_bytes - planned.buffer_bytes < 20 * row_count + 64 * 2**20
 
 
+def test_restore_of_relocated_rows_is_planned_if_the_snapshot_buffer_cannot_hold_it():
+    job = change_table(build_job(SMALL_TABLES), 0, num_embeddings=10**8)
+    job, row_bytes = replace(job, plan=replace(job.plan, relocation=True, scheme="dedup")), {}
+    for fraction in (0.25, 0.01):
+        limited = replace(job, commit=replace(job.commit, buffer_fraction=fraction))
+        plan, estimate = create_checked_plan(
+            limited, draw_statistics(SMALL_TABLES), build_cluster(3)
+        )
+        assert plan.tables[0].is_relocated
+        row_bytes[fraction] = sum(host.bookkeeping_bytes for host in estimate.hosts) / 10**8
+    # The measured peak of a restore is 88 bytes per row. Training needs 48.
+    assert row_bytes[0.25] < 70 and row_bytes[0.01] >= 88
+
+
 def test_frames_of_trained_replicas_are_planned():
     job = change_table(build_job(SMALL_TABLES, batch_size=65536), 1, sharding="replicated")
     trained, frozen = (

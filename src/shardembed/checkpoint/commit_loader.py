@@ -91,6 +91,10 @@ class CommitLoader:
             sequence = min(sequence, self._retained_state.sequence)
         return RetainedState(self._tracker, sequence, progress)
 
+    def close(self) -> None:
+        """Free the loaders' arrays, which a reference cycle would keep until a full collection."""
+        del self._slot_loader, self._row_loader, self._slot_map, self._retained_state
+
     def _initialize_range(self, local: LocalShard, start: int, stop: int) -> None:
         if start not in self._seeded_starts[local]:
             self._store.initialize_range(local, start, stop)

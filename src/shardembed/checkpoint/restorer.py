@@ -33,6 +33,7 @@ from shardembed.checkpoint.tracked_rows import TrackedRows
 from shardembed.errors import AbortedError
 from shardembed.storage.commit_sizes import (
     MIN_SNAPSHOT_BYTES,
+    RESTORED_SLOT_BYTES,
     get_snapshot_budget,
 )
 from shardembed.storage.plan import Plan
@@ -92,7 +93,7 @@ class ShardRestorer:
         self._retain_rows(sequence)
         if is_full:
             self._retained_state = None
-        spare_bytes = self._get_spare_bytes(store) if self._retained_state else 0
+        spare_bytes = self._get_spare_bytes(store, plan, host_index) if self._retained_state else 0
         store.assign_shards(plan, host_index, spare_bytes)
         if not is_full and not wait_for_preload:
             slot_map = self._find_slot_map(view, store.slots, reader, cancellation)
@@ -211,10 +212,16 @@ class ShardRestorer:
         fraction = store.limit_buffer_fraction(self._buffer_fraction)
         return get_snapshot_budget(count_shard_bytes(store.shards), fraction)
 
-    def _get_spare_bytes(self, store: ShardStore) -> int:
-        """Return the planned memory that no restore uses: most of the snapshot buffer."""
+    def _get_spare_bytes(self, store: ShardStore, plan: Plan, host_index: int) -> int:
+        """Return the planned memory that this restore does not use, of the snapshot buffer."""
         budget = self._get_snapshot_budget(store)
-        return max(budget - get_resident_bytes(budget), MIN_SNAPSHOT_BYTES)
+        slot_count = sum(
+            shard.row_count
+            for owner, shard in plan.iterate_shards()
+            if owner == host_index and plan.tables[shard.table_index].is_relocated
+        )
+        used_bytes = get_resident_bytes(budget) + RESTORED_SLOT_BYTES * slot_count
+        return max(budget - used_bytes, MIN_SNAPSHOT_BYTES)
 
     def _find_slot_map(
         self,
@@ -271,6 +278,7 @@ class ShardRestorer:
             self._retained_state = loader.save_progress(sequence)
             raise
         finally:
+            loader.close()
             if previous:
                 previous.release_row_pages()
         cancellation.get_result(

@@ -16,9 +16,9 @@ from shardembed.planner.cost.access_profile import (
     get_plan_setting,
 )
 from shardembed.planner.cost.loads import (
-    DIRECTORY_ENTRY_BYTES,
     build_shard_shapes,
     compute_shard_loads,
+    compute_slot_bytes,
 )
 from shardembed.planner.exchange_settings import PlanResult
 from shardembed.storage.plan import MAX_POOL_ROW_COUNT, TablePlan
@@ -126,10 +126,11 @@ def choose_pool_row_count(
         ]
     )
     # The snapshot buffer grows with the shards, which include their location tables.
-    entry_bytes = DIRECTORY_ENTRY_BYTES * (1 + profile.job.commit.buffer_fraction)
-    for table in tables:
+    buffer_factor = 1 + profile.job.commit.buffer_fraction
+    for table, layout in zip(tables, profile.layouts, strict=False):
         if table.is_relocated:
-            table_bytes = entry_bytes * np.diff(table.position_boundaries)
+            slot_bytes = compute_slot_bytes(profile, layout.get_row_bytes(layout.width))
+            table_bytes = buffer_factor * slot_bytes * np.diff(table.position_boundaries)
             np.subtract.at(host_free_bytes, list(table.hosts), table_bytes)
     free_bytes = max(
         host_free_bytes.min(), moves_shards * MEAN_FREE_MEMORY_FRACTION * host_free_bytes.mean()

@@ -161,6 +161,7 @@ class SlotLoader:
         reach_fault_point("restore.slot_map", host_index=self._layout.host_index)
         with cancellation.access_rows():
             is_missing = self._apply_slot_map(slot_map.result())
+            self._old_versions = {}
             if permutation:
                 permutation.plan_copies(self._slot_map, self._is_stale)
 
@@ -192,10 +193,9 @@ class SlotLoader:
             self._report_activity()
 
         seeding = start_thread("restore", prepare_slots)
-        slots = list_flagged_rows(self._is_stale, versions, False, 0).astype(np.int32)
-        _, *segment_slots = split_by_key(slots, versions[slots], 1 + len(segments))
-        tasks = [task for task in zip(segments, segment_slots, strict=True) if len(task[1])]
+        tasks = self._list_stale_slots(segments)
         reads = interleave_reads(map_in_threads(list_reads, tasks, THREAD_COUNT, cancellation))
+        del tasks
         visit_in_threads(load_chunks, reads, THREAD_COUNT, cancellation)
         cancellation.get_result(seeding)
 
@@ -219,6 +219,15 @@ class SlotLoader:
             np.putmask(tracker.versions[index], is_missing[slots], tracker.dirty_version)
         added = self.slot_ranges.keys() - self._retained
         return [] if self._is_initialized else [shards[index] for index in added]
+
+    def _list_stale_slots(
+        self, segments: Sequence[Segment]
+    ) -> list[tuple[Segment, NDArray[np.int32]]]:
+        """Return each segment that has rows of stale slots, with those slots."""
+        versions = self._slot_map.versions
+        slots = list_flagged_rows(self._is_stale, versions, False, 0).astype(np.int32)
+        _, *segment_slots = split_by_key(slots, versions[slots], 1 + len(segments))
+        return [task for task in zip(segments, segment_slots, strict=True) if len(task[1])]
 
     def _describe_retained_slots(self) -> SlotMap:
         """Return a map of the committed rows in memory. A foreign one needs the same slots."""

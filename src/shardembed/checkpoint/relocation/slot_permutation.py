@@ -189,6 +189,7 @@ class SlotPermutation:
             self._rows, self._old, new, slot_map.entries, is_stale, self._entry_count, sources
         )
         self._sources = sources
+        del self._rows, self._old  # The restore's peak follows. They have 12 bytes per slot.
 
     def move_rows(self, cancellation: Cancellation, report_activity: Callable[[], object]) -> None:
         shards = self._shards
@@ -199,6 +200,7 @@ class SlotPermutation:
         shards["state_address"][-1] = temporary[widths[0] :].ctypes.data
         sources, starts = self._sources, shards["row_offset"].copy()
         is_source = mark_sources(sources, self._shifts)
+        del self._sources, self._shifts
 
         def apply_copies(copies: NDArray[np.int32]) -> None:
             for block in list_blocks(len(copies)):

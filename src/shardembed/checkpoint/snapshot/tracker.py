@@ -239,10 +239,14 @@ class RowTracker:
         """Free the arrays that a `RetainedState` does not need. The generation must be fenced."""
         self._unpopulated_parts.clear()
         release_pages(self.arrays.slots, self._seeded_hashes)
+        if self.slot_contents:  # Not their pages: an unfenced thread may be encoding a slot map.
+            self.slot_contents.snapshot_entries = np.empty(0, np.int32)
 
     def release_row_pages(self) -> None:
         """Free the other arrays. Exceptions and blocked threads may still refer to this tracker."""
         release_pages(self.arrays.versions, self.row_hashes)
+        if self.slot_contents:
+            self.slot_contents.entries = np.empty(0, np.int32)
 
     def populate_pages(self) -> None:
         """Take the page faults of the first snapshot ahead of it. The contents are unchanged."""

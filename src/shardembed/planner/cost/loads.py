@@ -17,6 +17,7 @@ from shardembed.planner.cost.access_profile import (
     FloatArray,
     IntArray,
 )
+from shardembed.storage.commit_sizes import RESIDENT_BUFFER_FRACTION, RESTORED_SLOT_BYTES
 from shardembed.storage.plan import TablePlan
 from shardembed.storage.slots import SLOT_REUSE_STEP_COUNT
 
@@ -158,6 +159,15 @@ def count_bag_requests(
     return (profile.bag_counts[tables] * (1 - miss_probabilities)).sum(1)
 
 
+def compute_slot_bytes(profile: AccessProfile, row_bytes: FloatArray | int) -> FloatArray:
+    """Return the memory that relocation adds to a row.
+
+    A restore first takes the part of the snapshot buffer that is not resident.
+    """
+    spare_bytes = profile.job.commit.buffer_fraction * (1 - RESIDENT_BUFFER_FRACTION) * row_bytes
+    return DIRECTORY_ENTRY_BYTES + np.maximum(RESTORED_SLOT_BYTES - spare_bytes, 0)
+
+
 def compute_shard_loads(profile: AccessProfile, shapes: ShardShapes, is_packed: bool) -> ShardLoads:
     tables, columns = shapes.table_indices, shapes.column_counts
     sharded, replicated = shapes.sharded_counts, shapes.replicated_counts
@@ -264,10 +274,11 @@ def compute_shard_loads(profile: AccessProfile, shapes: ShardShapes, is_packed: 
     local_bags = count_bag_requests(profile, tables, local_shares)
     local_bags += lookups * profile.per_id_fractions[tables]
     local_requests = np.where(is_whole | shapes.is_pooled, local_bags, lookups)
-    bookkeeping_bytes = BOOKKEEPING_BYTES + DIRECTORY_ENTRY_BYTES * (moving > 0)
     gradient_bytes = gradient_count * gradient + gradient_sum_count * (gradient_sum - gradient)
     state_widths = row_state_widths + column_state_widths * columns
-    value_bytes = shapes.row_counts * 4 * (weight_words + state_widths)
+    row_bytes = 4 * (weight_words + state_widths)
+    value_bytes = shapes.row_counts * row_bytes
+    bookkeeping_bytes = BOOKKEEPING_BYTES + compute_slot_bytes(profile, row_bytes) * (moving > 0)
     is_replicated = (replicated[:, LOOKUPS] > 0) & (sharded[:, LOOKUPS] == 0)
     return ShardLoads(
         reply_bytes=(bag_requests * pooled + row_requests * weight) * (1 - moving),
