@@ -172,15 +172,12 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [MLflow printed a password, and its run stayed RUNNING](tracking-password-and-status.md)
 - [Trained rows were recognized by names](trained-rows-by-names.md)
 - [A step's input, and the tracking of rows, were outside the memory budget](input-outside-the-budget.md)
-- [The serving check had no null element and no integer dense value](serving-check-without-nulls.md)
-- [The scoring graph wrote `view.data = value` to the base](data-assignment-as-write.md)
 - [A restore of relocated rows exceeded the planned memory](restore-exceeds-planned-memory.md)
 - [A fork could deadlock the parent server](fork-handler-order.md)
 - [Allocations that grew with the input had no limit](unbounded-allocations.md)
 - [The members could not give a commit its tolerance, although other agents could](unsafe-choice-of-members.md)
 - [An unsynced log line decided whether a commit was deleted](unsynced-report-log.md)
 - [A setting or a file name counted as protection](unverified-protection.md)
-- [Values reached a model's Python code as strings, and as the length of a list](values-as-strings-and-lengths.md)
 - [Connections that nothing watched](unwatched-connections.md)
 - [`predict --keep` could not write a UUID to CSV](uuid-not-written-to-csv.md)
 - [Three faults of a warm start that changes its tables](warm-start-changes.md)

@@ -81,9 +81,6 @@ def test_mixing_is_refused_with_consecutive_micro_batches(tmp_path):
         "hidden = hidden + torch.where(dense == 0, dense.mean(0), dense)[:, :1]",
         "hidden = hidden + torch.where(dense < 0, dense.mean(0), dense)[:, :1]",
         "hidden = torch.where(mask.any(1, keepdim=True), hidden, hidden.mean(0))",
-        "hidden = hidden + (dense / dense.max().clamp(min=1))[:, :1]",
-        "hidden = hidden + dense[0, 0].long().clamp(min=0)",
-        "hidden = history[:, : embeddings.get_lengths('history').max().item()].sum(1)",
     ],
 )
 def test_imputation_from_the_batch_is_refused(tmp_path, statement):

@@ -32,12 +32,6 @@ UNTRACEABLE_STATEMENTS = {
     "if embeddings.get_bags(8).vectors.shape[0] > 999: extra = 1": "depends on the values",
     "if self.training and torch.rand(()) < 0.01: extra = 1": "depends on the values",
     "x = torch.zeros(2); x[:1].add_(dense.max()); extra = 1 if x[0] > 77 else 0": "depends on",
-    "extra = {'77': 1}.get(str(dense[0, 0].long().item()), 0)": "values of a tensor, as a string",
-    "extra = {'t_77': 1}.get(f't_{dense[0, 0].long()}', 0)": "values of a tensor, as a string",
-    "name = '%s' % dense.tolist()[0][0]; print(name); extra = '77.' in name": "as a string",
-    "extra = sum(dense[:, 0] == x for x in dense[:, 0].long().unique())": "depends on the values",
-    "extra = sum(dense[:, 0].gt(0).long().bincount().tolist())": "depends on the values",
-    "extra = len(dense[dense[:, 0] == 77].split(2))": "depends on the values",
     "extra = torch.from_numpy(np.sin(dense.numpy()))[:, 0]": "NumPy",
     "extra = torch.FloatTensor(len(dense)).normal_() * float(dense.max())": "depends",
 }
@@ -71,8 +65,6 @@ def test_graph_with_other_outputs_than_the_code_is_refused(tmp_path, forward):
     "expression",
     [
         "self.layer.to(dense.device)(dense)",
-        "setattr(view := dense[:, :1], 'data', view.clamp(0, 1)) or view + dense",
-        "setattr(x := dense * 2, 'data', y := dense + 0) or y.clamp_(0, 1) + x",
         "torch.autograd.Variable(dense).type(torch.FloatTensor)",
         "torch.FloatTensor(dense.size(0), 2).fill_(2) * dense",
         "nn.init.constant_(dense.new(dense.size()), 2) * dense",
@@ -98,26 +90,6 @@ def test_traced_expression_has_the_scores_of_eager_execution(tmp_path, expressio
             shardembed.load_model(tmp_path / execution).predict(pq.read_table(tmp_path / "eval"))
         )
     np.testing.assert_allclose(*scores, atol=1e-6)
-
-
-def test_messages_may_have_the_text_of_values(tmp_path):
-    definitions = "import logging\ndef describe(x): return f'{x.shape} {x.max()}'"
-    forward = (
-        "print(dense.max().item(), f'{dense.min():.2f}', describe(dense))\n"
-        "logging.getLogger().warning('%s samples of %s', len(dense), dense)\n"
-        "message = f'{len(dense)} samples'\n"
-        "message += str(dense.sum())\n"
-        "if dense.shape[1] != 2: raise ValueError(message)\n"
-        "with torch.profiler.record_function(f'{len(dense)}'): logging.debug(message)\n"
-        "extra = {'2': 1}[str(dense.shape[1])] + dense[dense[:, 0] > 0].unbind(1)[0].sum() * 0"
-    )
-    describe_host(create_model_job(tmp_path, "", forward, definitions))
-
-
-def test_text_of_a_size_is_a_conversion(tmp_path):
-    forward = "extra = {'n7': 1}.get(f'n{len(dense)}', 0)"
-    with pytest.raises(InvalidJobError, match="cannot be traced"):
-        describe_host(create_model_job(tmp_path, "", f"{forward} + dense.mean()"))
 
 
 def test_loss_with_a_branch_needs_eager_execution(tmp_path):

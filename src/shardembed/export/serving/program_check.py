@@ -15,11 +15,7 @@ from shardembed.data.batch import SampleBatch, slice_batch
 from shardembed.errors import InvalidJobError
 from shardembed.export.serving.program_graph import estimate_value_count, find_integer_arguments
 from shardembed.export.serving.program_inputs import PROGRAM_ERRORS, run_program
-from shardembed.models.checks.determinism import (
-    draw_input_with_nulls,
-    draw_synthetic_input,
-    draw_values,
-)
+from shardembed.models.checks.determinism import draw_synthetic_input, draw_values
 from shardembed.models.execution.runner import DenseRunner
 from shardembed.models.vectors import ReusableBuffer, index_engine_vectors
 
@@ -36,8 +32,6 @@ OPTIONAL_BAG_LENGTHS = (2**11 + 1, 2**13 + 1)
 MAX_OPTIONAL_VALUE_COUNT, MAX_VALUE_COUNT = 2**22, 2**28
 # A null is decoded as 0, and -1 is a common marker. A model may impute either from the batch.
 MISSING_DENSE_VALUES = (0.0, -1.0)
-# Of one sample and of its neighbors: two categories, and counts above the limit of a `clamp`.
-DENSE_VALUE_PAIRS = ((0.0, 1.0), (1000.0, 3000.0))
 MAX_COMPARED_SAMPLE_COUNT = 8
 VECTOR_SCALE = 0.5
 RELATIVE_TOLERANCE = 1e-4
@@ -76,10 +70,6 @@ class ProgramChecker:
             self._compare_neighbors(None, False, short_bag_length=1, vector_sign=vector_sign)
         for value in MISSING_DENSE_VALUES if self._runner.spec.dense_feature_count else ():
             self._compare_neighbors(value, has_empty_bags=False)
-        for value, other in DENSE_VALUE_PAIRS if self._runner.spec.dense_feature_count else ():
-            self._compare_neighbors(value, False, other_dense_value=other)
-        for null_index in (0, -1) if self._runner.job.masked_feature_indices else ():
-            self._compare_neighbors(None, False, null_index=null_index)
         for length in self._select_long_lengths(program):
             if length > LONG_BAG_LENGTH:
                 self._compare_neighbors(None, False, long_bag_length=length, max_sample_count=2)
@@ -114,13 +104,10 @@ class ProgramChecker:
         vector_sign: int | None = None,
         long_bag_length: int = LONG_BAG_LENGTH,
         max_sample_count: int = MAX_COMPARED_SAMPLE_COUNT,
-        other_dense_value: float | None = None,
-        null_index: int | None = None,
     ) -> None:
         """Score the same samples beside others with short bags, with long bags, and alone.
 
-        `dense_value` and `has_empty_bags` apply to the first of these samples. All others have
-        `other_dense_value`. Each sequence has a null at `null_index`.
+        `dense_value` and `has_empty_bags` apply to the first of these samples.
         """
         spec, count = self._runner.spec, min(self._batch_size, max_sample_count)
         if count == 1:
@@ -131,12 +118,7 @@ class ProgramChecker:
         lengths = np.minimum.outer(limits, lengths)
         if has_empty_bags:
             lengths[:, start] = 0
-        if null_index is None:
-            batch, vectors = draw_synthetic_input(spec, lengths, 0, VECTOR_SCALE)
-        else:
-            batch, vectors = draw_input_with_nulls(self._runner, lengths, null_index, VECTOR_SCALE)
-        if other_dense_value is not None:
-            batch.dense[:] = other_dense_value
+        batch, vectors = draw_synthetic_input(spec, lengths, 0, VECTOR_SCALE)
         if vector_sign is not None:
             vectors = vector_sign * np.abs(vectors)
         if dense_value is not None:
@@ -163,15 +145,10 @@ class ProgramChecker:
                     f" It may depend on the padded length of {sequences}. Set max_length for the "
                     "feature, or apply the mask."
                 )
-                if null_index is not None:
-                    remedy = (
-                        " It does so if a sequence has a null or an unseen ID. Those keep their "
-                        "index, but `get_lengths` omits them, so trim a sequence by its mask."
-                    )
                 raise InvalidJobError(
                     "The model's score for a sample depends on the other samples of a request, so "
                     "a serving export would not reproduce `predict`."
-                    + (remedy if sequences or null_index is not None else "")
+                    + (remedy if sequences else "")
                 )
 
     def accepts_any_sample_count(self) -> bool:

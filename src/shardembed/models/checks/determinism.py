@@ -85,24 +85,6 @@ def draw_synthetic_input(
     return SyntheticInput(batch, vectors)
 
 
-def draw_input_with_nulls(
-    runner: DenseRunner, lengths: NDArray, null_index: int, vector_scale: float
-) -> SyntheticInput:
-    """As `draw_synthetic_input`. Element `null_index`, 0 or -1, of each masked sequence is null."""
-    spec, indices = runner.spec, runner.job.masked_feature_indices
-    id_counts = lengths.copy()
-    id_counts[indices] -= lengths[indices] > 0
-    batch, vectors = draw_synthetic_input(spec, id_counts, 0, vector_scale)
-    offsets = np.cumsum(np.append(0, lengths[indices]), dtype=np.int32)
-    masks, bounds = np.ones(offsets[-1], np.int64), offsets[1:] - 1 if null_index else offsets[:-1]
-    masks[bounds[np.diff(offsets) > 0]] = 0
-    batch = batch._replace(
-        sequence_masks=(offsets, masks, np.empty(0, np.float32)),
-        sequence_values=draw_synthetic_input(spec, lengths, 0, vector_scale).batch.sequence_values,
-    )
-    return SyntheticInput(batch, vectors)
-
-
 def hash_array(array: NDArray[Any]) -> str:
     return xxhash.xxh3_64_hexdigest(np.ascontiguousarray(array).reshape(-1).view(np.uint8).data)
 

@@ -37,7 +37,6 @@ from shardembed.models.graphs.records import (
     Node,
     iterate_references,
 )
-from shardembed.models.graphs.text_uses import is_message_text
 from shardembed.models.graphs.traced_numbers import TracedFloat, TracedInteger, TracedNumber
 from shardembed.models.graphs.written_constants import AccessLog
 from shardembed.models.operator_log import OperatorLog, get_storage_key, list_tensors
@@ -45,8 +44,6 @@ from shardembed.models.user_modules.user_code import LIBRARY_DIRECTORIES
 
 UNKNOWN_LOCATION = "outside the model's own code"
 PACKAGE_DIRECTORY = f"{Path(__file__).parent}/"
-# The code between a conversion of a tensor or a traced number and the recorder.
-CONVERSION_PREFIXES = (PACKAGE_DIRECTORY, torch.overrides.__file__, torch._tensor.__file__)
 # The methods and properties whose results follow from the sizes of a tensor.
 SIZE_NAMES = frozenset({"shape", "size", "numel", "nelement", "__len__", "stride", "is_contiguous"})
 RANK_NAMES = frozenset({"dim", "ndim", "ndimension"})
@@ -171,7 +168,6 @@ class GraphRecorder(TorchFunctionMode):
         self._dependences: list[Dependence] = []
         # By ID. The references keep the IDs and the storage keys unique.
         self._tensors: dict[int, tuple[Tensor, int]] = {}
-        self._replaced_tensors: list[Tensor] = []
         self._input_storages: dict[int, int] = {}  # By node.
         self._storage_dependences: dict[int, Dependence] = {}
         self._written_storages: set[int] = set()
@@ -253,7 +249,9 @@ class GraphRecorder(TorchFunctionMode):
     def record_guard(self, index: int, expected: object) -> None:
         if self._dependences[index] == Dependence.VALUES:
             # PyTorch's own conditions, as of a distribution's arguments, are validations too.
-            caller = find_caller(CONVERSION_PREFIXES)
+            caller = find_caller(
+                (PACKAGE_DIRECTORY, torch.overrides.__file__, torch._tensor.__file__)
+            )
             is_internal = caller.f_code.co_filename.startswith(LIBRARY_DIRECTORIES)
             if not (is_internal or describe_location().partition(": ")[2].startswith("assert ")):
                 self.refuse_graph("its Python code depends on the values of a tensor")
@@ -262,15 +260,6 @@ class GraphRecorder(TorchFunctionMode):
             self.guard_count += not (self._negated_guard_number and is_formatting())
             node = Node(GUARD, [{"node": index}, self._encode_argument(expected)])
             self.effect_indices.add(self._append_node(node, Dependence.NONE))
-
-    def record_text(self, index: int, value: object) -> None:
-        """The text of node `index` is a conversion like `int`, unless only a message has it."""
-        if not self._dependences[index] or is_message_text(find_caller(CONVERSION_PREFIXES)):
-            return
-        if self._dependences[index] == Dependence.VALUES or isinstance(value, Tensor):
-            self.refuse_graph("its Python code depends on the values of a tensor, as a string")
-        elif self._is_stored or self.guard_count < self._negated_guard_number:
-            self.record_guard(index, value)  # Only scoring runs a graph instead of the code.
 
     def observe_operator(
         self, function: Any, args: Sequence[Any], kwargs: Mapping[str, Any], result: object
@@ -315,7 +304,8 @@ class GraphRecorder(TorchFunctionMode):
         accessor, name = get_call_names(function)
         if (accessor, name) == ("__set__", "data") and len({(x.shape, x.dtype) for x in args}) == 1:
             if not args[0].is_set_to(args[1]):  # As after `data -= 1`, or in `Module.to`.
-                self._record_data_assignment(*args)
+                target = self._record_call(Tensor.detach, args[:1], {})
+                self._record_call(Tensor.copy_, (target, args[1]), {})
             return None
         for tensor in list_tensors((args, kwargs)):
             self._find_node(tensor)  # The call may change a constant.
@@ -327,8 +317,6 @@ class GraphRecorder(TorchFunctionMode):
             return self._record_size(name, args, kwargs, result)
         if name in AUTOGRAD_NAMES:
             return result
-        if name in ("__repr__", "__format__"):
-            self.record_text(self._tensors[id(args[0])][1], args[0])
         is_static = name in STATIC_NAMES or accessor == "__get__" or name == "requires_grad"
         is_static |= name.startswith("_record_function")  # Of the profiler.
         if result is NotImplemented or (is_static and not isinstance(result, Tensor)):
@@ -361,31 +349,7 @@ class GraphRecorder(TorchFunctionMode):
         if name in ("__int__", "__index__", "__float__"):  # Python accepts only plain numbers.
             self.record_guard(index, result)
             return result
-        if self._splits_selection(name, args, kwargs):
-            return self._trace_result(result, index, Dependence.VALUES)
         return self._trace_result(result, index)
-
-    def _record_data_assignment(self, tensor: Tensor, value: Tensor) -> None:
-        """`tensor` becomes an alias of `value`, and its previous aliases keep their values."""
-        if not (self._is_stored or self._negated_guard_number):
-            # This graph is only hashed, and commits have the hash of a write.
-            target = self._record_call(Tensor.detach, (tensor,), {})
-            self._record_call(Tensor.copy_, (target, value), {})
-            return
-        self._replaced_tensors.append(tensor.detach())
-        tensor.data = alias = self._record_call(Tensor.detach, (value,), {})
-        self._register_tensor(tensor, self._tensors[id(alias)][1])
-
-    def _splits_selection(self, name: str, args: tuple[Any, ...], kwargs: dict[str, Any]) -> bool:
-        """Return whether a call returns a part for each row, or rows, of a selection."""
-        if name not in ("tolist", "unbind", "split") or not args:
-            return False
-        tensor, *others = remove_tracing((*args, *kwargs.values()))
-        if id(tensor) not in self._selection_ids or not tensor.dim():
-            return False
-        if name == "split" and not isinstance(others.pop(0), int):
-            return False
-        return bool([*others, 0][0] % tensor.dim() == 0)
 
     def _mark_selections(self, arguments: list[Tensor], results: list[Tensor]) -> None:
         """A result is one too if only selections among `arguments` have its length.
@@ -464,9 +428,7 @@ class GraphRecorder(TorchFunctionMode):
         self._tensors[id(tensor)] = (tensor, index)
         self._raise_dependence(tensor, self._dependences[index])
 
-    def _trace_result(
-        self, result: Any, index: int, length_dependence: Dependence = Dependence.SIZES
-    ) -> Any:
+    def _trace_result(self, result: Any, index: int) -> Any:
         """Return what the user's code receives for `result`, the value of node `index`."""
         dependence = self._dependences[index]
         if isinstance(result, Tensor):
@@ -479,7 +441,7 @@ class GraphRecorder(TorchFunctionMode):
             return (TracedInteger if isinstance(result, int) else TracedFloat)(self, index, result)
         elif isinstance(result, tuple | list):
             if type(result) in (tuple, list):
-                length = self._append_node(Node("len", [{"node": index}]), length_dependence)
+                length = self._append_node(Node("len", [{"node": index}]), Dependence.SIZES)
                 self.record_guard(length, len(result))
             items = []
             for position, item in enumerate(result):

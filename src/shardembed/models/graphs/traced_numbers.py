@@ -19,8 +19,6 @@ class NumberRecorder(Protocol):
 
     def record_guard(self, index: int, expected: object) -> None: ...
 
-    def record_text(self, index: int, value: object) -> None: ...
-
 
 class TracedNumber:
     def __init__(self, recorder: NumberRecorder, index: int, value: Any) -> None:
@@ -60,11 +58,9 @@ class TracedNumber:
         return self
 
     def __repr__(self) -> str:
-        self.recorder.record_text(self.node_index, self.traced_value)
         return repr(self.traced_value)
 
     def __format__(self, specification: str) -> str:
-        self.recorder.record_text(self.node_index, self.traced_value)
         return format(self.traced_value, specification)
 
 
