@@ -164,6 +164,7 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [Workers on busy cores: not reproduced](starved-workers.md)
 - [A coordinator decided from what only an earlier term knew](state-of-an-earlier-term.md)
 - [The gate compared a trained prefix with a whole input](statistics-of-a-prefix.md)
+- [`status` had the counts of an unreported commit](status-counts-of-unreported-commit.md)
 - [`status` reported an older commit after a restart](status-forgets-commit.md)
 - [`stop` reported no commit for a job at `commit.url`](stop-denies-commit-at-url.md)
 - [`stop` took the agents of another job for paused members](stop-waits-for-other-job.md)

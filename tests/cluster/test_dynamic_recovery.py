@@ -1,9 +1,16 @@
 """Commits of dynamic tables equal the reference's through faults and on other host counts."""
 
+import json
 import shutil
+import time
 
 import pytest
 
+from shardembed.config.loader import load_job
+from shardembed.reference.trainer import run_reference
+from tests.cluster import test_adoption
+from tests.support.clusters import wait_until
+from tests.support.exports import run_command
 from tests.training.test_dynamic_tables import DYNAMIC_TABLES
 
 RELOCATION = {"relocation": True, "scheme": "dedup", "sharding": "row_wise", "hot_rows": 0}
@@ -47,3 +54,41 @@ def test_commit_on_failure_undoes_the_keys_of_a_killed_manager(harness):
     harness.faults.add_rule("resolver", "worker.keys_resolved", "kill", step=15)
     assert harness.check_result(harness.start_train(3))["recovery_count"] == 1
     assert any(0 < event["step"] <= 15 for event in harness.read_events("step_committed"))
+
+
+def check_status(harness, directory, min_time, expected_step):
+    def read_later_status():
+        status = json.loads(run_command("status", "--state-dir", directory, "--json").stdout)
+        is_later = status["time"] > min_time and status["committed_step"] == expected_step
+        return is_later and status["dynamic_tables"]
+
+    tables = wait_until(read_later_status, f"the counts in a status of commit {expected_step}")
+    job = load_job(harness.job_path, [f"training.max_steps={expected_step}"])
+    assert tables == run_reference(job)["dynamic_tables"]
+
+
+def test_status_has_the_counts_of_the_reported_commit_while_a_later_one_is_stored(harness):
+    write_job(harness, 12)
+    # Its commit point has passed, and its report follows the hosts' head files.
+    harness.faults.add_rule("head", "commit.create", "block", path="-head", after_rule="reported")
+    harness.add_step_barrier(6)
+    command = harness.start_train(1)
+    harness.wait_for_fault("barrier")
+    harness.wait_for_event("step_committed", step=4)
+    harness.faults.mark_fired("reported")
+    harness.faults.release("barrier")
+    harness.wait_for_fault("head")
+    check_status(harness, harness.state_directory, time.time(), expected_step=4)
+    harness.faults.release("head")
+    harness.check_result(command)
+
+
+def test_status_has_the_counts_of_a_commit_that_an_adoption_reports(harness, etcd):
+    point, context = test_adoption.COMMIT_POINTS["after the head"]  # That of step 8.
+    harness.faults.add_rule("fault", point, "kill", **context)
+    harness.add_step_barrier(11)
+    agents = test_adoption.start_agents(harness, etcd, tables=DYNAMIC_TABLES, max_bag_length=8)
+    test_adoption.remove_agent(harness, agents, "fault").kill()
+    adoption = harness.wait_for_event("generation_adopted")
+    directory = harness.state_directory / adoption["host"]
+    check_status(harness, directory, adoption["time"], expected_step=8)

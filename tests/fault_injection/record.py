@@ -140,10 +140,9 @@ def check_statuses(record, reference):
             if step < previous_step:
                 yield Violation("P1", f"status reported step {previous_step} before {event}")
             previous_step = step
-        # The counts change at the commit point, which precedes the report of that commit.
-        expected = [tables for s, tables in reference.dynamic_tables.items() if s >= step][:2]
-        if step and (tables := event["status"].get("dynamic_tables")) and tables not in expected:
-            yield Violation("P4", f"status has {tables} at step {step}, not one of {expected}")
+        expected = reference.dynamic_tables.get(step)
+        if step and (tables := event["status"].get("dynamic_tables")) and tables != expected:
+            yield Violation("P4", f"status has {tables} at step {step}, not {expected}")
         if step and actual != (digest := reference.states[step][0]):
             yield Violation("P4", f"status has the digest {actual} at step {step}, not {digest}")
         for first, *_ in generations:

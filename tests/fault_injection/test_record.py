@@ -10,8 +10,10 @@ from tests.fault_injection.testbed import select_reported_processes
 from tests.fault_injection.workload import Reference
 
 SUMMARY = dict.fromkeys(SUMMARY_KEYS, 1)
-TABLES = {"user": {"key_count": 1}}
-REFERENCE = Reference({4: ("aa", 40), 8: ("bb", 80)}, SUMMARY, dynamic_tables={4: TABLES})
+TABLES, LATER_TABLES = {"user": {"key_count": 1}}, {"user": {"key_count": 2}}
+REFERENCE = Reference(
+    {4: ("aa", 40), 8: ("bb", 80)}, SUMMARY, dynamic_tables={4: TABLES, 8: LATER_TABLES}
+)
 # The host that reports each event of `create_events`.
 HOST_NAMES = "aaababa"
 
@@ -142,7 +144,7 @@ def create_status_event(step, digest, **fields):
         ([create_status_event(4, "aa", dynamic_tables=TABLES)], set()),
         ([create_status_event(4, "bb")], {"P4"}),
         ([create_status_event(8, "bb")], {"P1"}),
-        ([create_status_event(4, "aa", dynamic_tables={"user": {"key_count": 2}})], {"P4"}),
+        ([create_status_event(4, "aa", dynamic_tables=LATER_TABLES)], {"P4"}),
         ([create_status_event(4, "aa"), create_status_event(0, "")], {"P1"}),
         ([create_status_event(4, "aa"), create_status_event(0, "", min_committed_step=0)], set()),
     ],

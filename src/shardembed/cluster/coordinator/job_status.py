@@ -113,7 +113,7 @@ def build_job_status(
         recovery_count=generation.recovery_count if generation else 0,
         recovery_reason=request.pause_reason if request and request.is_recovery else "",
         evaluations=max(evaluations, key=lambda events: events[-1].time, default=()),
-        dynamic_tables=state.dynamic_tables if state else {},
+        dynamic_tables=state.reported_tables if state and state.reported_head == head else {},
         slow_hosts=tuple(each.name for each in stragglers if each.is_degraded),
         stragglers=stragglers,
         hosts=tuple(hosts),

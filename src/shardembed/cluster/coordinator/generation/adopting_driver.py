@@ -47,15 +47,17 @@ class AdoptingDriver(GenerationDriver):
             key = get_commit_key(commit_count - 1)
             parts = self.result_collector.gather_results(key, CommitPart)
         plan, host_commits = record.placement.result.plan, [part.commit for part in parts]
+        manifest = commits.manifest if commit_count else None
+        if committed_state := decode_cluster_state(manifest) if manifest else None:
+            # The adoption reports the head, with these counts.
+            self._context.update_state(dynamic_tables=committed_state.dynamic_tables)
         commits.adopt_generation(generation.number, plan, self.addresses, host_commits)
-        if commit_count and commits.manifest:
-            committed_state = decode_cluster_state(commits.manifest)
+        if committed_state:
             self._publisher.provenance = committed_state.provenance
             self._context.update_state(
                 confirmed_head=head,
                 is_redundant=commits.is_redundant,
                 skipped_rows=committed_state.skipped_rows,
-                dynamic_tables=committed_state.dynamic_tables,
                 committed_disk_ids=record.cluster_state.disk_ids,
                 commit_count=commit_count,
             )

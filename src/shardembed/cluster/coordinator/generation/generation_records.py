@@ -110,7 +110,8 @@ class GenerationRecords:
             head,
             self._context.cancellation.canceled,
         )
-        self._context.update_state(reported_head=head, store_call_time=None)
+        tables = self._context.state.dynamic_tables
+        self._context.update_state(reported_head=head, reported_tables=tables, store_call_time=None)
 
     def register_generation(self, stored: JobState, inventories: Sequence[Inventory]) -> None:
         """Fence other runs at `commit.url`. The run of agents is that of their metadata store."""

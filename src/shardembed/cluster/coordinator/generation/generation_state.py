@@ -67,6 +67,7 @@ class GenerationState(Struct, frozen=True, kw_only=True):
     activity_counter: int = 0  # Of the driver's own work, such as deleting an evicted export.
     warm_start_report: tuple[str, ...] = ()
     dynamic_tables: DynamicTables = {}  # At the latest commit.
+    reported_tables: DynamicTables = {}  # At `reported_head`.
     # Set when training has stopped.
     progress: TrainingProgress | None = None
     totals: tuple[HostTotals, ...] = ()
