@@ -7,9 +7,12 @@ from types import SimpleNamespace
 import pytest
 
 from shardembed.cluster.common.host import Host
+from shardembed.config.loader import load_job
 from shardembed.config.run_record import RunRecord
+from shardembed.reference.trainer import run_reference
 from shardembed.replication.runs import KnownRun, find_longer_run
 from shardembed.telemetry.status import read_latest_status
+from tests.support.candidates import read_index
 from tests.support.clusters import wait_until
 from tests.support.job_control import delete_records
 
@@ -170,3 +173,38 @@ def test_trained_new_run_yields_to_a_member_that_was_restarted_with_more_steps(h
     assert "of another run" in newcomer.wait_for_exit(2).stderr
     harness.faults.release("delay")
     harness.check_result(member)
+
+
+def test_trained_new_run_does_not_yield_to_a_longer_one_from_another_warm_start(harness, etcd):
+    harness.write_job(410, commit={"interval_steps": 50})
+    directory = harness.directory / "warm-start"
+
+    def publish_warm_start(step_count):
+        run_reference(load_job(harness.job_path, [f"training.max_steps={step_count}"]), directory)
+
+    settings = (f"warm_start.path={directory}", "data.allow_repeated_files=true")
+    options = [f"--set={each}" for each in (*settings, "training.run_name=night")]
+    harness.add_step_barrier(404)
+    harness.faults.add_rule("trained", "cluster.step", "delay", step=52, after_rule="emptied")
+    harness.faults.add_rule(
+        "delay", "cluster.step", "delay", is_repeated=True, after_rule="trained"
+    )
+    publish_warm_start(1)
+    member = harness.start_agent("a", etcd, 1, *options)
+    harness.wait_for_fault("barrier")
+    harness.wait_for_event("step_committed", step=400)
+    member.process.send_signal(signal.SIGSTOP)
+    delete_records(etcd)
+    harness.faults.mark_fired("emptied")
+    publish_warm_start(2)
+    newcomer = harness.start_agent("b", etcd, 1, *options)
+    harness.wait_for_event("step_committed", step=50, host="b")
+    member.process.send_signal(signal.SIGCONT)
+    harness.faults.release("barrier")
+    wait_until(lambda: newcomer.process.poll() or member.process.poll(), "the refusal of a disk")
+    assert newcomer.process.poll() in (None, 0), newcomer.stderr
+    assert "of another run" in member.wait_for_exit(2).stderr
+    harness.faults.release("delay")
+    newcomer.wait_for_exit(0)
+    ancestor = read_index(harness.output_directory).provenance.ancestors[0]
+    assert ancestor.model_digest == read_index(directory).model_digest

@@ -13,6 +13,8 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     includes_unidentified_heads: bool = False
     # That of the latest generation. Empty unless the run was created without a commit.
     job_fingerprint: str = ""
+    # Of the initial values that `job_fingerprint` omits: a warm start's or a factory's.
+    initial_model_hash: str = ""
     deadline: Deadline | None = None  # Used until the first commit, which stores it.
     commit_location_id: str | None = None  # Of `commit.url`.
 

@@ -42,10 +42,11 @@ def find_superseding_run(
 
 
 def is_longer_run(other: KnownRun | None, run: RunRecord, step: int) -> bool:
-    """Return whether `other` is another run of the same job, and has reported more than `step`."""
+    """Return whether `other` is another run of the same job and initial model, past `step`."""
     if other is None or other.run.run_id == run.run_id or other.reported_step <= step:
         return False
-    return other.run.job_fingerprint == run.job_fingerprint != ""
+    has_same_start = other.run.initial_model_hash == run.initial_model_hash
+    return has_same_start and other.run.job_fingerprint == run.job_fingerprint != ""
 
 
 def find_longer_run(

@@ -189,7 +189,9 @@ class GenerationDriver:
             self.request.is_restart,
             self._context.record_activity,
         )
-        self._announce_locations(self._publisher.provenance)
+        self._announce_locations(provenance := self._publisher.provenance)
+        if provenance:
+            self._opener.record_initial_model(provenance)
         return outcome
 
     def _announce_locations(self, provenance: Provenance | None) -> None:

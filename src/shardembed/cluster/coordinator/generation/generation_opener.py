@@ -14,6 +14,7 @@ from shardembed.checkpoint.format.records import (
     StoredFile,
 )
 from shardembed.checkpoint.redundancy.piece_copier import INVENTORY_METHOD
+from shardembed.cluster.common.identity import hash_value
 from shardembed.cluster.common.live_state import (
     BeginResult,
     LiveState,
@@ -33,6 +34,7 @@ from shardembed.config.id_rules import adopt_unrecorded_settings, list_unrecorde
 from shardembed.config.redaction import redact_job, redact_text
 from shardembed.config.run_record import RunRecord
 from shardembed.errors import PeerError
+from shardembed.export_format.provenance import Provenance
 from shardembed.replication.events import RepairRequested
 from shardembed.transport.call_tree import Call
 
@@ -188,6 +190,17 @@ class GenerationOpener:
             return run
         fingerprint = self._host.get_prepared_job().fingerprint
         return msgspec.structs.replace(run, job_fingerprint=fingerprint)
+
+    def record_initial_model(self, provenance: Provenance) -> None:
+        """`warm_start.path` may have another export for each run. See `is_longer_run`."""
+        run, warm_start = self._context.state.run, self._host.job.warm_start
+        initial_model_hash = provenance.initial_values_hash or ""
+        if warm_start:
+            digests = [each.model_digest for each in provenance.ancestors[:1]]
+            initial_model_hash = hash_value((digests, warm_start.dense_tensors == "initialize"))
+        if run and run.job_fingerprint and run.initial_model_hash != initial_model_hash:
+            run = msgspec.structs.replace(run, initial_model_hash=initial_model_hash)
+            self._records.publish_run(run)
 
     def _prepare_first_commit(self, run: RunRecord) -> RunRecord:
         """A restart keeps the run with the time of its deadline, unless the job has changed."""
