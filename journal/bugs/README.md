@@ -123,8 +123,10 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [Wrong results that remain possible, and why](limits-without-a-fix.md)
 - [Agents on Debian never connected over IPv6](listener-of-one-address-family.md)
 - [The listing fetched the input up to 3.3 times](listing-repeats-slow-reads.md)
+- [After etcd was emptied, a longer run from another warm start replaced a trained run](longer-run-from-another-warm-start.md)
 - [A hand-over waited for a read of its own blocked disk](manifest-read-on-a-blocked-disk.md)
 - [A member without etcd never learned of a new coordinator](member-without-etcd-misses-successor.md)
+- [Three starts ended with the wrong advice, or none](misleading-start-advice.md)
 - [A column that a file lacks became one string per row](missing-columns-as-text-constants.md)
 - [The date 9999-12-31 overflowed in nanoseconds](nanosecond-timestamp-overflow.md)
 - [New agents restarted a running job after etcd was emptied](newcomers-restart-running-job.md)

@@ -1,7 +1,11 @@
+import contextlib
+from unittest.mock import MagicMock
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from shardembed.cluster.coordinator.generation.placement_chooser import PlacementChooser
 from shardembed.config.job import CommitConfig, WarmStartConfig
 from shardembed.config.tables import build_table_layouts
 from shardembed.data.generator.workloads import SyntheticTable
@@ -133,3 +137,20 @@ def test_a_table_that_exceeds_the_shard_row_limit_cannot_be_table_wise():
     job = force_settings(build_job(tables, width=1), sharding="table_wise")
     with pytest.raises(InvalidJobError, match="'item' has num_embeddings = 2147483648"):
         create_checked_plan(job, draw_statistics(tables), build_cluster(2))
+
+
+@pytest.mark.parametrize("local_agent_count", [None, 2])
+@pytest.mark.parametrize("resource", ["memory", "disk"])
+def test_train_is_not_advised_to_add_hosts_to_its_machine(resource, local_agent_count):
+    context, planning = MagicMock(), MagicMock(reserved_bytes=0)
+    context.host.settings.local_agent_count = local_agent_count
+    cluster = build_cluster(2, **{"memory_bytes": 256 * GIB, f"{resource}_bytes": 16 * GIB})
+    planning.choose_placement.side_effect = get_refusal(JOB, cluster)
+    planning.start_search_process.return_value = contextlib.nullcontext()
+    chooser = PlacementChooser(context, planning)
+    chooser._check_host_sizes = lambda *_: None
+    with pytest.raises(InfeasiblePlanError) as caught:
+        chooser.choose_placement(None, None)
+    assert caught.value.resource == resource
+    assert ("hosts of this size" in str(caught.value)) == (local_agent_count is None)
+    assert ("hosts of `train` share" in str(caught.value)) == bool(local_agent_count)

@@ -163,6 +163,7 @@ def test_client_with_another_token_or_job_is_refused(server, job_id, token, reas
         ("0.0.0.0:0", None, "token is required"),
         ("0.0.0.0:0", "", "token is required"),
         ("0.0.0.0:0", TOKEN, "host name or IP address"),
+        ("[fe80::1%lo]:0", TOKEN, "link-local"),
         ("127.0.0.1", TOKEN, "HOST:PORT"),
         ("127.0.0.1:70000", TOKEN, "HOST:PORT"),
     ],

@@ -23,6 +23,13 @@ DISK_PLACEMENT_COUNT = 3
 
 Resource = Literal["memory", "disk"]
 
+ONE_MACHINE_REMEDIES: dict[Resource, str] = {
+    "memory": "The hosts of `train` share the memory of this machine or its cgroup: lower --hosts "
+    "or --workers-per-host, provide more memory, or run `agent` on several machines.",
+    "disk": "The hosts of `train` share the disk of --state-dir: use a larger one, set commit.url, "
+    "or run `agent` on several machines.",
+}
+
 
 class InfeasiblePlanError(InvalidJobError):
     """No plan fits. `required_host_count` is None if more hosts of the same size do not help."""
@@ -33,11 +40,18 @@ class InfeasiblePlanError(InvalidJobError):
         resource: Resource = "memory",
         shortfall_bytes: int = 0,
         required_host_count: int | None = None,
+        remedy: str = "",  # The part of `message` that assumes a machine for each host.
     ) -> None:
         super().__init__(message)
         self.resource = resource
         self.shortfall_bytes = shortfall_bytes
         self.required_host_count = required_host_count
+        self.remedy = remedy
+
+    def replace_remedy_for_one_machine(self) -> None:
+        """More hosts on one machine add neither memory nor disk space."""
+        if self.remedy:
+            self.args = (str(self).replace(self.remedy, ONE_MACHINE_REMEDIES[self.resource]),)
 
     def add_reservation(self, byte_count: int) -> None:
         """Explain that the hosts' memory in the message excludes `byte_count` for a warm start."""
@@ -95,8 +109,9 @@ def create_memory_error(costs: OptionCosts, shortfall: float) -> InfeasiblePlanE
         if host_count
         else "More hosts of this size do not help: use more memory or fewer workers per host."
     )
+    shuffle_note = ""
     if shuffle_bytes := memory.compute_shuffle_bytes(profile).max():
-        remedy += (
+        shuffle_note = (
             f" Shuffling takes {format_byte_count(shuffle_bytes)} of each host, in proportion to "
             f"data.shuffle_buffer_size = {profile.job.data.shuffle_buffer_size}."
         )
@@ -108,10 +123,12 @@ def create_memory_error(costs: OptionCosts, shortfall: float) -> InfeasiblePlanE
         f"{format_byte_count(loads.stored_bytes.sum())} with optimizer state, commit snapshots "
         f"{profile.job.commit.buffer_fraction:.0%} more (commit.buffer_fraction), and each host "
         "up to "
-        f"{format_byte_count(reserved_bytes)} for processes, buffers and replicas. {remedy}",
+        f"{format_byte_count(reserved_bytes)} for processes, buffers and replicas. {remedy}"
+        f"{shuffle_note}",
         "memory",
         int(shortfall),
         host_count,
+        remedy,
     )
 
 
@@ -175,6 +192,7 @@ def find_disk_error(profile: AccessProfile, estimate: Estimate) -> InfeasiblePla
     index = int((required - limits).argmax())
     host_count = int(np.ceil(required.sum() / max(limits.min(), 1) / SUGGESTED_FILL_FRACTION))
     host_count = max(host_count, profile.host_count + 1)
+    remedy = f"Use {host_count} hosts of this size, use larger disks, or set commit.url."
     score_note = ""
     if score_bytes := memory.compute_score_file_bytes(profile):
         score_note = (
@@ -185,9 +203,9 @@ def find_disk_error(profile: AccessProfile, estimate: Estimate) -> InfeasiblePla
         f"The commits do not fit onto the disks: the shortfall is {int(shortfall)} bytes "
         f"({format_byte_count(shortfall)}). Host {index} needs "
         f"{format_byte_count(required[index])} for commit files, redundancy and compaction, and "
-        f"has {format_byte_count(limits[index])}. Use {host_count} hosts of this size, use larger "
-        f"disks, or set commit.url.{score_note}",
+        f"has {format_byte_count(limits[index])}. {remedy}{score_note}",
         "disk",
         int(shortfall),
         host_count,
+        remedy,
     )

@@ -73,6 +73,11 @@ def create_listener(address: str, token: str | None) -> tuple[socket.socket, str
                 f"other hosts cannot connect to the address {address}: "
                 "use the host name or IP address of this machine"
             )
+        if ip_address.version == 6 and ip_address.is_link_local:
+            raise InvalidJobError(
+                f"other hosts cannot connect to the link-local address {address}, whose zone is "
+                "valid only on this machine: use a global or unique local address"
+            )
         host, port = parse_address(address)
         is_dual_stack = False
         if token and ip_address.is_loopback and is_machine_name(host):

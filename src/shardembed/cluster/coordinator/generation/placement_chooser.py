@@ -51,6 +51,8 @@ class PlacementChooser:
                 )
             except InfeasiblePlanError as error:
                 self._check_host_sizes(error, hardware, previous_state)
+                if self._host.settings.local_agent_count:
+                    error.replace_remedy_for_one_machine()
                 error.add_reservation(self._planning.reserved_bytes)
                 raise
         self._context.update_state(estimate=placement.result.estimate, link=hardware.link)
