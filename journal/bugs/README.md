@@ -155,6 +155,9 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [A resume accepted the same files in another order](resume-accepts-other-file-order.md)
 - [A frozen layer's cache kept its initial values after a warm start](retained-initial-values.md)
 - [A retry with other columns trained twice](retry-with-other-columns.md)
+- [A run after `export` or `rollback` published or reported the wrong thing](retries-after-operator-commands.md)
+- [A directory of another user ended `inspect`, `verify` and `export` with a traceback](denied-directory-traceback.md)
+- [`> '9999-12-31'` on a month partition of Iceberg ended the job](last-date-overflows-partition.md)
 - [A retry with a much smaller or larger input trained twice](retry-with-other-size.md)
 - [A rollback did not withhold a model](rollback-missed-by-a-publication.md)
 - [The reader tried every subset of stripes](search-for-corrupt-stripes.md)

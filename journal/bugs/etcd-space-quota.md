@@ -17,6 +17,7 @@ and no coordination, so short jobs share the work too.
 
 **Cost.** Three requests in a background thread per 1,000 writes. Counting visits each key of a shared etcd.
 
-**Limit.** A shared etcd, or one whose user cannot read all keys, still needs `--auto-compaction-retention`.
+**Limit.** A shared etcd, or one whose user cannot read all keys, still needs `--auto-compaction-retention`. Only a compaction frees a revision, it has no key range, and nothing shows which
+revisions another application still reads. Fewer writes would only delay the alarm, whose message names the remedy. `test_writes_beyond_the_space_quota_of_a_shared_etcd_succeed` is the expected failure.
 
 **Tests.** `test_writes_of_several_times_the_space_quota_succeed` and `test_history_is_kept_if_another_application_has_a_key` in `tests/metadata/test_etcd.py`.

@@ -18,3 +18,4 @@ The test is `test_program_that_answers_on_the_port_of_a_member_does_not_delay_a_
 
 **Not fixable.** A program that accepts a connection and sends nothing looks exactly like a paused agent, which may resume and train. A proxy that closes the connection
 may have lost only its link to the agent.
+A paused agent's kernel could still show a mark, such as an unusual segment size. But proxies and routers rewrite it, and `stop` would then confirm a job that still trains.

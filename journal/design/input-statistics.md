@@ -62,6 +62,13 @@ false alarm, also with 40% churn. It finds renamed IDs in this share of trials:
 | 1,024, for up to 128 features | 62% | 100% | 100% | 100% | 100% |
 | 128, for 600 features | 0% | 0% | 0% | 91% | 100% |
 
+Two attempts to find rarer recurrence were not adopted. The shares are of binomial simulations, with 2,000 renamed and 100,000 intact nights.
+
+| Attempt | Finds renamed IDs | Why not |
+|---|---|---|
+| Fisher's exact test against the usual overlap at 1e-4, if the estimate is below the limit | With 128 registers, 56% at an overlap of 20%. With 1,024, 17% at 2% | With 600 features, it withholds 2% of the unchanged nights, and three quarters of those with 40% churn |
+| 4,096 registers | 99.9% at 2%, and the expected-failure test of 6 features passes | It fits the budget only up to 32 features, and 600 would add 10 MB to each manifest. A large input also has a quarter as many sketched extents, which lowers the overlap of rare IDs by the same factor |
+
 MovieLens-100K, cut by time into nights of 3,000 to 40,000 ratings, had no false alarm in 44 nights, nor
 with each night's rows shuffled.
 

@@ -111,6 +111,7 @@ def test_gate_withholds_a_worse_model_until_it_is_exported(harness):
     assert read_published_digest(harness) == first["model_digest"]
     run_command("export", harness.state_directory, "--output", output)
     assert read_published_digest(harness) == expected.value.summary["model_digest"]
+    assert harness.start_train(1).get_summary()["model_digest"] == read_published_digest(harness)
 
 
 def test_finished_job_replaces_neither_a_newer_model_nor_a_rollback(harness):

@@ -152,3 +152,14 @@ def test_unreadable_head_does_not_start_a_new_job(harness, other, tmp_path):
     for path in url.glob("*-head"):
         path.write_bytes(b"corrupt")
     assert "head file is missing or corrupt" in other.start_train(1).wait_for_exit(2).stderr
+
+
+@pytest.mark.skipif(os.geteuid() or not shutil.which("setpriv"), reason="needs root and setpriv")
+@pytest.mark.parametrize("name", ["inspect", "verify", "export"])
+def test_denied_state_directory_is_an_invalid_input(harness, tmp_path, name):
+    (directory := tmp_path / "denied").mkdir(0o700)
+    os.chown(directory, 61001, 61001)
+    options = ("--output", tmp_path / "model") if name == "export" else ()
+    prefix = ("setpriv", "--bounding-set=-all", "--inh-caps=-all")
+    command = harness.start_command(name, directory, *options, command_prefix=prefix)
+    assert "Permission denied" in " ".join(command.wait_for_exit(2).stderr.split())

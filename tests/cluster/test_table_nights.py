@@ -7,7 +7,9 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from shardembed.export.publishing.rollback import restore_previous_export
 from tests.support.candidates import read_index
+from tests.support.exports import run_command
 from tests.support.nights import JobSequence, draw_columns
 from tests.support.warehouse import create_table
 
@@ -95,3 +97,16 @@ def test_refused_launch_does_not_hide_the_commit_at_the_url(harness):
     harness.start_train(1, "--set=data.label=clicks").wait_for_exit(2)
     harness.check_result(harness.start_train(1))
     assert harness.read_events("training_started")[0]["step"] == 4
+
+
+def test_new_name_does_not_publish_the_withdrawn_snapshot_again(harness, etcd, monkeypatch):
+    writer = write_table_job(harness, monkeypatch, "delta")
+    writer.append_rows(draw_rows(1, 256))
+    run_command("reference", harness.job_path, "--set=seed=2", "--output", harness.output_directory)
+    harness.start_agent("a", etcd, 1, "--set=training.run_name=day").wait_for_exit()
+    expected = restore_previous_export(harness.output_directory)["model_digest"]
+    writer.load_table().delete()
+    writer.append_rows(draw_rows(2, 300))
+    agent = harness.start_agent("b", etcd, 1, "--set=training.run_name=corrected")
+    assert "new --job-id" in " ".join(agent.wait_for_exit(2).stderr.split())
+    assert read_index(harness.output_directory).model_digest == expected

@@ -11,6 +11,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deltalake.transaction import AddAction
+from pyiceberg.transforms import MonthTransform
 from pyiceberg.types import LongType, StructType
 
 from shardembed.config.id_rules import adopt_unrecorded_settings
@@ -152,6 +153,17 @@ def test_entries_may_share_a_file_from_which_only_one_selects_rows(create_writer
     assert read_row_numbers(load_table_job(sources)) == [2, 3, 0, 1]
     with pytest.raises(InvalidInputError, match="listed twice"):
         list_dataset(load_table_job([*sources, writer.source | {"filter": "row = 3"}]), "train")
+
+
+@pytest.mark.parametrize("create_writer", ["iceberg"], indirect=True)
+def test_first_and_last_date_filter_a_month_partition(create_writer, load_table_job):
+    writer = create_writer(rows=(rows := create_rows(1, 0, 2)))
+    writer.table.update_spec().remove_field("dt").commit()
+    writer.table.update_spec().add_field("dt", MonthTransform(), "month").commit()
+    writer.append_rows(rows)
+    for text in "dt > '9999-12-31'", "dt < '0001-01-01'":
+        source = writer.source | {"filter": f"{text} OR row = 1"}
+        assert read_row_numbers(load_table_job(source)) == [1]
 
 
 def test_filter_reads_int96_timestamps_of_any_year(load_table_job, tmp_path):

@@ -1,10 +1,12 @@
 """Which runs are the same work: retries under a deadline, corrections, stages and names."""
 
 import pytest
+from msgspec.structs import replace
 
 from shardembed import load_model
 from shardembed.config.loader import load_job
 from shardembed.errors import InvalidJobError, QualityGateError
+from shardembed.export.lineage.run import end_run
 from shardembed.export.publishing.rollback import describe_history, restore_previous_export
 from shardembed.export_format.index import InvalidExportError
 from shardembed.reference.trainer import run_reference
@@ -292,3 +294,22 @@ def test_next_night_does_not_replace_the_further_steps_of_its_warm_start(nights)
     publish_other_weights(nights, stopped, "completed", step=2)
     decision = offer_result(nights, next_night)
     assert decision.exit_status == 3 and "published after this job had started" in decision.message
+
+
+def test_named_retry_does_not_publish_its_withdrawn_intermediate_commit(nights):
+    job_path = nights.write_job(sample_count=256, training=DEADLINE | {"run_name": "night"})
+    index = train_unpublished(nights, job_path, "retry")
+    digest = publish_other_weights(nights, index, "exported_commit", 2, end_reason=None)
+    restore_previous_export(nights.output_directory)
+    decision = offer_result(nights, index, model_digest=digest, stop_reason="deadline")
+    assert decision.exit_status == 3 and "rolled back" in decision.message
+    assert offer_result(nights, index).is_publishable  # With all of its steps.
+
+
+def test_rollback_after_the_last_step_does_not_withhold_a_cold_start(nights):
+    index = train_unpublished(nights, nights.write_job(sample_count=256, warm_start=None), "cold")
+    nights.run_night(sample_count=256)
+    provenance, url = replace(index.provenance, end_reason=None), str(nights.output_directory)
+    index = replace(index, provenance=end_run(index.job, provenance, url, "completed"))
+    restore_previous_export(nights.output_directory)
+    assert offer_result(nights, index).is_publishable

@@ -319,7 +319,10 @@ def open_commit(locations: Sequence[str], job_id: str | None = None) -> Iterator
             "directory, the job's commit.url, or the output directory of an export"
         )
 
-    sources = [store for location in locations for store in find_stores(location)]
+    try:
+        sources = [store for location in locations for store in find_stores(location)]
+    except PermissionError as error:
+        raise InvalidInputError(f"cannot read {', '.join(locations)}: {error}") from error
     with contextlib.ExitStack() as stack:
         with contextlib.ExitStack() as search_stack:
             stores = pin_stores(sources, stack, search_stack)

@@ -23,6 +23,8 @@ def is_export(url: str | os.PathLike[str]) -> bool:
         names = ExportDirectory(url).list_files()
     except NotADirectoryError:
         return False
+    except OSError as error:
+        raise InvalidExportError(f"cannot read {url}: {error}") from error
     return INDEX_FILE_NAME in names or any(map(get_export_id, names))
 
 

@@ -14,7 +14,10 @@ from shardembed.config.job import Job
 from shardembed.config.redaction import redact_text
 from shardembed.config.run_record import RunIdentity
 from shardembed.errors import RESUMABLE_EXIT_STATUS
-from shardembed.export.lineage.publication_decision import find_finished_conflict
+from shardembed.export.lineage.publication_decision import (
+    find_exported_result,
+    find_finished_conflict,
+)
 from shardembed.export.publishing.history import OutputState, read_output_state
 from shardembed.export_format.directory import ExportDirectory
 from shardembed.export_format.inspection import has_model
@@ -53,8 +56,12 @@ def find_final_outcome(outcome: Outcome, output: str | None) -> Outcome | None:
     if not outcome.completed_fingerprint:
         return None
     digest = outcome.summary.model_digest if outcome.summary else None
-    if outcome.exit_status or output is None:
+    if output is None:
         return outcome
+    if outcome.exit_status:
+        identity = outcome.run_identity
+        result = identity and find_exported_result(identity, digest, output)
+        return replace(outcome, exit_status=0, message=result.message) if result else outcome
     state = read_output_state(ExportDirectory(output))
     run = outcome.run_identity or find_released_identity(state, digest)
     if decision := find_finished_conflict(run, output, state):

@@ -1,6 +1,7 @@
 """Iceberg tables, through pyiceberg."""
 
 import contextlib
+import datetime
 import errno
 import functools
 from collections.abc import Callable, Collection, Iterator, Mapping
@@ -171,6 +172,12 @@ def convert_filter(row_filter: RowFilter | None) -> BooleanExpression:
         if not predicate.has_ordered_type or is_nested_null_test:
             return None
         values = predicate.values.to_pylist()
+        # The projection onto a partition adds or subtracts a day, which overflows in these years.
+        if any(
+            isinstance(x, datetime.date) and x.year in (datetime.MINYEAR, datetime.MAXYEAR)
+            for x in values
+        ):
+            return None
         return EXPRESSION_TYPES[operator](name, *([values] if operator.endswith("IN") else values))
 
     def join_terms(operator: str, *terms: BooleanExpression) -> BooleanExpression:

@@ -32,6 +32,7 @@ from shardembed.export.lineage.start_decision import (
     select_withdrawal_remedy,
 )
 from shardembed.export.publishing.ancestry import (
+    get_commit_marker_name,
     get_result_key,
     get_result_marker_name,
     list_lineage,
@@ -42,6 +43,7 @@ from shardembed.export.publishing.trained_files import load_inherited_files
 from shardembed.export.publishing.writer import translate_write_errors
 from shardembed.export_format.directory import ExportDirectory
 from shardembed.export_format.index import ExportIndex, InvalidExportError
+from shardembed.export_format.inspection import has_model
 from shardembed.export_format.location import check_output_location, raise_unavailable
 from shardembed.export_format.model_identity import (
     ModelIdentity,
@@ -170,7 +172,9 @@ def is_model_withdrawn(candidate: Candidate, state: OutputState) -> bool:
     is_marked = not set(marker_names[has_key:]).isdisjoint(publication.marker_names)
     is_withdrawn = is_run_withdrawn(provenance.get_identity(), publication)
     is_withdrawn |= is_unnamed_run_withdrawn(provenance, publication)
-    return is_withdrawn or (is_marked and not provenance.run_name)
+    if provenance.run_name:
+        is_marked = get_commit_marker_name(provenance.run_name, digest) in publication.marker_names
+    return is_withdrawn or is_marked
 
 
 def is_replaceable(provenance: Provenance, step: int, state: OutputState) -> bool:
@@ -240,6 +244,25 @@ def find_finished_conflict(
             reason = f"{url} has a model that was published after this job had finished"
             return withhold_model(f"{reason}. To replace it, {NAME_REMEDY}", is_final=False)
     return None
+
+
+def find_exported_result(
+    run: RunIdentity, model_digest: str | None, url: str
+) -> PublicationDecision | None:
+    """Return status 0 if `shardembed export` has published a model that a check withholds."""
+
+    def read_decision() -> PublicationDecision | None:
+        state = read_output_state(ExportDirectory(url))
+        for index, each in enumerate(state.list_accepted_lineage()):
+            if each.result_key in run.result_keys and each.model_digest == model_digest:
+                if index:
+                    return keep_later_result(url)
+                message = f"The model is already published in {url}."
+                is_complete = has_model(url, model_digest)
+                return PublicationDecision(False, message, is_final=False) if is_complete else None
+        return None
+
+    return read_optional(read_decision)
 
 
 def describe_early_stop(candidate: Candidate, published: ExportIndex | None) -> str | None:
@@ -344,6 +367,11 @@ def publish_candidate(
         provenance = load_inherited_files(job, provenance, waits)
         runs = provenance.inherited_files
         if reason := find_repeated_samples(job, provenance.input_statistics, runs):
-            return withhold_model(reason, is_final=False)
-        export_model(output_url, provenance, is_publishable)
+            decision = withhold_model(reason, is_final=False)
+        else:
+            export_model(output_url, provenance, is_publishable)
+            return decision
+    if output_url and decision.exit_status:
+        run, digest = candidate.provenance.get_identity(), candidate.summary.model_digest
+        return find_exported_result(run, digest, output_url) or decision
     return decision

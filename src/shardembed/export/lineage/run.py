@@ -14,6 +14,7 @@ from shardembed.compatibility.migration import is_later_export, migrate_provenan
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_text
 from shardembed.config.run_record import RunIdentity
+from shardembed.config.snapshot_pins import list_table_sources
 from shardembed.data.statistics.counts import EncodedCounts, add_host_counts, create_statistics
 from shardembed.data.statistics.sample_sketches import compress_sample_sketch
 from shardembed.data.table_overlap import add_missing_pins
@@ -28,6 +29,7 @@ from shardembed.export.lineage.run_key import (
     get_released_source_hashes,
     hash_initial_values,
 )
+from shardembed.export.lineage.run_outcome import is_run_withdrawn
 from shardembed.export.lineage.start_decision import (
     SAME_RUN,
     StartFacts,
@@ -126,6 +128,10 @@ def record_output(url: str, published: ExportIndex | None) -> OutputRecord:
     with translate_write_errors(url):
         location_id = create_location_id(directory := ExportDirectory(url))
     record = OutputRecord(hash_url(url), location_id, None, (), measure_mount_depth(directory))
+    return record_published_export(record, published)
+
+
+def record_published_export(record: OutputRecord, published: ExportIndex | None) -> OutputRecord:
     if published is None:
         return record
     exports = published.publication.exports if published.publication else ()
@@ -309,6 +315,20 @@ def restore_deleted_output(stored: Provenance, url: str) -> None:
             create_location_id(ExportDirectory(url), output.location_id)
 
 
+def check_renamed_run(job: Job, stored: Provenance, url: str | None) -> None:
+    """A commit keeps its table snapshots, so under a new name it would ignore corrected rows."""
+    has_table = any(key == "train" for key, _ in list_table_sources(job))
+    if not (url and has_table) or job.training.run_name == stored.run_name:
+        return
+    if is_run_withdrawn(stored.get_identity(), read_output_state(ExportDirectory(url)).publication):
+        raise InvalidJobError(
+            f"The job's commit is of a run that was rolled back in {url}. A new training.run_name "
+            "would publish it again, without reading the current snapshot of data.train. To train "
+            "on that, use new state directories, and a new --job-id if the job has one. To publish "
+            "the withdrawn model, use `shardembed export` or `shardembed rollback --to`."
+        )
+
+
 def resume_run(
     inputs: RunInputs, commit: ResumedCommit, on_progress: Callable[[], None] = lambda: None
 ) -> Provenance | EarlierResult:
@@ -321,6 +341,7 @@ def resume_run(
         current = replace(current, unnamed_run_key=None)
     if not (stored and is_keyed):
         stored = migrate_commit(inputs, commit, current)
+    check_renamed_run(job, stored, url)
     has_new_key = current.run_key != stored.run_key
     if (statistics := stored.input_statistics) and not statistics.has_raw_null_counts:
         statistics = remove_default_coverages(job, statistics)
@@ -367,6 +388,5 @@ def end_run(job: Job, provenance: Provenance, url: str | None, reason: EndReason
     """
     output = provenance.output
     if url and output and not (job.warm_start or provenance.end_reason):
-        published = read_optional(lambda: read_published_index(url))
-        output = replace(output, published_key=get_result_key(published)) if published else output
+        output = record_published_export(output, read_optional(lambda: read_published_index(url)))
     return replace(provenance, end_reason=reason, output=output)
