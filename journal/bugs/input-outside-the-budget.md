@@ -21,7 +21,8 @@ copies in shared memory, one per open step, had no limit either. Nor had a worke
 
 **Tests.** `tests/data/test_input_memory.py` and `tests/data/test_decoded_batch_sizes.py`, which has the expected failure for ORC.
 
-**Cost.** The plan counts the samples that a host decodes for others, as far as their four copies exceed 160 MiB.
+**Cost.** The plan counts the samples that a host decodes for others, as far as their four copies exceed 160 MiB. Reading the lengths first added 12% to 44% to the CPU time of
+Arrow for 38 million values with Zstandard (three runs on a busy machine), and fetches those pages twice. Reading the free memory takes 0.25 ms, for a batch above 2 MiB.
 
 ## The budget included the memory that tracks rows
 

@@ -46,9 +46,12 @@ def test_large_step_is_decoded_only_within_the_budget(tmp_path, monkeypatch, shu
     memory, listing = InputMemory(budget, MIB), list_dataset(job, "train")
     initial_bytes = pa.total_allocated_bytes()
     with contextlib.closing(SampleLoader(job, listing, "train", 0, 1, 0, memory=memory)) as loader:
+        is_too_large = max_bytes < 8 * LARGE_ID_COUNT
         for step in range(LARGE_STEP):
             loader.read_messages(step)
-        if max_bytes < 8 * LARGE_ID_COUNT:
+            if is_too_large and step == LARGE_STEP - 2:
+                loader.threads[0].join()  # It fails while it reads ahead.
+        if is_too_large:
             with pytest.raises(WorkerError, match="out of memory"):
                 loader.read_messages(LARGE_STEP)
             assert pa.total_allocated_bytes() - initial_bytes < 20 * MIB

@@ -200,11 +200,14 @@ class SampleLoader:
             raise AbortedError("The sample loader was closed.")
         self.activity_counter += 1
 
-    def update_budget(self) -> None:
-        """Raise WorkerError if the samples in memory exceed the budget. Hold `condition`."""
+    def update_budget(self, added_bytes: int = 0) -> None:
+        """Raise WorkerError if the samples and `added_bytes` exceed the budget. Hold `condition`.
+
+        A thread calls it before it records its bytes, so that its error fails no earlier step.
+        """
         if self.memory:
             byte_count = sum(state.buffered_bytes + state.shuffled_bytes for state in self.states)
-            byte_count += self.message_bytes
+            byte_count += self.message_bytes + added_bytes
             self.memory.set_size(self, 0 if self.is_closed else byte_count)
 
     def get_source_hosts(self, step: int) -> list[int]:
@@ -397,15 +400,14 @@ class SampleLoader:
                 batch, part.start, part.stop, part.position
             )
             with self.condition:
+                self.update_budget(len(sample_range))
                 state.sample_ranges[step].append((host_index, sample_range))
                 state.buffered_bytes += len(sample_range)
-        with self.condition:
-            self.update_budget()
 
     def set_shuffled_bytes(self, state: DecoderState, byte_count: int) -> None:
         with self.condition:
+            self.update_budget(byte_count - state.shuffled_bytes)
             state.shuffled_bytes = byte_count
-            self.update_budget()
 
     def decode_extent(self, state: DecoderState, read_index: int) -> Iterator[int]:
         """Encode the extent of `read_index`, and yield the step that needs each read before it."""
