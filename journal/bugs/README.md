@@ -140,6 +140,7 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [The planner accepted more keys per host than a host can hold](planned-buckets-above-the-limit.md)
 - [A spare did not preload for a member that fell silent during a confirmation](preload-of-a-deleted-commit.md)
 - [Another user's job blocked a shared `commit.url`](private-job-at-shared-url.md)
+- [An error of the process counted as damage to a file](process-errors-taken-for-corruption.md)
 - [The program cache changed a job's result](program-cache-changed-results.md)
 - [Pruning dropped files with matching rows](pruning-drops-matching-files.md)
 - [`export` and `verify` of a commit were quadratic in the size of a table](quadratic-commit-export.md)

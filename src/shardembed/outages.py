@@ -12,6 +12,7 @@ from typing import TypeVar
 from shardembed.errors import InvalidJobError, PeerError, RecoverableError, ShardembedError
 
 DESCRIPTOR_ERROR_NUMBERS = (errno.EMFILE, errno.ENFILE)
+PROCESS_ERROR_NUMBERS = (*DESCRIPTOR_ERROR_NUMBERS, errno.ENOMEM, errno.EINTR, errno.EAGAIN)
 OUTAGE_ERROR_NUMBERS = (errno.EIO, errno.EREMOTEIO, errno.ESTALE, errno.ETIMEDOUT)
 # A network or FUSE file system has lost its server. A socket to another host reports these too.
 CONNECTION_ERROR_NUMBERS = (
@@ -56,6 +57,29 @@ def is_outage(error: BaseException) -> bool:
         for cause in iterate_causes(error)
         if isinstance(cause, OSError | RecoverableError)
     )
+
+
+def is_process_error(error: BaseException) -> bool:
+    """Return whether the cause of a failed file access is the process, and no file or disk."""
+    return any(
+        isinstance(cause, OSError) and cause.errno in PROCESS_ERROR_NUMBERS
+        for cause in iterate_causes(error)
+    )
+
+
+def is_transient_error(error: BaseException) -> bool:
+    """Return whether a failed read is no evidence that its file is missing or invalid."""
+    return is_outage(error) or is_process_error(error)
+
+
+@contextlib.contextmanager
+def suppress_file_errors(*error_types: type[Exception]) -> Iterator[None]:
+    """Like `contextlib.suppress`, but raise an error for which `is_process_error` is true."""
+    try:
+        yield
+    except error_types as error:
+        if is_process_error(error):
+            raise
 
 
 @contextlib.contextmanager

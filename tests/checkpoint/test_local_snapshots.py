@@ -12,11 +12,12 @@ from msgspec.structs import replace
 
 from shardembed.checkpoint import local_snapshots, restorer
 from shardembed.checkpoint.coordinator import CommitCoordinator
-from shardembed.checkpoint.errors import LocalSnapshotError
+from shardembed.checkpoint.errors import CommitUnavailableError, LocalSnapshotError
 from shardembed.checkpoint.local_snapshots import MAX_ATTEMPT_COUNT, SnapshotContext
 from shardembed.cluster.common.live_state import SnapshotOffer, find_local_snapshot
 from shardembed.config.progress import TrainingProgress
 from shardembed.numerics.digest import format_digest
+from tests.checkpoint.test_process_errors import fail_reads
 from tests.checkpoint.test_relocated_rows import SHAPES
 from tests.checkpoint.test_resume import ResumingCluster
 from tests.support.checkpoints import (
@@ -234,6 +235,19 @@ def test_corrupt_snapshot_is_deleted_and_the_commit_is_restored(cluster, offset)
     assert cluster.find_snapshot() is None
     cluster.begin_relocation(HOST_NUMBERS)
     assert cluster.step == 2
+
+
+def test_lack_of_descriptors_deletes_no_snapshot(cluster):
+    cluster.train_locally()
+    paths = cluster.list_snapshot_files("*.full", 1)
+    cluster.restart_hosts(1)
+    with fail_reads(errno.EMFILE, paths[0].name), pytest.raises(CommitUnavailableError):
+        cluster.restore_snapshot()
+    assert cluster.find_snapshot()
+    store = cluster.members[1].checkpointer.local_snapshots
+    job_tag = cluster.members[1].checkpointer.job_tag
+    with fail_reads(errno.EMFILE), pytest.raises(OSError, match="Too many open files"):
+        local_snapshots.LocalSnapshotStore(store.directory.path.parent, job_tag, 1)
 
 
 def test_rows_with_another_digest_are_refused(cluster):

@@ -103,16 +103,20 @@ def raise_memory_error():
     raise OSError(errno.ENOMEM, "Cannot allocate memory")
 
 
+def raise_disk_error():
+    raise OSError(errno.EIO, "Input/output error")
+
+
 def fail_reads(name, path=None, **context):
     if name == "commit.read" and "host-1" in path.parts:
-        raise_memory_error()
+        raise_disk_error()
 
 
 def verify_with_error(cluster, monkeypatch, operation):
     checkpointer = cluster.members[1].checkpointer
     with monkeypatch.context() as patch, inject_faults(fail_reads):
         if operation == "listing":
-            patch.setattr(checkpointer.locations.directory, "list_files", raise_memory_error)
+            patch.setattr(checkpointer.locations.directory, "list_files", raise_disk_error)
         checkpointer.maintainer.verify_files()
 
 

@@ -16,6 +16,7 @@ import numpy as np
 from shardembed.checkpoint.errors import CorruptFileError
 from shardembed.checkpoint.files import BLOCK_BYTES, ByteArray, ByteRange, Bytes
 from shardembed.faults import reach_fault_point
+from shardembed.outages import is_process_error
 from shardembed.system.arena import round_up
 from shardembed.system.buffers import acquire_buffer
 from shardembed.system.disk_meter import disk_meter
@@ -171,6 +172,8 @@ class CommitDirectory:
                 set_direct_io(file.fileno(), True)
                 os.preadv(file.fileno(), [acquire_buffer(ALIGNMENT_BYTES).data], 0)
         except OSError as error:
+            if is_process_error(error):
+                raise
             return isinstance(error, FileNotFoundError)
         return True
 

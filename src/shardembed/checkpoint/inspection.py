@@ -59,7 +59,7 @@ from shardembed.export_format.provenance import decode_provenance
 from shardembed.export_format.rows import RowSource
 from shardembed.models.layout import DenseLayout
 from shardembed.numerics.digest import format_digest
-from shardembed.outages import is_outage
+from shardembed.outages import is_outage, is_process_error
 from shardembed.redundancy.groups import Domains, get_cluster_loss_count
 from shardembed.redundancy.policy import LossTolerance, measure_tolerance
 from shardembed.storage.plan import Shard
@@ -324,7 +324,8 @@ def verify_commit(commit: StoredCommit) -> dict[str, Any]:
             pass
         except STORE_ERRORS as error:
             # EIO of a host's disk is a lost piece. An outage says nothing about the file.
-            if is_outage(error) and not is_in_state_directory(commit.stores[piece.address]):
+            is_shared = not is_in_state_directory(commit.stores[piece.address])
+            if is_process_error(error) or (is_shared and is_outage(error)):
                 raise RecoverableError(f"cannot read {piece.address}: {error}") from error
             return f"{piece.address}: {error}"
         problem = f"{piece.name} is missing"

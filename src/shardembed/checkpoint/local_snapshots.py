@@ -40,6 +40,7 @@ from shardembed.config.progress import TrainingProgress
 from shardembed.data.reading.invalid_rows import SkippedSample
 from shardembed.data.statistics.counts import EncodedCounts
 from shardembed.faults import reach_fault_point
+from shardembed.outages import suppress_file_errors
 from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME, SNAPSHOT_DIRECTORY_NAME
 from shardembed.storage.plan import Plan
 from shardembed.system.cancellation import Cancellation
@@ -117,7 +118,10 @@ class LocalSnapshotStore:
         self._lock = threading.Lock()
         self._release_time = -math.inf
         self._deleter = ThreadPoolExecutor(1, "snapshot-delete")
-        snapshots = filter(None, map(self._read_record, self.list_files().items()))
+        sizes = {}
+        with suppress_file_errors(OSError):  # The files of an unlisted snapshot would be deleted.
+            sizes = self._list_job_files()
+        snapshots = filter(None, map(self._read_record, sizes.items()))
         self._snapshots = sorted(snapshots, key=lambda s: (s.generation, s.context.progress.step))
 
     def get_latest_snapshot(self) -> LocalSnapshot | None:
@@ -127,12 +131,7 @@ class LocalSnapshotStore:
     def list_files(self) -> dict[str, int]:
         """Return the sizes of this job's files. The directory may also have the user's."""
         with contextlib.suppress(OSError):
-            sizes = self.directory.list_files()
-            names = [
-                *select_job_files(sizes, self._job_tag),
-                *filter(MARKER_PATTERN.fullmatch, sizes),
-            ]
-            return {name: sizes[name] for name in names}
+            return self._list_job_files()
         return {}
 
     def list_snapshots(self) -> list[LocalSnapshot]:
@@ -220,10 +219,15 @@ class LocalSnapshotStore:
             return shutil.disk_usage(self.directory.path.parent).free // self._sharing_host_count
         return 0
 
+    def _list_job_files(self) -> dict[str, int]:
+        sizes = self.directory.list_files()
+        names = [*select_job_files(sizes, self._job_tag), *filter(MARKER_PATTERN.fullmatch, sizes)]
+        return {name: sizes[name] for name in names}
+
     def _read_record(self, file: tuple[str, int]) -> LocalSnapshot | None:
         name, size = file
         if name.endswith(RECORD_SUFFIX):
-            with contextlib.suppress(*STORE_ERRORS):
+            with suppress_file_errors(*STORE_ERRORS):
                 blocks: list[memoryview] = []
                 verify_file(self.directory, name, size, blocks.append)
                 return decode_record(b"".join(blocks), LocalSnapshot, name)

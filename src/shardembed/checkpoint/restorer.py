@@ -31,6 +31,7 @@ from shardembed.checkpoint.snapshot.buffer_sizes import get_resident_bytes
 from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.checkpoint.tracked_rows import TrackedRows
 from shardembed.errors import AbortedError
+from shardembed.outages import is_process_error
 from shardembed.storage.commit_sizes import (
     MIN_SNAPSHOT_BYTES,
     RESTORED_SLOT_BYTES,
@@ -135,6 +136,8 @@ class ShardRestorer:
             if tracker.digest != snapshot.digest:
                 raise DigestMismatchError(f"the digest is {tracker.digest}, not {snapshot.digest}")
         except (CommitUnavailableError, CorruptFileError, DigestMismatchError) as error:
+            if is_process_error(error):
+                raise
             self._files.local_snapshots.delete_snapshots()
             raise LocalSnapshotError(
                 f"cannot load the local snapshot of step {snapshot.context.progress.step}: {error}"

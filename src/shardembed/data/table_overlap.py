@@ -21,7 +21,7 @@ from shardembed.data.listing import Listing, get_patterns
 from shardembed.data.sources import FileLocation
 from shardembed.data.warehouse.tables import get_table_files, import_format
 from shardembed.errors import InvalidInputError, InvalidJobError
-from shardembed.outages import is_outage
+from shardembed.outages import is_transient_error
 
 if TYPE_CHECKING:  # It needs one of the extras.
     from shardembed.data.warehouse.snapshot import TableFile
@@ -119,7 +119,7 @@ def are_rows_newer(
                 return True
             stop = index
         except InvalidInputError as error:
-            if is_outage(error):
+            if is_transient_error(error):
                 raise
             start = index + 1
         index = (start + stop) // 2

@@ -13,7 +13,7 @@ from shardembed.export_format.index import (
 )
 from shardembed.export_format.reader import TableReader, create_table_readers, verify_part
 from shardembed.numerics.digest import format_digest, hash_rows
-from shardembed.outages import is_outage
+from shardembed.outages import is_transient_error
 from shardembed.system.threads import map_lazily
 
 
@@ -35,7 +35,7 @@ def has_model(url: str | os.PathLike[str], model_digest: str | None) -> bool:
         index = directory.read_index()
         directory.check_file_sizes(index.get_files())
     except (InvalidExportError, OSError) as error:
-        if is_outage(error):
+        if is_transient_error(error):
             raise
         return False
     return index.summary.get("model_digest") == model_digest

@@ -59,7 +59,7 @@ from shardembed.export.lineage.run_outcome import find_run_outcome
 from shardembed.export.publishing.history import list_unreplaced_ids, read_output_state
 from shardembed.export_format.directory import ExportDirectory
 from shardembed.export_format.index import InvalidExportError
-from shardembed.outages import is_outage
+from shardembed.outages import is_transient_error
 from shardembed.system.arena import Arena
 from shardembed.workers.pool import WorkerPool
 
@@ -123,7 +123,7 @@ def find_difference(job: Job, manifest: Manifest) -> str | None:
         check_same_arithmetic(get_resumed_arithmetic(identity, job), describe_arithmetic(job))
         check_same_warm_start(manifest.job, cluster_state.warm_start_id, job)
     except InvalidJobError as error:
-        if is_outage(error):
+        if is_transient_error(error):
             raise
         return str(error)
     listing = list_dataset(job, "train", identity.listing)
@@ -246,7 +246,7 @@ def select_input_job(
         pinned_job = expand_dense_vectors(pin_snapshots(job, get_snapshot_pins(stored_job)))
         find_entries(pinned_job, get_patterns(pinned_job, "train"))
     except InvalidInputError as error:
-        if is_outage(error):
+        if is_transient_error(error):
             raise
         return None
     is_continued = selections == stored_selections and not has_run_ended(commit, output)
@@ -303,7 +303,7 @@ def read_intact_commits(
         try:
             commits[head.job_id] = StoredCommit(stores, head)
         except CommitUnavailableError as error:
-            if is_outage(error):
+            if is_transient_error(error):
                 raise
     return commits
 

@@ -12,12 +12,13 @@ from shardembed.cluster.common.job_metadata import JobMetadata
 from shardembed.errors import ShardembedError
 from shardembed.launcher.local_cluster import METADATA_FILE_NAME
 from shardembed.metadata.embedded import EmbeddedStore
+from shardembed.outages import is_process_error, suppress_file_errors
 
 
 def read_database_head(path: Path, job_id: str) -> CommitHead | None:
     """Read a copy, because SQLite writes to a database even to read it."""
     # `train` itself names an unreadable database, and its remedy.
-    with contextlib.suppress(OSError, ShardembedError), tempfile.TemporaryDirectory() as directory:
+    with suppress_file_errors(OSError, ShardembedError), tempfile.TemporaryDirectory() as directory:
         for source in (path, *path.parent.glob(f"{path.name}-wal")):
             shutil.copyfile(source, Path(directory, source.name))
         with contextlib.closing(EmbeddedStore(Path(directory, path.name))) as store:
@@ -34,7 +35,9 @@ def check_database_head(location: str, commit: StoredCommit) -> None:
     try:
         later_commit = StoredCommit(list(commit.stores.values()), head)
         check_readable(head, later_commit.files)
-    except CommitUnavailableError:
+    except CommitUnavailableError as error:
+        if is_process_error(error):
+            raise
         if not commit.is_replaced():
             raise ShardembedError(
                 f"{path} names the commit of step {head.step}, whose files are not in {location}, "

@@ -33,7 +33,7 @@ from shardembed.checkpoint.redundancy.stripes import (
 )
 from shardembed.checkpoint.redundancy.tolerance import describe_missing_pieces
 from shardembed.errors import PeerError
-from shardembed.outages import is_outage
+from shardembed.outages import is_outage, is_process_error, is_transient_error
 from shardembed.system.buffers import acquire_buffer
 
 # A read from a peer is hedged after this multiple of the mean duration of such reads.
@@ -186,7 +186,7 @@ class FileReader:
         raise CommitUnavailableError(
             f"cannot read bytes {read.ranges[0][0]} to {sum(read.ranges[-1])} of the commit file "
             f"{file.name}: " + "; ".join(failures)
-        ) from next(filter(is_outage, read.errors.values()), None)
+        ) from next(filter(is_transient_error, read.errors.values()), None)
 
     def _record_corruption(self, name: str, address: str) -> None:
         self.corrupt_pieces.add((name, address))
@@ -218,7 +218,9 @@ class FileReader:
                 verify_file(store, name, size, lambda block: None)
         except PeerError:
             return False
-        except STORE_ERRORS:
+        except STORE_ERRORS as error:
+            if is_process_error(error):
+                return False
             self._record_corruption(name, address)
             return True
         return False
@@ -246,7 +248,7 @@ class FileReader:
             self._unreachable_addresses.add(address)
             raise FastReadError(str(error)) from error
         except STORE_ERRORS as error:
-            if not (address == SHARED_ADDRESS and is_outage(error)):
+            if not (is_process_error(error) or (address == SHARED_ADDRESS and is_outage(error))):
                 self._report_corruption(name)
             raise
         if isinstance(store, RemoteDirectory):

@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import math
 import random
 import threading
 import time
@@ -19,6 +20,7 @@ from shardembed.checkpoint.redundancy.retention import (
     select_obsolete_files,
 )
 from shardembed.errors import AbortedError
+from shardembed.outages import is_process_error
 
 VERIFICATION_INTERVAL_SECONDS = 600
 VERIFICATION_BYTES_PER_SECOND = 2**26
@@ -40,7 +42,8 @@ class FileMaintainer:
         self._referenced_sizes: dict[str, int] = {}
         self._verification_times: dict[str, float] = {}
         self._size_check_time = 0.0
-        # The first I/O error of each file that has not been verified since.
+        # The first I/O error of each file that has not been verified since. It is infinite if
+        # the file has only had errors of this process, which never make it count as corrupt.
         self._error_times: dict[str, float] = {}
         self._corrupt_files: frozenset[str] = frozenset()
         self._reported_files: frozenset[str] = frozenset()
@@ -105,7 +108,9 @@ class FileMaintainer:
         try:
             sizes = self._directory.list_files()
             is_readable = not (reads_disk or self.is_disk_unreadable) or self._probe_disk(sizes)
-        except OSError:
+        except OSError as error:
+            if is_process_error(error):
+                return self._record_process_error(expected_sizes)
             sizes, is_readable = {}, False
         self.is_disk_unreadable = not is_readable
         for name, size in expected_sizes.items():
@@ -202,8 +207,11 @@ class FileMaintainer:
             verify_file(self._directory, name, size, self._limit_rate)
         except (FileNotFoundError, CorruptFileError):
             self._report_own_corruption(name)
-        except OSError:
-            self._record_read_error(name)
+        except OSError as error:
+            if is_process_error(error):
+                self._record_process_error([name])
+            else:
+                self._record_read_error(name)
         else:
             if name in self._error_times:
                 self.clear_corruption(name)
@@ -214,9 +222,16 @@ class FileMaintainer:
         """An I/O error says nothing about a file, unless it persists."""
         with self._lock:
             if name in self._referenced_sizes:
-                first_time = self._error_times.setdefault(name, time.monotonic())
+                first_time = min(self._error_times.get(name, math.inf), time.monotonic())
+                self._error_times[name] = first_time
                 if time.monotonic() - first_time >= UNREADABLE_TIMEOUT_SECONDS:
                     self._corrupt_files |= {name}
+
+    def _record_process_error(self, names: Collection[str]) -> None:
+        """The files are unverified until a read succeeds."""
+        with self._lock:
+            for name in self._referenced_sizes.keys() & names:
+                self._error_times.setdefault(name, math.inf)
 
     def _report_own_corruption(self, name: str) -> None:
         with self._lock:

@@ -25,6 +25,7 @@ from shardembed.checkpoint.redundancy.remote import READ_TIMEOUT_SECONDS
 from shardembed.checkpoint.redundancy.retention import delete_files, select_job_files, write_head
 from shardembed.checkpoint.redundancy.stripes import get_piece_size
 from shardembed.errors import PeerError, RecoverableError
+from shardembed.outages import is_process_error
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import map_in_threads, start_thread
 
@@ -273,7 +274,9 @@ class PieceCopier:
 
         try:
             verify_file(self._locations.directory, piece.name, piece.size, count_block)
-        except (OSError, CorruptFileError):
+        except (OSError, CorruptFileError) as error:
+            if is_process_error(error):
+                raise
             self._maintainer.report_corruption(piece.name)
             return False
         self._maintainer.clear_corruption(piece.name)

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from shardembed.checkpoint.directory import CommitDirectory
 from shardembed.checkpoint.errors import CommitWriteError, CorruptFileError
 from shardembed.checkpoint.files import Bytes, FileStore, FileWriter, verify_file
+from shardembed.outages import is_process_error
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
 
@@ -74,4 +75,6 @@ class PieceDownload:
         try:
             append_block(verify_file(*piece, append_block, self._read_ahead_count))
         except OSError as error:
+            if is_process_error(error):
+                raise
             raise CorruptFileError(str(error)) from error

@@ -16,6 +16,7 @@ from shardembed.checkpoint.redundancy.remote import FAST_READ_TIMEOUT_SECONDS
 from shardembed.checkpoint.redundancy.stripes import encode_block, get_piece_size
 from shardembed.checkpoint.redundancy.tolerance import is_readable
 from shardembed.checkpoint.redundancy.writer import get_block_bytes
+from shardembed.outages import is_process_error
 from shardembed.system.threads import map_ahead
 
 # Blocks that are read and decoded while the previous one is written.
@@ -67,7 +68,9 @@ def rebuild_piece(
         piece_name, size = file.pieces[index].name, get_piece_size(file, index)
         try:
             verify_file(routed.get_store(address), piece_name, size, lambda _: report_progress())
-        except (OSError, CorruptFileError):
+        except (OSError, CorruptFileError) as error:
+            if is_process_error(error):
+                raise
             report_corruption(piece_name)
             return False
         return True

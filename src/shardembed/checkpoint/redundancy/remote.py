@@ -15,6 +15,7 @@ from shardembed.checkpoint.format.names import parse_file_name
 from shardembed.checkpoint.format.records import Count
 from shardembed.checkpoint.redundancy.stripes import MAX_TRANSFER_BYTES
 from shardembed.errors import PeerError
+from shardembed.outages import is_process_error
 from shardembed.system.threads import start_thread
 from shardembed.transport.methods import (
     call_bulk_method,
@@ -126,6 +127,11 @@ class FileService:
             else:
                 self._write_file(request, name.generation, payload)
         except (OSError, CorruptFileError) as error:
+            if request.operation in ("read", "verify") and is_process_error(error):
+                with self._lock:
+                    self._verifications.pop(request.name, None)
+                # The caller takes a `DiskResult` as evidence that the piece is corrupt.
+                raise PeerError(f"cannot read {request.name}: {error}") from error
             return DiskResult(str(error) or repr(error)), b""
         self._report_activity()
         return DiskResult(), content

@@ -28,7 +28,7 @@ from shardembed.data.formats.parquet import ParquetLayout, ParquetSource
 from shardembed.data.kernels import parquet_pages
 from shardembed.data.kernels.snappy import SLACK_BYTES
 from shardembed.errors import InvalidInputError
-from shardembed.outages import is_outage
+from shardembed.outages import is_transient_error
 from shardembed.system.linux import read_available_memory
 
 VALUE_BYTES = {"INT32": 4, "INT64": 8}
@@ -215,7 +215,7 @@ class PageDecoder:
             try:
                 table = reader.read_row_group(group, plan.arrow_leaves, use_threads=False)
             except (OSError, pa.ArrowException) as error:
-                if is_outage(error):
+                if is_transient_error(error):
                     raise
                 return None  # `ParquetSource.read_rows` names the column.
         level_counts = chunks["level_count"]

@@ -18,7 +18,7 @@ from shardembed.data.formats.parquet_schema import find_unsupported_column
 from shardembed.data.input_files.handles import ByteRange, InputHandle
 from shardembed.data.input_files.input_storage import create_handle
 from shardembed.errors import InvalidInputError
-from shardembed.outages import is_outage
+from shardembed.outages import is_transient_error
 from shardembed.system.linux import read_available_memory
 
 MAGIC = b"PAR1"
@@ -123,7 +123,7 @@ class ParquetSource(ColumnarSource):
         try:
             yield from self.iterate_batches(leaves, start, stop, uses_threads)
         except (OSError, pa.ArrowException) as error:
-            if is_outage(error):
+            if is_transient_error(error):
                 raise
             self.check_columns(leaves, start, stop)
             raise
@@ -134,7 +134,7 @@ class ParquetSource(ColumnarSource):
             try:
                 collections.deque(self.iterate_batches([leaf], start, stop, False), maxlen=0)
             except (OSError, pa.ArrowException) as error:
-                if is_outage(error):
+                if is_transient_error(error):
                     raise
                 raise InvalidInputError(
                     f"Cannot read {self.url}, column {self.parquet_schema.column(leaf).path!r}: "

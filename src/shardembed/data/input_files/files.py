@@ -13,7 +13,7 @@ from pyarrow import fs
 
 from shardembed.config.job import DataConfig
 from shardembed.errors import InvalidInputError, RecoverableError
-from shardembed.outages import is_outage
+from shardembed.outages import is_transient_error
 
 FileFormat = Literal["parquet", "orc", "csv", "tsv"]
 
@@ -105,7 +105,7 @@ def translate_read_errors(url: str) -> Iterator[None]:
     try:
         yield
     except (OSError, UnicodeDecodeError, pa.ArrowException) as error:
-        if is_outage(error):
+        if is_transient_error(error):
             raise InputUnavailableError(f"Cannot reach {url}: {error}") from None
         raise InvalidInputError(f"Cannot read {url}: {error}") from None
 

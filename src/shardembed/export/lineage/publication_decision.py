@@ -53,7 +53,7 @@ from shardembed.export_format.model_identity import (
 from shardembed.export_format.provenance import Ancestor, Provenance
 from shardembed.models.evaluation.evaluation_result import EvaluationResult
 from shardembed.models.layout import DenseLayout
-from shardembed.outages import is_outage
+from shardembed.outages import is_transient_error
 from shardembed.telemetry.summary import Summary
 
 # A job that its deadline ends sooner may replace only a model that it began as, or is as good as.
@@ -143,7 +143,7 @@ def describe_withdrawn_warm_start(url: str, provenance: Provenance) -> str | Non
     try:
         state = read_state()
     except InvalidExportError as error:
-        if is_outage(error):
+        if is_transient_error(error):
             raise
         return f"it is unknown whether its warm start was rolled back: {error}"
     reason = describe_withdrawn_ancestor(url, state, provenance)

@@ -35,7 +35,7 @@ from shardembed.export_format.model_identity import (
     identify_export,
 )
 from shardembed.export_format.provenance import Ancestor
-from shardembed.outages import is_outage
+from shardembed.outages import is_transient_error
 
 PREVIOUS_SUFFIX = "index.previous"
 WITHDRAWN_SUFFIX = "index.withdrawn"
@@ -150,7 +150,7 @@ def add_run_keys(directory: ExportDirectory, state: OutputState, is_keyed: bool)
                 export = replace(export, run_marker_names=list_run_marker_names(found[1]))
                 log.append(describe_result(found[1]))
         except InvalidExportError as error:  # A corrupt copy must not prevent a rollback.
-            if is_outage(error):
+            if is_transient_error(error):
                 raise
         exports.append(export)
         if export_state == "withdrawn":

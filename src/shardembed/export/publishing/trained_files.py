@@ -19,7 +19,7 @@ from shardembed.export.publishing.history import read_index_copies
 from shardembed.export_format.directory import ExportDirectory
 from shardembed.export_format.index import INDEX_FILE_NAME, ExportError, ExportIndex
 from shardembed.export_format.provenance import Provenance, TrainedFiles
-from shardembed.outages import is_outage
+from shardembed.outages import is_transient_error
 from shardembed.system.threads import start_thread
 
 TENSOR_NAME = "trained_files"
@@ -87,7 +87,7 @@ def load_inherited_files(job: Job, provenance: Provenance, waits: bool) -> Prove
         if found is not None:
             return replace(provenance, inherited_files=found, has_all_inherited_files=True)
     except (OSError, ExportError) as error:
-        if waits and is_outage(error):
+        if waits and is_transient_error(error):
             raise
     if has_all_files:
         logger.warning(
