@@ -180,6 +180,7 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [Trained rows were recognized by names](trained-rows-by-names.md)
 - [A step's input, and the tracking of rows, were outside the memory budget](input-outside-the-budget.md)
 - [A restore of relocated rows exceeded the planned memory](restore-exceeds-planned-memory.md)
+- [Prefaulted pages left no memory for the compiler](prefaulting-starves-compiler.md)
 - [A fork could deadlock the parent server](fork-handler-order.md)
 - [Allocations that grew with the input had no limit](unbounded-allocations.md)
 - [The members could not give a commit its tolerance, although other agents could](unsafe-choice-of-members.md)

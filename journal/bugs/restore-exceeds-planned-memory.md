@@ -21,7 +21,7 @@ The figures are the fullest survivor's anonymous and shared memory in MiB, from 
 Under a limit of 2,355 MiB, between the old plan and the peak, the survivors now plan without relocation, and finish with the same digest and no kill.
 
 Other jobs stayed within their plans: dynamic tables with evaluations, the loss of a host and an export took 922 MiB of 1,085, and a dense model of 7 million parameters
-with an export 1,508 of 2,586. A compiled model, and the stripe buffers of 14 or more hosts, were not measured.
+with an export 1,508 of 2,586. A compiled model took 1,243 of 1,556 [after its compilation](prefaulting-starves-compiler.md). The stripe buffers of 14 or more hosts were not measured.
 
 **Causes.** The plan has 64 bytes per relocated row, of which training uses 48. A restore under another plan has the trackers and slot maps of both plans, the messages
 of the reassignment and the list of copies at once: 88 bytes. It also gave the unused part of the snapshot buffer to dropped shards. Afterwards, a reference cycle kept the

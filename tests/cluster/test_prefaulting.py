@@ -36,6 +36,15 @@ def test_prefaulting_leaves_memory_for_the_processes(tmp_path, monkeypatch, memo
     assert byte_count <= max(0, memory_bytes / 2 - PROCESS_BYTES)
 
 
+@pytest.mark.parametrize("stage", ["launch", "restart", "started"])
+def test_prefaulting_leaves_memory_for_the_compilers(tmp_path, monkeypatch, stage):
+    """With them, the processes of a small model were measured at 1,176 MiB."""
+    for memory_bytes in (1300 * 2**20, 1600 * 2**20, 2**31):
+        monkeypatch.setattr(prefaulting, "read_job_memory", lambda size=memory_bytes: size)
+        assert record_population(tmp_path, stage)[0] <= memory_bytes - 1200 * 2**20
+    assert record_population(tmp_path, "prepared")[0] > 800 * 2**20
+
+
 def test_agent_keeps_most_cores_until_it_has_started(tmp_path, monkeypatch):
     monkeypatch.setattr(prefaulting, "get_core_count", lambda: 8)
     expected = {"launch": (2, 19), "restart": (2, 0), "started": (8, 19), "prepared": (8, 19)}

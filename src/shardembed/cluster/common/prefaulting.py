@@ -22,6 +22,8 @@ from shardembed.system.threads import start_thread
 MAX_MEMORY_FRACTION = 0.65
 # Of that limit, until a job that has no commit has checked its model.
 LAUNCH_FRACTION = 0.5
+# Left to the compilers of the kernels and the model, until the job is prepared.
+COMPILER_BYTES = 768 * 2**20
 PLANNING_BYTES = 5 * 2**30  # After the listing, a large host needs at most this for its plan.
 # Of the machine's memory and of each cgroup's limit, where other agents may be prefaulting too.
 MIN_AVAILABLE_FRACTION = 0.15
@@ -73,9 +75,9 @@ def start_prefaulting(
     """
     share_bytes = estimate_share_bytes(job, settings.min_host_count)
     unused_bytes = max(0, get_unused_bytes(settings) - dense_bytes)
-    early_bytes = MAX_MEMORY_FRACTION * unused_bytes
-    max_bytes = max(early_bytes, unused_bytes - PLANNING_BYTES)
+    max_bytes = max(MAX_MEMORY_FRACTION * unused_bytes, unused_bytes - PLANNING_BYTES)
     block.reserve_addresses(2 * int(min(share_bytes, max_bytes)))
+    early_bytes = MAX_MEMORY_FRACTION * max(0, unused_bytes - COMPILER_BYTES)
     limits = {"launch": LAUNCH_FRACTION * early_bytes, "prepared": max_bytes}
     byte_count = int(min(share_bytes, limits.get(stage, early_bytes)))
     thread_count = count_prefault_threads()
