@@ -10,8 +10,10 @@ import pytest
 import shardembed
 from shardembed.cluster.common.identity import check_same_identity
 from shardembed.errors import InvalidJobError
+from shardembed.export_format.model_identity import identify_export
 from shardembed.models.user_modules import user_code
 from shardembed.reference.trainer import run_reference
+from tests.support.candidates import read_index
 from tests.support.model_changes import (
     EAGER,
     LOSS,
@@ -165,3 +167,17 @@ def test_module_that_cannot_be_imported_again_is_reused(tmp_path, monkeypatch):
     monkeypatch.delitem(user_code.imported_sources, "stateful_ranking")
     model_class = sys.modules["stateful_ranking"].Model
     assert type(shardembed.load_model(tmp_path / "model").dense_module) is model_class
+
+
+def test_export_keeps_url_parameters_that_are_no_credentials(tmp_path):
+    constructor = "self.scale = {'bert': 1, 'plain': 2}[kwargs['url'].rpartition('=')[2]]"
+    identities = []
+    for name in ("bert", "plain"):
+        model = EAGER | {"kwargs": {"url": f"file:///vocabulary?token=hunter&tokenizer={name}"}}
+        options = {"model": model, "job_options": {"training": {"max_steps": 0}}}
+        job = create_model_job(tmp_path / name, constructor, **options)
+        run_reference(job, tmp_path / name / "model")
+        assert "hunter" not in (tmp_path / name / "model/model.json").read_text()
+        assert np.isfinite(predict_rows(tmp_path / name)).all()
+        identities.append(identify_export(read_index(tmp_path / name / "model")))
+    assert identities[0] != identities[1]

@@ -78,6 +78,12 @@ def redact_argument_parameter(match: re.Match[str]) -> str:
     return f"{prefix}REDACTED-{hash_parameter_value(prefix[1:-1], parameter[len(prefix) :])}"
 
 
+def remove_private_value(match: re.Match[str]) -> str:
+    is_public = PUBLIC_PARAMETER_PATTERN.fullmatch(match[1])
+    is_credential = CREDENTIAL_PARAMETER_PATTERN.fullmatch(match[1])
+    return match[0] if is_public and not is_credential else remove_parameter_value(match)
+
+
 def redact_text(text: str, redact_parameter: ParameterRedactor = remove_parameter_value) -> str:
     def redact_query(match: re.Match[str]) -> str:
         return match[1] + QUERY_SECRET_PATTERN.sub(redact_parameter, match[2] or "")
@@ -100,6 +106,11 @@ def redact_strings(value: Any, redact_parameter: ParameterRedactor) -> Any:
 def redact_job(job: Job, redact_argument: ParameterRedactor = remove_parameter_value) -> Job:
     model = replace(job.model, kwargs=redact_strings(job.model.kwargs, redact_argument))
     return replace(map_paths(job, redact_text), model=model)
+
+
+def redact_exported_job(job: Job) -> Job:
+    """Keep the URL parameters of `model.kwargs` that are no credentials, for the factory."""
+    return redact_job(job, remove_private_value)
 
 
 def redact_committed_job(job: Job) -> Job:

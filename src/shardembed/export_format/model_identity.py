@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from shardembed.config.identity import describe_arithmetic
 from shardembed.config.job import Job
-from shardembed.config.redaction import redact_job
+from shardembed.config.redaction import redact_exported_job, redact_job
 from shardembed.export_format.index import ExportIndex, compute_checksum
 from shardembed.export_format.provenance import hash_document
 from shardembed.models.layout import DenseLayout
@@ -75,7 +75,9 @@ def describe_layout(dense_layout: DenseLayout) -> dict[str, Any]:
 
 def hash_definition(job: Job, dense_layout: DenseLayout) -> str:
     """Cover the input and model settings, the dense tensors, the code and its constants."""
-    settings, layout = describe_arithmetic(redact_job(job)), describe_layout(dense_layout)
+    # A graph has the effects of `model.kwargs`, and keeps the hash that earlier releases gave it.
+    redacted = redact_job(job) if dense_layout.graphs else redact_exported_job(job)
+    settings, layout = describe_arithmetic(redacted), describe_layout(dense_layout)
     scoring = {k: text for k, text in settings.items() if not k.startswith(TRAINING_ONLY_SETTINGS)}
     # `settings` lacks `raw_outputs`, because a resumed job may change it. `data.id_notations` does
     # not count: a warm start inherits it, so only a retry has equal weights and another value.

@@ -12,7 +12,7 @@ import safetensors.numpy
 
 from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
-from shardembed.config.redaction import redact_job
+from shardembed.config.redaction import redact_exported_job
 from shardembed.config.tables import TableLayout
 from shardembed.errors import InvalidJobError
 from shardembed.export.publishing.attempts import AttemptOwner, create_owner, delete_unused_exports
@@ -243,7 +243,7 @@ def publish_export(
             created_at=datetime.datetime.now(datetime.UTC).isoformat(timespec="seconds"),
             summary=summary.build_document(),
             progress=progress,
-            job=redact_job(job),
+            job=redact_exported_job(job),
             tables=tuple(layouts),
             dense_layout=dense_layout.replace_graph_content(b""),
             dense_file=write_dense_file(directory, export_id, layouts, dense_layout, parts),
