@@ -1,4 +1,4 @@
-"""Missing values among the `ids` of `read_rows`."""
+"""The decoding of the `ids` of `read_rows`."""
 
 import math
 
@@ -19,3 +19,11 @@ def test_nan_selects_no_row_beside_any_number(tmp_path):
         np.testing.assert_array_equal(model.read_rows("item", ids), expected)
     with pytest.raises(InvalidInputError, match="1 nulls"):
         model.read_rows("item", [1, math.nan, None])
+
+
+def test_transform_named_ids_does_not_apply(tmp_path):
+    data = {"transforms": [{"name": "ids", "boundaries": [100]}]}
+    job = create_job(tmp_path, tables=[ITEM_TABLE | {"feature_names": ["ids"]}], data=data)
+    values = write_sharded_export(tmp_path / "model", job)
+    rows = load_model(tmp_path / "model").read_rows("item", [1])
+    np.testing.assert_array_equal(rows, values.weights[0][1:2])

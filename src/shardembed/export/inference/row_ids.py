@@ -56,7 +56,7 @@ def decode_row_ids(
         table = replace(
             table, num_embeddings=table.row_count, hash=False, dynamic=False, padding_idx=None
         )
-    data = replace(job.data, dense_features=(), sequences=())
+    data = replace(job.data, dense_features=(), sequences=(), transforms=(), column_defaults={})
     batch = decode_table(
         Job(data=data, tables=(table,)), pa.table({"ids": values}), "read_rows", has_labels=False
     )
