@@ -22,6 +22,7 @@ from shardembed.numerics.key_directory.buckets import list_keys
 from shardembed.reference.trainer import ReferenceTrainer, run_reference
 from tests.export.test_documented_reader import MANUAL_PATH
 from tests.support.dynamic_tables import (
+    ITEM_FEATURES,
     KEYS,
     SPECIAL_KEYS,
     create_keyed_job,
@@ -223,6 +224,26 @@ def test_frozen_steps_do_not_age_keys(tmp_path, settings):
     model, expected = load_model(tmp_path / "model"), load_model(tmp_path / "expected")
     assert set(model.list_keys("item")) == set(expected.list_keys("item"))
     assert np.array_equal(model.read_rows("item", KEYS), expected.read_rows("item", KEYS))
+
+
+SHIFTED_SWEEPS = pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md")
+
+
+@pytest.mark.parametrize("frozen_step_count", [7, pytest.param(1, marks=SHIFTED_SWEEPS)])
+def test_unused_keys_expire_within_one_sweep_period(tmp_path, frozen_step_count):
+    settings = {"ttl_steps": 7, "num_embeddings": 20480}
+    nights = [draw_keyed_samples(1), draw_keyed_samples(11, seed=1)]
+    first_job = create_keyed_job(tmp_path, pa.concat_tables(nights), list_tables(**settings))
+    run_reference(first_job, tmp_path / "model")
+    tables = list_tables(**settings)
+    tables[ITEM_INDEX]["frozen"] = True
+    job = create_next_job(tmp_path, draw_keyed_samples(frozen_step_count, seed=2), tables)
+    run_reference(job, tmp_path / "model")
+    nights.append(draw_keyed_samples(2, seed=3))
+    run_reference(create_next_job(tmp_path, nights[2], list_tables(**settings)), tmp_path / "model")
+    later = pa.concat_tables(nights[1:])  # The 13 steps in which the other keys were unused.
+    used_keys = {key for name in ITEM_FEATURES for bag in later[name].to_pylist() for key in bag}
+    assert set(load_model(tmp_path / "model").list_keys("item")) <= used_keys
 
 
 @pytest.mark.parametrize(
