@@ -102,9 +102,11 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [A resume accepted a changed constant](constants-missing-from-identity.md)
 - [The next night replaced the further steps of a continued night](continued-night-replaced.md)
 - [Commits kept the credentials in `model.kwargs`](credentials-in-commits.md)
+- [The scoring graph wrote a `.data` assignment into the base of a view](data-assignment-writes-base.md)
 - [A job stayed at step 0 past its deadline](deadline-before-the-first-step.md)
 - [A default hid a null column from the gate](defaults-hide-null-columns.md)
 - [The default of a struct's field read a timestamp, or filled NaN](defaults-of-struct-fields.md)
+- [An eager export lacked a URL parameter of its factory](eager-export-with-redacted-argument.md)
 - [Training and loads of an eager model recorded too few, or different, inputs](eager-inputs-recorded-incompletely.md)
 - [A compiled program lacked effects of the model's code](effects-missing-from-programs.md)
 - [One entry's version pinned another entry of the table](entry-pins-other-entry.md)
@@ -115,6 +117,7 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [A hand-over after the export was logged as a fault](fault-logged-after-the-export.md)
 - [`torch.set_flush_denormal` corrupted moved rows](flushed-subnormals.md)
 - [A frozen night expired the keys of a dynamic table](frozen-steps-expire-keys.md)
+- [A frozen night shifts the sweeps of a dynamic table (open)](frozen-steps-shift-sweeps.md)
 - [Leaving hosts waited for an agent that reached no receiver](hand-over-driver-without-receiver.md)
 - [Leaving hosts handed over only under one coordinator, or under none](hand-over-needs-one-coordinator.md)
 - [A head was published after the notice of its members had ended](head-published-after-the-notice.md)
@@ -124,6 +127,7 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [Agents on Debian never connected over IPv6](listener-of-one-address-family.md)
 - [The listing fetched the input up to 3.3 times](listing-repeats-slow-reads.md)
 - [After etcd was emptied, a longer run from another warm start replaced a trained run](longer-run-from-another-warm-start.md)
+- [A count that all fixed inputs shared became a constant](loop-over-unique-values.md)
 - [A hand-over waited for a read of its own blocked disk](manifest-read-on-a-blocked-disk.md)
 - [A member without etcd never learned of a new coordinator](member-without-etcd-misses-successor.md)
 - [Three starts ended with the wrong advice, or none](misleading-start-advice.md)
@@ -144,6 +148,7 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [The program cache changed a job's result](program-cache-changed-results.md)
 - [Pruning dropped files with matching rows](pruning-drops-matching-files.md)
 - [`export` and `verify` of a commit were quadratic in the size of a table](quadratic-commit-export.md)
+- [`read_rows` applied a transform named `ids`](read-rows-applies-transform.md)
 - [A rename changed the columns that a resumed job read from imported files](rename-changes-imported-columns.md)
 - [Reordering merged separate requests](reordered-requests.md)
 - [Replacements eroded the tolerance of a large cluster](replacements-erode-the-tolerance.md)
@@ -162,6 +167,7 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [A retry with a much smaller or larger input trained twice](retry-with-other-size.md)
 - [A rollback did not withhold a model](rollback-missed-by-a-publication.md)
 - [The reader tried every subset of stripes](search-for-corrupt-stripes.md)
+- [The serving check had no null elements and no categories](serving-check-without-nulls.md)
 - [The loaders depended on the state of their process](serving-depends-on-host-process.md)
 - [Serving programs with shared state, foreign operators or hidden dependences](serving-program-unchecked.md)
 - [A server accepted updates that it could not apply](serving-update-on-other-base.md)
@@ -175,6 +181,7 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [`stop` reported no commit for a job at `commit.url`](stop-denies-commit-at-url.md)
 - [`stop` took the agents of another job for paused members](stop-waits-for-other-job.md)
 - [The clients of tables had other outage rules and S3 settings than that of files](table-clients-differ-from-file-client.md)
+- [The text of a traced value selected a layer](text-selects-a-layer.md)
 - [`import-torchrec` dropped the graph, or one of two tied tensors](torchrec-import-drops-records.md)
 - [MLflow printed a password, and its run stayed RUNNING](tracking-password-and-status.md)
 - [Trained rows were recognized by names](trained-rows-by-names.md)

@@ -90,6 +90,32 @@ def test_imputation_from_the_batch_is_refused(tmp_path, statement):
 
 
 @pytest.mark.parametrize(
+    "statement",
+    [
+        "hidden = history[:, : embeddings.get_lengths('history').max().item()].sum(1)",
+        "hidden = hidden + torch.tensor([0.0, 1.0, 2.0])[dense[:1, :1].abs().long() % 3]",
+        "hidden = hidden + (dense[:1, :1] == 4711)",
+        "hidden = hidden + (dense.max() - 50).relu().sign()",
+    ],
+)
+def test_dependence_that_needs_a_null_or_a_category_is_refused(tmp_path, statement):
+    train_model(tmp_path, statement, 4, training={"max_steps": 0})
+    with pytest.raises(InvalidJobError, match="other samples"):
+        write_serving_export(tmp_path / "model", tmp_path / "serving")
+
+
+def test_trimming_to_the_last_id_is_served(tmp_path):
+    length = "(mask * torch.arange(1, mask.shape[1] + 1)).max().item()"
+    train_model(tmp_path, f"hidden = history[:, : {length}].sum(1)", 4, training={"max_steps": 0})
+    write_serving_export(tmp_path / "model", tmp_path / "serving")
+    request = {"user": [1, 1], "item": [1, 1], "history": [[None, 3], [3]]}
+    request |= {"dense_0": [0.0, 0.0], "dense_1": [0.0, 0.0]}
+    model = ServingModel(tmp_path / "serving")
+    alone = model.predict({name: values[:1] for name, values in request.items()})
+    np.testing.assert_allclose(model.predict(request), [alone[0]] * 2, atol=1e-6)
+
+
+@pytest.mark.parametrize(
     ("is_hashed", "separator", "version"), [(True, None, 3), (False, ",", 3), (False, None, 2)]
 )
 def test_newer_id_rules_have_a_format_that_earlier_loaders_refuse(

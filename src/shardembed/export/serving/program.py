@@ -19,6 +19,7 @@ from shardembed.models.execution.attention import disable_attention_fast_path
 from shardembed.models.execution.packed_sequences import PaddedRecurrenceMode
 from shardembed.models.execution.runner import DenseRunner
 from shardembed.models.execution.tensor_embeddings import TensorEmbeddingBatch
+from shardembed.models.graphs.symbolic_texts import refuse_symbolic_texts
 from shardembed.models.loss import extract_logits
 from shardembed.models.specification import ModelSpec
 from shardembed.models.user_modules.user_code import report_model_errors
@@ -93,6 +94,10 @@ def report_export_errors() -> Iterator[None]:
         ) from error.__cause__
 
 
+def build_export_error(reason: str) -> InvalidJobError:
+    return InvalidJobError(f"torch.export cannot trace the model: {reason}. {EXPORT_REMEDY}")
+
+
 def choose_batch_size(runner: DenseRunner) -> int:
     """A factory's model receives the micro-batches of training, since it may depend on them."""
     if runner.job.model.factory:
@@ -126,6 +131,7 @@ def export_program(runner: DenseRunner, probe_module: nn.Module) -> DenseProgram
     group_shapes = tuple(({0: auto}, {0: auto}) for _ in spec.sequence_groups)
     shapes = (*({0: auto} for _ in range(3)), sequence_shapes, sequence_shapes, group_shapes)
     with (
+        refuse_symbolic_texts(build_export_error),
         report_export_errors(),
         torch.no_grad(),
         disable_attention_fast_path(),

@@ -13,9 +13,22 @@ import torch
 from shardembed.config.job import MAX_BAG_LENGTH
 from shardembed.data.batch import SampleBatch, slice_batch
 from shardembed.errors import InvalidJobError
-from shardembed.export.serving.program_graph import estimate_value_count, find_integer_arguments
+from shardembed.export.serving.program_graph import (
+    estimate_value_count,
+    find_compared_numbers,
+    find_integer_arguments,
+)
 from shardembed.export.serving.program_inputs import PROGRAM_ERRORS, run_program
-from shardembed.models.checks.determinism import draw_synthetic_input, draw_values
+from shardembed.models.checks.determinism import draw_values
+from shardembed.models.checks.input_variants import (
+    DENSE_VARIANTS,
+    LARGE_VARIANT,
+    PLAIN_VARIANT,
+    VARIANTS,
+    DenseRange,
+    Variant,
+    draw_varied_input,
+)
 from shardembed.models.execution.runner import DenseRunner
 from shardembed.models.vectors import ReusableBuffer, index_engine_vectors
 
@@ -32,14 +45,29 @@ OPTIONAL_BAG_LENGTHS = (2**11 + 1, 2**13 + 1)
 MAX_OPTIONAL_VALUE_COUNT, MAX_VALUE_COUNT = 2**22, 2**28
 # A null is decoded as 0, and -1 is a common marker. A model may impute either from the batch.
 MISSING_DENSE_VALUES = (0.0, -1.0)
-MAX_COMPARED_SAMPLE_COUNT = 8
+MAX_COMPARED_SAMPLE_COUNT, MAX_COMPARED_NUMBER_COUNT = 8, 16
 VECTOR_SCALE = 0.5
 RELATIVE_TOLERANCE = 1e-4
+NULL_REMEDY = (
+    " This shows only with null elements, which keep their indices, but which `get_lengths` and "
+    "`mask.sum(1)` do not count. Trim a sequence to "
+    "`(mask * torch.arange(1, mask.shape[1] + 1)).max()` elements."
+)
 
 
 def is_close(actual: np.ndarray, expected: np.ndarray) -> bool:
     tolerance = RELATIVE_TOLERANCE * np.abs(expected[np.isfinite(expected)]).max(initial=1)
     return np.allclose(actual, expected, rtol=0, atol=tolerance, equal_nan=True)
+
+
+def check_same_scores(actual: np.ndarray, expected: np.ndarray, remedy: str) -> None:
+    """A model may return NaN, as attention over an empty sequence can."""
+    is_finite = np.isfinite(actual) & np.isfinite(expected)
+    if not is_close(actual[is_finite], expected[is_finite]):
+        raise InvalidJobError(
+            "The model's score for a sample depends on the other samples of a request, so a "
+            f"serving export would not reproduce `predict`.{remedy}"
+        )
 
 
 class ProgramChecker:
@@ -56,8 +84,11 @@ class ProgramChecker:
     def check_full_batch(self) -> None:
         # `check_sequence_lengths` covers empty sequences.
         without_bags = self._max_lengths * self._runner.spec.columns.is_sequence
-        for max_lengths in (self._max_lengths, without_bags):
-            if problem := self._compare(self._batch_size, max_lengths, self._batch_size):
+        variants = [(self._max_lengths, PLAIN_VARIANT), (without_bags, PLAIN_VARIANT)]
+        if self._runner.uses_user_code:  # Large values amplify the rounding of another kernel.
+            variants += [(self._max_lengths, each) for each in VARIANTS if each != LARGE_VARIANT]
+        for max_lengths, variant in variants:
+            if problem := self._compare(self._batch_size, max_lengths, self._batch_size, variant):
                 raise InvalidJobError(
                     f"torch.export does not reproduce the model: its program {problem}."
                 )
@@ -70,11 +101,46 @@ class ProgramChecker:
             self._compare_neighbors(None, False, short_bag_length=1, vector_sign=vector_sign)
         for value in MISSING_DENSE_VALUES if self._runner.spec.dense_feature_count else ():
             self._compare_neighbors(value, has_empty_bags=False)
+        if self._runner.uses_user_code:
+            self._compare_neighbors(None, False, has_nulls=True)
+            for variant in self._select_dense_variants(program):
+                self._compare_dense_neighbors(variant)
         for length in self._select_long_lengths(program):
             if length > LONG_BAG_LENGTH:
                 self._compare_neighbors(None, False, long_bag_length=length, max_sample_count=2)
         if self._batch_size > MAX_COMPARED_SAMPLE_COUNT:
             self._compare_neighbors(None, False, max_sample_count=self._batch_size)
+
+    def _select_dense_variants(self, program: torch.export.ExportedProgram) -> list[Variant]:
+        spec = self._runner.spec
+        if not (spec.dense_feature_count or spec.sequence_groups):
+            return []
+        numbers = sorted(find_compared_numbers(program))[-MAX_COMPARED_NUMBER_COUNT:]
+        return [*DENSE_VARIANTS, *(Variant(DenseRange(each - 1, each + 2)) for each in numbers)]
+
+    def _compare_dense_neighbors(self, variant: Variant) -> None:
+        """Change the other samples' dense values. Equal shapes keep the rounding of large ones."""
+        spec, count = self._runner.spec, min(self._batch_size, MAX_COMPARED_SAMPLE_COUNT)
+        lengths = self._max_lengths[:, None].repeat(count, 1)
+        batch, vectors = draw_varied_input(spec, lengths, 0, VECTOR_SCALE, variant)
+        plain_batch, _ = draw_varied_input(spec, lengths, 0, VECTOR_SCALE, PLAIN_VARIANT)
+
+        def predict_dense_rows(rows: np.ndarray) -> np.ndarray | None:
+            """`rows` index the samples of `batch`, which those of `plain_batch` follow."""
+            values = batch.sequence_values
+            if values is not None and plain_batch.sequence_values is not None:
+                values = np.concatenate([values, plain_batch.sequence_values])[rows]
+            dense = np.concatenate([batch.dense, plain_batch.dense])[rows]
+            changed = batch._replace(dense=dense, sequence_values=values)
+            return self._predict_logits(changed, vectors)
+
+        # Each sample is also scored among copies of its values. The last one then has plain values.
+        rows = np.arange(count)
+        for mixed_rows, indices in ((rows, rows), (np.append(rows[:-1], count), rows[-1:])):
+            if (expected := predict_dense_rows(mixed_rows)) is not None:
+                for index in indices:
+                    if (actual := predict_dense_rows(mixed_rows[index].repeat(count))) is not None:
+                        check_same_scores(actual[index], expected[index], "")
 
     def _select_long_lengths(self, program: torch.export.ExportedProgram) -> list[int]:
         """A dependence may begin only at a length that is an integer of `program`."""
@@ -104,6 +170,7 @@ class ProgramChecker:
         vector_sign: int | None = None,
         long_bag_length: int = LONG_BAG_LENGTH,
         max_sample_count: int = MAX_COMPARED_SAMPLE_COUNT,
+        has_nulls: bool = False,
     ) -> None:
         """Score the same samples beside others with short bags, with long bags, and alone.
 
@@ -118,7 +185,8 @@ class ProgramChecker:
         lengths = np.minimum.outer(limits, lengths)
         if has_empty_bags:
             lengths[:, start] = 0
-        batch, vectors = draw_synthetic_input(spec, lengths, 0, VECTOR_SCALE)
+        variant = Variant(has_nulls=has_nulls)
+        batch, vectors = draw_varied_input(spec, lengths, 0, VECTOR_SCALE, variant)
         if vector_sign is not None:
             vectors = vector_sign * np.abs(vectors)
         if dense_value is not None:
@@ -131,25 +199,22 @@ class ProgramChecker:
             is_selected = (first <= value_samples) & (value_samples < stop)
             return self._predict_logits(slice_batch(batch, first, stop), vectors[is_selected])
 
-        for stop in (start + count, start + 1):
-            expected, actual = predict_range(0, count), predict_range(start, stop)
+        ranges = [(start, start + count), (start, start + 1)]
+        if has_nulls:  # Whether trimming drops an ID depends on the sample's length.
+            ranges += [(each, each + 1) for each in range(count) if each != start]
+        all_expected = predict_range(0, count)
+        remedy = NULL_REMEDY if has_nulls else ""
+        if not has_nulls and (sequences := spec.describe_unbounded_sequences()):
+            remedy = (
+                f" It may depend on the padded length of {sequences}. Set max_length for the "
+                "feature, or apply the mask."
+            )
+        for first, stop in ranges:
+            expected, actual = all_expected, predict_range(first, stop)
             if expected is None or actual is None:
                 continue
-            expected = expected[start:stop]
-            actual = actual[: len(expected)]
-            # A model may return NaN, as attention over an empty sequence can.
-            is_finite = np.isfinite(actual) & np.isfinite(expected)
-            if not is_close(actual[is_finite], expected[is_finite]):
-                sequences = spec.describe_unbounded_sequences()
-                remedy = (
-                    f" It may depend on the padded length of {sequences}. Set max_length for the "
-                    "feature, or apply the mask."
-                )
-                raise InvalidJobError(
-                    "The model's score for a sample depends on the other samples of a request, so "
-                    "a serving export would not reproduce `predict`."
-                    + (remedy if sequences else "")
-                )
+            expected = expected[first:stop]
+            check_same_scores(actual[: len(expected)], expected, remedy)
 
     def accepts_any_sample_count(self) -> bool:
         counts = {*SAMPLE_COUNTS, self._batch_size - 1, *self._boundaries}
@@ -198,13 +263,19 @@ class ProgramChecker:
             )
         return logits
 
-    def _compare(self, sample_count: int, max_lengths: np.ndarray, padded_count: int) -> str | None:
+    def _compare(
+        self,
+        sample_count: int,
+        max_lengths: np.ndarray,
+        padded_count: int,
+        variant: Variant = PLAIN_VARIANT,
+    ) -> str | None:
         """Return how the program differs. The first sample has bags of `max_lengths`."""
         spec = self._runner.spec
         draws = draw_values(len(max_lengths) * sample_count, 0).reshape(-1, sample_count)
         lengths = (draws * (max_lengths[:, None] + 1)).astype(np.int64)
         lengths[:, 0] = max_lengths
-        batch, vectors = draw_synthetic_input(spec, lengths, 0, VECTOR_SCALE)
+        batch, vectors = draw_varied_input(spec, lengths, 0, VECTOR_SCALE, variant)
         if (expected := self._predict_logits(batch, vectors)) is None:
             return None
         try:

@@ -12,6 +12,7 @@ from torch.export.graph_signature import InputKind
 from torch.utils._pytree import tree_leaves, tree_map_only
 
 from shardembed.errors import InvalidJobError
+from shardembed.models.graphs.functions import COMPARISONS
 
 OPERATOR_QUERY = """
 import sys, torch
@@ -71,6 +72,14 @@ def find_integer_arguments(program: ExportedProgram) -> set[int]:
     """Return the integers that the operators receive, such as the length of a window."""
     values = tree_leaves([[*node.args, *node.kwargs.values()] for node in iterate_nodes(program)])
     return {abs(value) for value in values if isinstance(value, int)}
+
+
+def find_compared_numbers(program: ExportedProgram) -> set[float]:
+    """Return the numbers that the operators compare a tensor with, such as the ID of a scene."""
+    nodes = [x for x in iterate_nodes(program) if isinstance(x.target, torch._ops.OpOverload)]
+    comparisons = [x for x in nodes if x.target._opname in COMPARISONS]  # type: ignore[union-attr]
+    values = tree_leaves([list(node.args) for node in comparisons])
+    return {value for value in values if isinstance(value, int | float) and abs(value) < 2**23}
 
 
 def estimate_value_count(program: ExportedProgram, sample_count: int, length: int) -> float:

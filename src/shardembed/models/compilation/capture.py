@@ -32,6 +32,7 @@ from shardembed.models.execution.packed_sequences import PaddedRecurrenceMode
 from shardembed.models.execution.runner import DenseRunner
 from shardembed.models.graphs.recorder import get_call_names
 from shardembed.models.graphs.records import SELECTING_METHODS
+from shardembed.models.graphs.symbolic_texts import refuse_symbolic_texts
 from shardembed.models.operator_log import get_storage_key, list_tensors
 from shardembed.models.programs.records import (
     NO_GRADIENT_METHODS,
@@ -268,7 +269,11 @@ def capture_training(
         return [loss.detach(), is_valid, *gradients, *changes]
 
     backends = [SDPBackend.MATH, *[SDPBackend.FLASH_ATTENTION] * fuses_attention]
-    with torch.enable_grad(), sdpa_kernel(backends):
+    with (
+        torch.enable_grad(),
+        sdpa_kernel(backends),
+        refuse_symbolic_texts(UncompilableModelError),
+    ):
         trace = make_fx(compute_results, tracing_mode="symbolic", _allow_non_fake_inputs=True)
         module = trace(*sizes, *arguments)
     pairs = zip(module.graph.find_nodes(op="placeholder")[len(sizes) :], examples, strict=True)

@@ -10,11 +10,12 @@ import xxhash
 from numpy.typing import NDArray
 
 from shardembed.errors import InvalidJobError, ModelAllocationError
-from shardembed.models.checks.determinism import (
-    SyntheticInput,
-    draw_synthetic_input,
-    draw_values,
-    hash_array,
+from shardembed.models.checks.determinism import SyntheticInput, draw_values, hash_array
+from shardembed.models.checks.input_variants import (
+    PLAIN_VARIANT,
+    DenseRange,
+    Variant,
+    draw_varied_input,
 )
 from shardembed.models.checks.synthetic_lengths import apply_length_pattern
 from shardembed.models.compiled import compute_gradient_values
@@ -38,9 +39,7 @@ class InputKind(NamedTuple):
     sequence_length: int  # At most `max_length`.
     bag_length: int
     is_full: bool = False  # Whether all samples have those lengths.
-    # Dense values are the multiples of this step between the two bounds, or in (0, 1) without one.
-    dense_step: float = 0
-    dense_bounds: tuple[int, int] = (0, 1)
+    variant: Variant = PLAIN_VARIANT
     repeats_samples: bool = False  # Whether each pair of samples has equal IDs.
 
 
@@ -48,9 +47,10 @@ class InputKind(NamedTuple):
 EXAMPLE_KIND = InputKind(32, 2)
 # A model may reject the values of some, as an index that is out of range.
 FURTHER_KINDS = (
-    InputKind(2, 1, dense_step=0.1, dense_bounds=(0, 2)),
-    InputKind(4096, 3, is_full=True, dense_step=1, dense_bounds=(0, 4)),
-    InputKind(4096, 3, dense_step=0.5, dense_bounds=(-30, 30), repeats_samples=True),
+    InputKind(2, 1, variant=Variant(DenseRange(0, 2, 0.1))),
+    InputKind(4096, 3, is_full=True, variant=Variant(DenseRange(0, 4))),
+    InputKind(4096, 3, variant=Variant(DenseRange(-30, 30, 0.5)), repeats_samples=True),
+    InputKind(8, 2, variant=Variant(has_nulls=True)),
 )
 MAX_UNBOUNDED_LENGTH = 48
 
@@ -80,13 +80,11 @@ def create_input(runner: DenseRunner, kind: InputKind, key: int = 0) -> Syntheti
     lengths[:, : None if kind.is_full else 1] = limits[:, None]
     if kind.repeats_samples:
         lengths = lengths[:, np.arange(shape[1]) // 2 * 2]
-    inputs = draw_synthetic_input(spec, apply_length_pattern(spec, lengths), key, VECTOR_SCALE)
+    lengths = apply_length_pattern(spec, lengths)
+    inputs = draw_varied_input(spec, lengths, key, VECTOR_SCALE, kind.variant)
     if kind.repeats_samples:
         repeat_vectors(runner, inputs)
-    batch, (low, high) = inputs.batch, kind.dense_bounds
-    if kind.dense_step:
-        values = low + (high - low) * batch.dense.astype(np.float64)
-        batch.dense[:] = np.floor(values / kind.dense_step) * kind.dense_step
+    batch = inputs.batch
     weights = draw_values(batch.sample_count, key + 5) + np.float32(0.5)
     keys = np.arange(batch.sample_count) // 2 if runner.job.data.request_column else None
     return inputs._replace(batch=batch._replace(sample_weights=weights, request_keys=keys))

@@ -7,7 +7,7 @@ for every value that those sizes can have.
 import functools
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, get_args
 
 import numpy as np
 import torch
@@ -16,6 +16,7 @@ from torch import Tensor
 
 from shardembed.config.job import MAX_BAG_LENGTH
 from shardembed.models.call_arguments import decode_argument
+from shardembed.models.checks.input_variants import PLAIN_VARIANT, Variant
 from shardembed.models.execution.tensor_embeddings import TensorEmbeddingBatch, create_full_groups
 from shardembed.models.graphs.execution import GraphInputs
 from shardembed.models.graphs.functions import NUMBER_FUNCTIONS
@@ -27,7 +28,12 @@ from shardembed.models.graphs.records import (
     Node,
     iterate_references,
 )
-from shardembed.models.graphs.size_replay import SHAPE_FUNCTIONS, SizeReplay, create_placeholder
+from shardembed.models.graphs.size_replay import (
+    SHAPE_FUNCTIONS,
+    SizeReplay,
+    Variation,
+    create_placeholder,
+)
 from shardembed.models.graphs.tracing import Trace
 from shardembed.models.specification import ModelSpec
 
@@ -41,6 +47,7 @@ class InputShape(NamedTuple):
     sample_count: int
     max_lengths: tuple[int, ...]  # By feature, those of the first sample's bags.
     is_full: bool = False  # Whether all samples have these lengths.
+    variant: Variant = PLAIN_VARIANT
 
 
 class Variable(NamedTuple):
@@ -213,12 +220,23 @@ class GuardCoverage:
             for shape, row in self._observe_long_sequences(replay, count, len(indices)):
                 shapes.append(shape)
                 rows.append(row)
-        return {
+        sizes = {
             index: self._classify_size(
                 shapes, tuple(row.get(index) for row in rows), index in data_dependent_indices
             )
             for index in indices
         }
+        # All fixed inputs may agree on a size that values determine, such as that of `unique()`.
+        constants = {index for index in indices if not isinstance(sizes[index], Variable)}
+        sources = find_dependent_nodes(
+            trace.graph.nodes, (DENSE, *EMBEDDING_METHODS), SIZE_FUNCTIONS
+        )
+        shape = max(zip(self._shapes, rows, strict=False), key=lambda pair: len(pair[1]))[0]
+        for variation in get_args(Variation) if constants else ():
+            variations = dict.fromkeys(sources, variation)
+            row = replay.observe_nodes(self._create_inputs(shape), variations=variations)
+            sizes |= {x: UNKNOWN for x in constants if row.get(x, sizes[x]) != sizes[x]}
+        return sizes
 
     def _classify_size(
         self, shapes: list[InputShape], observations: tuple[Any, ...], depends_on_data: bool

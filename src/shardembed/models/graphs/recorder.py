@@ -22,6 +22,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 
 from shardembed.models.call_arguments import UnsupportedArgumentError, encode_argument
 from shardembed.models.execution.random_draws import bind_arguments, is_random_call
+from shardembed.models.graphs.data_assignments import CopiedAssignments
 from shardembed.models.graphs.functions import (
     AUTOGRAD_NAMES,
     NUMBER_FUNCTIONS,
@@ -36,6 +37,13 @@ from shardembed.models.graphs.records import (
     STATE,
     Node,
     iterate_references,
+)
+from shardembed.models.graphs.text_conversions import (
+    TEXT_NAMES,
+    TEXT_REASON,
+    find_converting_frame,
+    is_building_message,
+    is_standard_library,
 )
 from shardembed.models.graphs.traced_numbers import TracedFloat, TracedInteger, TracedNumber
 from shardembed.models.graphs.written_constants import AccessLog
@@ -106,11 +114,11 @@ def find_caller(skipped_prefixes: tuple[str, ...]) -> FrameType:
     return frame
 
 
-def describe_location() -> str:
-    """Return the current line of the user's code."""
-    frame = find_caller(LIBRARY_DIRECTORIES)
+def describe_location(frame: FrameType | None = None) -> str:
+    """Return the line of `frame`, or the current one of the user's code."""
+    frame = frame or find_caller(LIBRARY_DIRECTORIES)
     path, number = frame.f_code.co_filename, frame.f_lineno
-    if frame.f_globals.get("__name__", "").partition(".")[0] in sys.stdlib_module_names:
+    if is_standard_library(frame.f_globals):
         return UNKNOWN_LOCATION
     return f"{Path(path).name}, line {number}: {linecache.getline(path, number).strip()}"
 
@@ -146,13 +154,20 @@ class OperatorMonitor(TorchDispatchMode):
 class GraphRecorder(TorchFunctionMode):
     """It never interrupts the user's code: `refusal` has the first reason against the graph."""
 
-    def __init__(self, is_stored: bool, negated_guard_number: int = 0) -> None:
+    def __init__(
+        self, is_stored: bool, negated_guard_number: int = 0, rebinds_data: bool = False
+    ) -> None:
         """A graph that is only hashed may have any function and argument.
 
         The code receives the wrong outcome of guard `negated_guard_number`, counted from 1.
+        Without `rebinds_data`, `tensor.data = value` is recorded as a copy.
         """
         super().__init__()
         self._is_stored, self._negated_guard_number = is_stored, negated_guard_number
+        self._rebinds_data = rebinds_data
+        self.assignments = CopiedAssignments()
+        self._replaced_tensors: list[Tensor] = []  # They keep their storage keys unique.
+        self.text_guard_indices: set[int] = set()
         self.nodes: list[Node] = []
         self.locations: list[str] = []
         self.constants: dict[int, Tensor] = {}  # By node, the values at their first use.
@@ -198,6 +213,7 @@ class GraphRecorder(TorchFunctionMode):
             {name: self._encode_argument(each) for name, each in kwargs.items()},
             str(torch.get_autocast_dtype("cpu")).removeprefix("torch.") if uses_autocast else None,
         )
+        self.assignments.add_node(node)
         dependences = (self._dependences[each["node"]] for each in iterate_references(node))
         return self._append_node(node, max(dependences, default=Dependence.NONE))
 
@@ -217,8 +233,8 @@ class GraphRecorder(TorchFunctionMode):
         tensor = self._constant_tensors[index]
         return self._access_log.select_read_values(tensor, self.constants[index])
 
-    def refuse_graph(self, reason: str) -> None:
-        self.refusal = self.refusal or f"{reason} ({describe_location()})"
+    def refuse_graph(self, reason: str, frame: FrameType | None = None) -> None:
+        self.refusal = self.refusal or f"{reason} ({describe_location(frame)})"
 
     def record_input_call(
         self, function_name: str, function: Callable[..., Any], args: Any, kwargs: Any
@@ -261,6 +277,19 @@ class GraphRecorder(TorchFunctionMode):
             node = Node(GUARD, [{"node": index}, self._encode_argument(expected)])
             self.effect_indices.add(self._append_node(node, Dependence.NONE))
 
+    def record_text(self, index: int, expected: object = None) -> None:
+        """Training runs the code, so it needs no guard. `expected` is None for a tensor."""
+        is_scoring = self._is_stored or self.guard_count < self._negated_guard_number
+        dependence = self._dependences[index]
+        if not (is_scoring and dependence) or is_building_message():
+            return
+        if expected is None or dependence == Dependence.VALUES:
+            self.refuse_graph(TEXT_REASON, find_converting_frame(sys._getframe()))
+        else:
+            self.guard_count += 1
+            node = Node(GUARD, [{"node": index}, self._encode_argument(expected)])
+            self.text_guard_indices.add(self._append_node(node, Dependence.NONE))
+
     def observe_operator(
         self, function: Any, args: Sequence[Any], kwargs: Mapping[str, Any], result: object
     ) -> None:
@@ -302,10 +331,7 @@ class GraphRecorder(TorchFunctionMode):
 
     def _record_call(self, function: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
         accessor, name = get_call_names(function)
-        if (accessor, name) == ("__set__", "data") and len({(x.shape, x.dtype) for x in args}) == 1:
-            if not args[0].is_set_to(args[1]):  # As after `data -= 1`, or in `Module.to`.
-                target = self._record_call(Tensor.detach, args[:1], {})
-                self._record_call(Tensor.copy_, (target, args[1]), {})
+        if (accessor, name) == ("__set__", "data") and self._record_assignment(*args):
             return None
         for tensor in list_tensors((args, kwargs)):
             self._find_node(tensor)  # The call may change a constant.
@@ -313,6 +339,10 @@ class GraphRecorder(TorchFunctionMode):
         self.call_log = log
         result = function(*remove_tracing(args), **remove_tracing(kwargs))
         self.call_log = None
+        if name in TEXT_NAMES:
+            self.record_text(self._tensors[id(args[0])][1])
+        elif name == "nbytes" and self._is_stored:
+            return self._record_size("numel", args, {}, args[0].numel()) * args[0].itemsize
         if name in SIZE_NAMES | RANK_NAMES:
             return self._record_size(name, args, kwargs, result)
         if name in AUTOGRAD_NAMES:
@@ -344,12 +374,33 @@ class GraphRecorder(TorchFunctionMode):
             self.effect_indices.add(index)
         for tensor in self._call_writes:
             self.mark_written(tensor)
+            self.assignments.add_write(tensor, self._tensors.values())
             self._raise_dependence(tensor, self._dependences[index])
         self._mark_selections(list_tensors(args), list_tensors(result))
         if name in ("__int__", "__index__", "__float__"):  # Python accepts only plain numbers.
             self.record_guard(index, result)
             return result
         return self._trace_result(result, index)
+
+    def _record_assignment(self, target: Tensor, value: Tensor) -> bool:
+        """Return whether `target.data = value` has been recorded."""
+        has_same_shape = (target.shape, target.dtype) == (value.shape, value.dtype)
+        if self._rebinds_data:
+            self._find_node(target)
+            index = self.add_node("Tensor.detach", value)
+            self._replaced_tensors.append(target.detach())
+            target.data = value
+            self._register_tensor(target, index)
+            self._mark_selections([value], [target])
+        elif not has_same_shape:
+            self.assignments.is_exact = False
+            return False
+        elif not target.is_set_to(value):  # As after `data -= 1`, or in `Module.to`.
+            self._record_call(
+                Tensor.copy_, (self._record_call(Tensor.detach, (target,), {}), value), {}
+            )
+            self.assignments.add_assignment(target, value, self._tensors.values())
+        return True
 
     def _mark_selections(self, arguments: list[Tensor], results: list[Tensor]) -> None:
         """A result is one too if only selections among `arguments` have its length.
@@ -474,6 +525,7 @@ class GraphRecorder(TorchFunctionMode):
         if id(value) not in self._tensors:
             if dependence:
                 self.refuse_graph("it reads a view that no PyTorch function of this pass returned")
+            self.assignments.add_constant(value)
             self._add_constant(value)
         index = self._tensors[id(value)][1]
         self._dependences[index] = max(self._dependences[index], dependence)  # After a write.

@@ -13,7 +13,8 @@ from numpy.typing import NDArray
 from torch import nn
 
 from shardembed.errors import InvalidJobError, ModelAllocationError
-from shardembed.models.checks.determinism import SyntheticInput, draw_synthetic_input, draw_values
+from shardembed.models.checks.determinism import SyntheticInput, draw_values
+from shardembed.models.checks.input_variants import VARIANTS, draw_varied_input
 from shardembed.models.execution.runner import DenseRunner
 from shardembed.models.graphs.coverage import Gap, GuardCoverage, InputShape
 from shardembed.models.graphs.execution import (
@@ -52,7 +53,8 @@ def create_input(spec: ModelSpec, shape: InputShape) -> SyntheticInput:
     max_lengths = np.array(shape.max_lengths)[:, None]
     lengths = (draw_values(shape.sample_count, 0) * (max_lengths + 1)).astype(np.int64)
     lengths[:, : None if shape.is_full else 1] = max_lengths
-    return draw_synthetic_input(spec, lengths, shape.sample_count + lengths.sum(), VECTOR_SCALE)
+    key = shape.sample_count + lengths.sum()
+    return draw_varied_input(spec, lengths, key, VECTOR_SCALE, shape.variant)
 
 
 def list_shapes(
@@ -164,12 +166,30 @@ class ScoringTracer:
                     f"its Python code takes a path that no fixed input reaches ({gap.location})"
                 )
                 raise build_refusal(self._add_length_remedy(reason))
+        self._check_variants(first)
         names = [(name, isinstance(each, nn.Parameter)) for name, each in self._state.items()]
         graphs = [trace.graph for trace in self.traces]
         return ScoringGraphs(1, graphs, self._full_count * self._allows_padding, names)
 
+    def _check_variants(self, shape: InputShape) -> None:
+        """These add no graph, which would change the hash that an earlier release stored."""
+        shapes = [shape._replace(variant=each) for each in VARIANTS]
+        for varied, logits in call_in_fork(predict_with_code, self._runner, shapes).items():
+            try:
+                is_equal = has_same_logits(logits, self._predict(varied))
+            except GuardError as error:
+                reason = f"its Python code depends on the values of a tensor ({error.location})"
+                raise build_refusal(reason) from None
+            if not is_equal:
+                values = "null elements" if varied.variant.has_nulls else "other dense values"
+                raise build_refusal(f"with {values}, the graph has other outputs than the code")
+
     def _add_graph(self, shape: InputShape) -> None:
-        trace = call_in_fork(trace_scoring, self._runner, create_input(self._runner.spec, shape))
+        arguments = (self._runner, create_input(self._runner.spec, shape))
+        trace = call_in_fork(trace_scoring, *arguments) or call_in_fork(
+            trace_scoring, *arguments, True
+        )
+        assert trace
         self.traces.append(trace)
         self._traced_shapes.append(shape)
         self._functions.append(GraphFunction(trace.graph, trace.constants))

@@ -1,8 +1,8 @@
 """Replays a graph without its guards, to observe the sizes that they read on any input."""
 
 import math
-from collections.abc import Callable, Collection, Sequence
-from typing import Any
+from collections.abc import Callable, Collection, Mapping, Sequence
+from typing import Any, Literal
 
 import torch
 from torch import Tensor
@@ -29,6 +29,21 @@ SHAPE_FUNCTIONS = frozenset(
 VALUE_TAGS = frozenset({torch.Tag.dynamic_output_shape, torch.Tag.data_dependent_output})
 
 
+# Which values a replay changes: the arguments that determine a size, or the integers that it reads.
+Variation = Literal["selections", "integers"]
+
+
+def vary_selection(tensor: Tensor) -> Tensor:
+    """Return a mask with another count, or distinct positive values."""
+    if tensor.dtype == torch.bool:
+        return torch.full_like(tensor, not tensor.all())
+    return torch.arange(1, tensor.numel() + 1).reshape(tensor.shape).to(tensor.dtype)
+
+
+def increment_integers(value: Any) -> Any:
+    return tree_map_only(int, lambda each: each if isinstance(each, bool) else each + 1, value)
+
+
 def create_placeholder(shape: Sequence[int], dtype: torch.dtype = torch.float32) -> Tensor:
     return torch.zeros((), dtype=dtype).expand(shape)
 
@@ -45,6 +60,7 @@ class SizeMode(TorchDispatchMode):
         self._limits_memory = limits_memory
         self.has_read_values = False  # Whether values may have determined a size.
         self.has_placeholder = False
+        self.variation: Variation | None = None
 
     @classmethod
     def _should_skip_dynamo(cls) -> bool:
@@ -58,6 +74,8 @@ class SizeMode(TorchDispatchMode):
         if function is torch.ops.aten.index.Tensor:
             reads_values = any(each.dtype == torch.bool for each in list_tensors(args[1]))
         self.has_read_values |= reads_values
+        if reads_values and self.variation:
+            return self._call_varied_operator(function, list(args), kwargs)
         if not self._limits_memory:
             return function(*args, **kwargs)
         meta_args, meta_kwargs = tree_map_only(Tensor, lambda x: x.to("meta"), (args, kwargs))
@@ -75,6 +93,17 @@ class SizeMode(TorchDispatchMode):
         if function._schema.is_mutable:
             return args[0]
         return tree_map_only(Tensor, lambda x: create_placeholder(x.shape, x.dtype), result)
+
+    def _call_varied_operator(self, function: Any, args: list[Any], kwargs: Any) -> Any:
+        if self.variation == "integers":
+            return increment_integers(function(*args, **kwargs))
+        if function is torch.ops.aten.index.Tensor:
+            is_mask = [each is not None and each.dtype == torch.bool for each in args[1]]
+            args[1] = [vary_selection(x) if y else x for x, y in zip(args[1], is_mask, strict=True)]
+        elif torch.Tag.dynamic_output_shape in function.tags:
+            index = int(function is torch.ops.aten.masked_select.default)
+            args[index] = vary_selection(args[index])
+        return function(*args, **kwargs)
 
 
 def create_recurrent_placeholder(node: Node) -> Callable[[list[Any]], Any]:
@@ -100,7 +129,12 @@ class SizeReplay:
         self._last_uses = {x: index for index, each in enumerate(self._arguments) for x in each}
         self.data_dependent_indices = set[int]()  # Of the nodes whose sizes may depend on values.
 
-    def observe_nodes(self, inputs: GraphInputs, limits_memory: bool = False) -> dict[int, Any]:
+    def observe_nodes(
+        self,
+        inputs: GraphInputs,
+        limits_memory: bool = False,
+        variations: Mapping[int, Variation] | None = None,
+    ) -> dict[int, Any]:
         """Return the results of the observed nodes, except those for which a call has failed.
 
         A result that the values or the strides of a placeholder have determined is None.
@@ -117,8 +151,11 @@ class SizeReplay:
                     function = create_recurrent_placeholder(node)
                 mode.has_read_values = node.function in SELECTING_METHODS
                 mode.has_placeholder = not placeholder_indices.isdisjoint(arguments)
+                mode.variation = variations.get(index) if variations else None
                 try:
                     result = function(results)
+                    if mode.variation == "integers" and node.function == "Tensor.tolist":
+                        result = increment_integers(result)
                     is_written = index in self._trace.graph.written_indices
                     results[index] = result.clone() if is_written else result
                 except Exception:  # The code would fail too, or take another path.

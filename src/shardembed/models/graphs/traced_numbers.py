@@ -19,6 +19,8 @@ class NumberRecorder(Protocol):
 
     def record_guard(self, index: int, expected: object) -> None: ...
 
+    def record_text(self, index: int, expected: object) -> None: ...
+
 
 class TracedNumber:
     def __init__(self, recorder: NumberRecorder, index: int, value: Any) -> None:
@@ -57,10 +59,18 @@ class TracedNumber:
     def __deepcopy__(self, memo: object) -> "TracedNumber":
         return self
 
+    def __copy__(self) -> "TracedNumber":
+        return self
+
+    def __reduce_ex__(self, protocol: object) -> tuple[Any, ...]:
+        return type(self.traced_value), (self.guard_value(),)
+
     def __repr__(self) -> str:
+        self.recorder.record_text(self.node_index, self.traced_value)
         return repr(self.traced_value)
 
     def __format__(self, specification: str) -> str:
+        self.recorder.record_text(self.node_index, self.traced_value)
         return format(self.traced_value, specification)
 
 

@@ -1,6 +1,7 @@
 """Traces one pass of the user's code. Each function changes the model, so call it in a fork."""
 
 import contextlib
+import copy
 import sys
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
@@ -143,8 +144,11 @@ def is_validation(runner: DenseRunner, inputs: SyntheticInput, guard_number: int
     return False
 
 
-def trace_scoring(runner: DenseRunner, inputs: SyntheticInput) -> Trace:
-    recorder = GraphRecorder(is_stored=True)
+def trace_scoring(
+    runner: DenseRunner, inputs: SyntheticInput, rebinds_data: bool = False
+) -> Trace | None:
+    """Return None if the pass needs `rebinds_data`."""
+    recorder = GraphRecorder(is_stored=True, rebinds_data=rebinds_data)
     outputs = record_scoring(runner, inputs, recorder)
     if isinstance(outputs, Mapping):  # Only the loss can use an object of another type.
         outputs = {
@@ -152,7 +156,8 @@ def trace_scoring(runner: DenseRunner, inputs: SyntheticInput) -> Trace:
             for name, value in outputs.items()
             if isinstance(value, int | float | str | None) or list_tensors(value)
         }
-    return finish_trace(recorder, outputs)
+    output_index = recorder.add_node(OUTPUT, outputs)
+    return finish_trace(recorder, output_index) if recorder.assignments.is_exact else None
 
 
 def trace_training(runner: DenseRunner, inputs: SyntheticInput) -> Trace:
@@ -184,7 +189,7 @@ def trace_training(runner: DenseRunner, inputs: SyntheticInput) -> Trace:
     for node in (recorder.nodes[index] for index in recorder.list_written_inputs()):
         if node.function == STATE and isinstance(state.get(node.args[0]), nn.Parameter):
             raise build_parameter_write_error(node.args[0])
-    return finish_trace(recorder, root)
+    return finish_trace(recorder, recorder.add_node(OUTPUT, root))
 
 
 def hash_tensor(tensor: Tensor) -> str:
@@ -197,21 +202,31 @@ def hash_nodes(nodes: list[Any]) -> str:
     return xxhash.xxh3_128_hexdigest(msgspec.json.encode(nodes, order="sorted"))
 
 
-def finish_trace(recorder: GraphRecorder, outputs: object) -> Trace:
-    """Keep the nodes on which the outputs, a guard, a write or a random draw depend."""
-    required = {recorder.add_node(OUTPUT, outputs), *recorder.effect_indices}
+def finish_trace(recorder: GraphRecorder, output_index: int) -> Trace:
+    """The hashes omit the guards of texts, which the graphs in commits of 0.5.0 lack."""
     if recorder.refusal:
         raise build_refusal(recorder.refusal)
-    for index in reversed(range(len(recorder.nodes))):
+    roots = {output_index, *recorder.effect_indices}
+    if not recorder.text_guard_indices:
+        return build_trace(recorder, recorder.nodes, roots)
+    trace = build_trace(recorder, copy.deepcopy(recorder.nodes), roots)
+    guarded = build_trace(recorder, recorder.nodes, roots | recorder.text_guard_indices)
+    return trace._replace(graph=guarded.graph, constants=guarded.constants)
+
+
+def build_trace(recorder: GraphRecorder, nodes: list[Node], roots: set[int]) -> Trace:
+    """Keep the `nodes` on which `roots` depend. This renumbers their references in place."""
+    required = set(roots)
+    for index in reversed(range(len(nodes))):
         if index in required:
-            required.update(each["node"] for each in iterate_references(recorder.nodes[index]))
+            required.update(each["node"] for each in iterate_references(nodes[index]))
     new_indices = {index: new_index for new_index, index in enumerate(sorted(required))}
     written_indices = [index for index in recorder.list_written_inputs() if index in required]
     graph = Graph([], [new_indices[index] for index in written_indices], {})
     constants, constant_names, lines = dict[str, Tensor](), [], defaultdict[str, list[Any]](list)
     further_constants: list[Tensor] = []
     for index, new_index in new_indices.items():
-        node, location = recorder.nodes[index], recorder.locations[index]
+        node, location = nodes[index], recorder.locations[index]
         for reference in iterate_references(node):
             reference["node"] = new_indices[reference["node"]]
         lines[location].append(node)
@@ -229,7 +244,7 @@ def finish_trace(recorder: GraphRecorder, outputs: object) -> Trace:
         further_constants += contents
         lines[location] += map(hash_tensor, contents)
         graph.nodes.append(node)
-    operator_hash = hash_nodes([recorder.nodes[index] for index in new_indices])
+    operator_hash = hash_nodes([nodes[index] for index in new_indices])
     lines.pop(UNKNOWN_LOCATION, None)
     line_hashes = {location: hash_nodes(nodes)[:8] for location, nodes in lines.items()}
     graph_hash = hash_nodes([operator_hash, *constant_names, *map(hash_tensor, further_constants)])

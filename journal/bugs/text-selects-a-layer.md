@@ -1,0 +1,22 @@
+# The text of a traced value selected a layer
+
+Found by an independent model-run test of 0.5.0.
+
+**Symptom.** `self.towers[str(scene)]` scored all scenes with the tower of the fixed inputs (0.028 instead of 0.975). With a fallback
+tower, a compiled program trained only that one, and the serving export of an eager model served only it.
+
+**Cause.** A conversion to text recorded no guard, so that a `print` would not refuse a model. PyTorch's symbolic tracers return a
+text such as `"u0"`. No comparison saw it, because the dense values of the fixed inputs were in (0, 1).
+
+**Fix.** One rule serves the three tracers: the source must show that the text reaches only an output or an exception
+(`models/graphs/text_conversions.py`). Otherwise the text of a value is refused, and that of a size is a guard. Pickling a traced
+number and `nbytes` are recorded too. The scoring graph is also compared with the code on null elements and five ranges of dense values.
+
+Options that were rejected without being built: a subclass of `str` loses its marker in any concatenation. A second trace with another text takes the
+same fallback. Refusing every conversion would refuse each model that logs. The guards of texts are not hashed, so that a job
+with `layers[str(x.shape[1])]` resumes.
+
+**Cost.** Six more passes of the code and of the graph at the launch. A harmless text that is kept in an attribute, or built without a
+source file, is refused in evaluation mode. A logger is recognized by the name of its method, in a call whose result is discarded.
+
+**Test.** `tests/models/test_value_escapes.py`.

@@ -1,0 +1,154 @@
+"""A graph has every effect of a tensor's values on the code, or the model is refused."""
+
+import re
+
+import numpy as np
+import pytest
+
+import shardembed
+from shardembed.errors import InvalidJobError
+from shardembed.export.serving.writer import write_serving_export
+from shardembed.reference.trainer import ReferenceTrainer, run_reference
+from tests.support.model_changes import EAGER, describe_host
+from tests.support.stateful_models import create_model_job
+
+DEFINITIONS = """
+import copy, io, logging, pickle, pprint, string, sys, warnings
+OFFSETS, NAMES, LOGGER = {"5000": 1.0}, [], logging.getLogger(__name__)
+def describe(value): return f"{value}"
+def report(rank, text):
+    if rank == 0: LOGGER.debug("scene %s", text)
+def log(text): NAMES[:] = [text]
+"""
+SCENE = "scenes = dense[:, 0].long()\nscene = scenes[0].item()\n"
+RETURN = "\nreturn 0 * self.head.bias + 0 * embeddings['item'].sum(1) + extra"
+
+
+def create_job(directory, forward, model=None):
+    options = {"training": {"max_steps": 0}}
+    return create_model_job(
+        directory, "", forward + RETURN, DEFINITIONS, model=model, job_options=options
+    )
+
+
+def predict_logits(directory, values):
+    count = len(values)
+    request = {"user": [1] * count, "item": [1] * count, "history": [[1]] * count}
+    request |= {"tag": [1] * count, "dense_0": values, "dense_1": [0.0] * count}
+    scores = shardembed.load_model(directory / "model").predict(request)
+    return np.log(scores / (1 - scores))
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "key = str(scene)",
+        "key = f'{scene:d}'",
+        "key = '%s' % scene",
+        "key = repr(scenes.tolist())",
+        "key = f'{scenes[0]}'",
+        "key = str(scenes)",
+        "key = string.Template('$x').substitute(x=scene)",
+        "key = pprint.pformat(scene)",
+        "key = str(pickle.loads(pickle.dumps(scene)))",
+        "key = describe(scene)",
+        "key = str(copy.copy(scene)); print(key)",
+        "log(str(scene)); key = NAMES[0]",
+        "text = io.StringIO(); print(scene, file=text); key = text.getvalue().strip()",
+    ],
+)
+def test_text_that_may_select_a_layer_is_refused(tmp_path, statement):
+    job = create_job(tmp_path, f"{SCENE}{statement}\nextra = OFFSETS.get(key, 0.0)")
+    with pytest.raises(InvalidJobError, match=r"cannot be traced.*value.*ranking\.py, line"):
+        describe_host(job)
+
+
+MESSAGES = """
+print(scene, f"{scenes[0]:>4} {dense.shape}", ", ".join(str(x) for x in (scene, 1)))
+LOGGER.info(f"{dense.mean().item():.3f}")
+logging.getLogger("ranker").warning("%s", scenes)
+sys.stderr.write("{}".format(scene))
+report(0, describe(scene))
+torch._assert(len(dense) < 10**6, f"scene {scene}")
+message = "scene " + str(scene)
+message += repr(dense.size(0))
+warnings.warn(message, DeprecationWarning)
+assert len(dense) < 10**6, message
+with torch.profiler.record_function(f"batch {dense.size(0)}"): pass
+if self.training: NAMES[:] = [str(scene)]
+"""
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_messages_are_accepted(tmp_path):
+    run_reference(create_job(tmp_path, f"{SCENE}{MESSAGES}extra = dense[:, 0]"), tmp_path / "model")
+    np.testing.assert_allclose(predict_logits(tmp_path, [2.0, -1.0]), [2, -1], atol=1e-5)
+
+
+def test_text_of_a_constant_size_keeps_the_hash(tmp_path):
+    hashes = [
+        describe_host(create_job(tmp_path / name, f"extra = {{'2': 1.0}}[{key}]"))[0].graphs
+        for name, key in (("text", "str(dense.shape[1])"), ("literal", "'2'"))
+    ]
+    assert hashes[0].scoring_hash == hashes[1].scoring_hash
+
+
+def test_text_of_an_unbounded_length_is_refused(tmp_path):
+    forward = "extra = OFFSETS.get(str(embeddings.get_sequence('a').mask.shape[1]), 0.0)"
+    table = {"num_embeddings": 50, "embedding_dim": 4}
+    options = {"tables": [table | {"name": "item"}, table | {"name": "a", "pooling": "none"}]}
+    with pytest.raises(InvalidJobError, match=r"cannot be traced.*Set max_length"):
+        describe_host(create_model_job(tmp_path, "", forward, DEFINITIONS, job_options=options))
+
+
+@pytest.mark.parametrize("key", ["str(scene)", "f'{scenes[0]}'"])
+def test_text_in_training_is_not_compiled(tmp_path, key):
+    forward = f"{SCENE}if self.training: extra = OFFSETS.get({key}, 0.0)"
+    with pytest.raises(InvalidJobError, match=f"cannot be compiled: .* text .*{re.escape(key)}"):
+        ReferenceTrainer(create_job(tmp_path, forward, {"execution": "compiled"}))
+
+
+@pytest.mark.parametrize(
+    ("statement", "reason"),
+    [
+        ("extra = OFFSETS.get(str(scene), 0.0)", "to a text"),
+        ("x = dense[:, 0]; x.data = x.data.clamp(max=5000); extra = x", "torch.export"),
+    ],
+)
+def test_serving_refuses_what_its_program_lacks(tmp_path, statement, reason):
+    run_reference(create_job(tmp_path, SCENE + statement, EAGER), tmp_path / "model")
+    with pytest.raises(InvalidJobError, match=reason):
+        write_serving_export(tmp_path / "model", tmp_path / "serving")
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "for each in buckets.unique(): extra += each",
+        "extra = len(buckets.bincount().tolist())",
+        "extra = len(torch.arange(buckets.max().item() + 1).unbind())",
+        "extra = len(torch.arange(buckets.max().tolist() + 1).unbind())",
+        "extra = len(nn.functional.one_hot(buckets).unbind(1))",
+        "for each in torch.arange(3)[(buckets[:, None] == torch.arange(3)).any(0)]: extra += each",
+    ],
+)
+def test_count_that_all_fixed_inputs_share_is_no_constant(tmp_path, statement):
+    job = create_job(tmp_path, f"buckets = (dense[:, 0] > 5000).long()\n{statement}")
+    with pytest.raises(InvalidJobError, match=f"cannot be traced.*{re.escape(statement)}"):
+        describe_host(job)
+
+
+@pytest.mark.parametrize(
+    ("statements", "expected"),
+    [
+        ("x = dense[:, 0]; x.data = x.data.clamp(max=5000); extra = dense[:, 0] - x", 2),
+        ("x = dense[:, 0] * 1; y = x.data; x.data = x.clamp(max=5000); extra = y - x", 2),
+        ("x, y = dense.T * 1; y.data = x; x.clamp_(max=5000); extra = dense[:, 0] - y", 2),
+        ("x, y = dense.T * 1; y.data = x; y.clamp_(max=5000); extra = dense[:, 0] - x", 2),
+        ("x = dense * 1; x.data = x[:, 0].clamp(max=5000); extra = dense[:, 0] - x", 2),
+        ("x = dense[:, 0] * 1; x.data = x.data.clamp(max=5000); extra = x - 4999", 1),
+    ],
+)
+def test_data_assignment_changes_only_that_tensor(tmp_path, statements, expected):
+    run_reference(create_job(tmp_path, statements), tmp_path / "model")
+    np.testing.assert_allclose(predict_logits(tmp_path, [5002.0] * 2), [expected] * 2, atol=1e-5)
