@@ -137,6 +137,7 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [JSON replaced infinity and NaN by null, and nothing read the result back](nonfinite-values-lost-in-json.md)
 - [Generated code selected other buckets, and omitted range checks](operators-differ-from-aten.md)
 - [An ORC stripe was decoded whole](orc-stripe-decoded-whole.md)
+- [A resume with another `--output` replaced a later night](other-output-replaces-later-night.md)
 - [A hung mount at `commit.url` kept agents from a signal, and discarded their steps](outage-of-the-commit-location.md)
 - [A step above the limit of a message ended with status 1](oversized-step-status.md)
 - [An S3 store that ignores `If-None-Match` was accepted](partial-s3-conditions.md)

@@ -6,13 +6,17 @@ import deltalake
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 from shardembed.config.loader import load_job
 from shardembed.config.snapshot_pins import get_snapshot_pins
 from shardembed.data.listing import check_same_listing, list_dataset
 from shardembed.data.warehouse.tables import pin_snapshots, read_table_files
-from shardembed.errors import InvalidInputError
-from tests.support.warehouse import create_rows, read_row_numbers
+from shardembed.errors import InvalidInputError, InvalidJobError
+from shardembed.export.lineage.renamed_run import check_renamed_run
+from shardembed.export_format.provenance import Provenance
+from tests.support.nights import JobSequence
+from tests.support.warehouse import create_rows, create_table, read_row_numbers
 
 
 @pytest.mark.parametrize("is_reordered", [False, True])
@@ -77,3 +81,24 @@ def test_renames_do_not_change_the_columns_of_imported_files(
     read_table_files.cache_clear()
     check_same_listing(stored, list_dataset(job, "train"))
     assert read_row_numbers(job) == [row for row in range(40) for _ in range(2)]
+
+
+@pytest.mark.parametrize("table_format", ["delta", "iceberg"])
+def test_new_run_name_requires_the_rows_of_the_commit(tmp_path, monkeypatch, table_format):
+    rows = create_rows(1, 0)
+    writer = create_table(table_format, tmp_path / "t", rows.schema, ["dt"], tmp_path, monkeypatch)
+    writer.append_rows(rows)
+    source = writer.source | {"filter": "dt = '2027-01-01'"}
+    path = JobSequence(tmp_path).write_job(data={"train": source, "eval": None})
+    unpinned_job = load_job(path, ["training.run_name=corrected"])
+    job, stored = pin_snapshots(unpinned_job), Provenance("", None, 0, run_name="day")
+    writer.append_rows(create_rows(2, 40))
+    check_renamed_run(job, unpinned_job, stored)  # Only another day has changed.
+    writer.delete_first_file_rows([3])
+    with pytest.raises(InvalidJobError, match="new --job-id"):
+        check_renamed_run(job, unpinned_job, stored)
+    check_renamed_run(job, job, stored)  # The job file names the snapshot.
+    check_renamed_run(job, unpinned_job, replace(stored, run_name="corrected"))
+    check_renamed_run(job, unpinned_job, replace(stored, run_name=None))
+    with pytest.raises(InvalidJobError, match="new --job-id"):
+        check_renamed_run(job, unpinned_job, replace(stored, run_name=None, end_reason="completed"))

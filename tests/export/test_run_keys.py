@@ -18,6 +18,7 @@ from tests.support.candidates import (
 )
 from tests.support.jobs import allow_repeats
 from tests.support.nights import MODEL_SOURCE, JobSequence
+from tests.support.resumable_job import ResumableJob
 
 SOURCE = MODEL_SOURCE.replace(
     "self.label_names = spec.label_names",
@@ -313,3 +314,24 @@ def test_rollback_after_the_last_step_does_not_withhold_a_cold_start(nights):
     index = replace(index, provenance=end_run(index.job, provenance, url, "completed"))
     restore_previous_export(nights.output_directory)
     assert offer_result(nights, index).is_publishable
+
+
+def test_first_name_does_not_publish_a_withdrawn_intermediate_commit(nights):
+    job_path = nights.write_job(training=DEADLINE)
+    job = ResumableJob(load_job(job_path), nights.output_directory)
+    job.commit_steps(5)
+    job.export_commit()
+    restore_previous_export(nights.output_directory)
+    named_job = load_job(job_path, ["training.run_name=night"])
+    assert job.resume_job(named_job, nights.output_directory) == 3
+
+
+@pytest.mark.parametrize("has_later_night", [False, True])
+def test_resume_replaces_the_model_of_another_output_only_like_a_new_run(nights, has_later_night):
+    settings, output = load_job(nights.write_job(training=DEADLINE)), nights.directory / "other"
+    job = ResumableJob(settings, nights.directory / "mistyped")
+    job.commit_steps(30)
+    if has_later_night:
+        nights.run_night()
+    run_reference(load_job(nights.write_job(sample_count=256)), output)
+    assert job.resume_job(settings, output) == (3 if has_later_night else 0)

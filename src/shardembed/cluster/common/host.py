@@ -111,7 +111,7 @@ def load_kernels(job: Job) -> None:
 
 class Host:
     def __init__(self, job: Job, settings: AgentSettings, disk_id: str, events: EventLog) -> None:
-        self.job = job
+        self.job = self.unpinned_job = job  # Only `job` gets the snapshots of its tables.
         self.settings = settings
         self.events = events
         self.directory = Path(settings.state_directory)

@@ -173,7 +173,8 @@ def is_model_withdrawn(candidate: Candidate, state: OutputState) -> bool:
     is_withdrawn = is_run_withdrawn(provenance.get_identity(), publication)
     is_withdrawn |= is_unnamed_run_withdrawn(provenance, publication)
     if provenance.run_name:
-        is_marked = get_commit_marker_name(provenance.run_name, digest) in publication.marker_names
+        keys = filter(None, [provenance.run_name, provenance.unnamed_run_key])
+        is_marked = any(get_commit_marker_name(x, digest) in publication.marker_names for x in keys)
     return is_withdrawn or is_marked
 
 
@@ -254,7 +255,10 @@ def find_exported_result(
     def read_decision() -> PublicationDecision | None:
         state = read_output_state(ExportDirectory(url))
         for index, each in enumerate(state.list_accepted_lineage()):
-            if each.result_key in run.result_keys and each.model_digest == model_digest:
+            # The export of an intermediate commit has a result key of its own.
+            is_own_commit = each.exported_step and each.run_key in run.run_keys
+            is_own = is_own_commit or each.result_key in run.result_keys
+            if is_own and each.model_digest == model_digest:
                 if index:
                     return keep_later_result(url)
                 message = f"The model is already published in {url}."

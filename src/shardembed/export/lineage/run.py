@@ -14,13 +14,13 @@ from shardembed.compatibility.migration import is_later_export, migrate_provenan
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_text
 from shardembed.config.run_record import RunIdentity
-from shardembed.config.snapshot_pins import list_table_sources
 from shardembed.data.statistics.counts import EncodedCounts, add_host_counts, create_statistics
 from shardembed.data.statistics.sample_sketches import compress_sample_sketch
 from shardembed.data.table_overlap import add_missing_pins
 from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
 from shardembed.export.gate.input_baselines import add_export_baselines, remove_default_coverages
 from shardembed.export.lineage.changed_columns import sketch_stored_columns
+from shardembed.export.lineage.renamed_run import check_renamed_run
 from shardembed.export.lineage.repeated_files import find_repeated_file, identify_files
 from shardembed.export.lineage.repeated_samples import describe_repetition
 from shardembed.export.lineage.run_key import (
@@ -29,7 +29,6 @@ from shardembed.export.lineage.run_key import (
     get_released_source_hashes,
     hash_initial_values,
 )
-from shardembed.export.lineage.run_outcome import is_run_withdrawn
 from shardembed.export.lineage.start_decision import (
     SAME_RUN,
     StartFacts,
@@ -90,6 +89,7 @@ class ResumedCommit(NamedTuple):
     commit_time: float
     end_reason: EndReason | None  # Set if the job, as it is now, has no step left to train.
     is_copy: bool  # Whether a new job continues the commit of another.
+    unpinned_job: Job | None = None  # As it was loaded, without the commit's table snapshots.
 
 
 def read_published_index(url: str) -> ExportIndex | None:
@@ -287,17 +287,28 @@ def migrate_commit(inputs: RunInputs, commit: ResumedCommit, current: Provenance
     return replace(stored, run_key=current.run_key) if is_unchanged else stored
 
 
+def is_warm_start_replaced(job: Job, provenance: Provenance) -> bool:
+    """Return whether `warm_start.path` has another run's export than the one that was loaded."""
+    if job.warm_start is None or (index := read_published_index(job.warm_start.path)) is None:
+        return False
+    is_own = index.provenance is not None and index.provenance.start_time == provenance.start_time
+    loaded_digests = [each.model_digest for each in provenance.ancestors[:1]]
+    return not is_own and index.model_digest not in loaded_digests
+
+
 def update_output(inputs: RunInputs, provenance: Provenance, is_new_result: bool) -> Provenance:
     """Record an output that the run did not have so far.
 
     A result that was finished earlier may be older than that output's export, so it replaces none.
+    The same holds for a run whose warm start has been replaced, from which no new run could start.
     """
     url, stored = inputs.output_url, provenance.output
     if url is None or (stored and stored.url_hash == hash_url(url)):
         return provenance
-    output = record_output(url, read_published_index(url) if is_new_result else None)
+    may_replace = is_new_result and not is_warm_start_replaced(inputs.job, provenance)
+    output = record_output(url, read_published_index(url) if may_replace else None)
     if stored and stored.location_id == output.location_id:  # Only its mount path has changed.
-        output = replace(output, published_key=stored.published_key)
+        output = replace(stored, url_hash=output.url_hash, mount_depth=output.mount_depth)
     return replace(provenance, output=output)
 
 
@@ -315,20 +326,6 @@ def restore_deleted_output(stored: Provenance, url: str) -> None:
             create_location_id(ExportDirectory(url), output.location_id)
 
 
-def check_renamed_run(job: Job, stored: Provenance, url: str | None) -> None:
-    """A commit keeps its table snapshots, so under a new name it would ignore corrected rows."""
-    has_table = any(key == "train" for key, _ in list_table_sources(job))
-    if not (url and has_table) or job.training.run_name == stored.run_name:
-        return
-    if is_run_withdrawn(stored.get_identity(), read_output_state(ExportDirectory(url)).publication):
-        raise InvalidJobError(
-            f"The job's commit is of a run that was rolled back in {url}. A new training.run_name "
-            "would publish it again, without reading the current snapshot of data.train. To train "
-            "on that, use new state directories, and a new --job-id if the job has one. To publish "
-            "the withdrawn model, use `shardembed export` or `shardembed rollback --to`."
-        )
-
-
 def resume_run(
     inputs: RunInputs, commit: ResumedCommit, on_progress: Callable[[], None] = lambda: None
 ) -> Provenance | EarlierResult:
@@ -341,7 +338,7 @@ def resume_run(
         current = replace(current, unnamed_run_key=None)
     if not (stored and is_keyed):
         stored = migrate_commit(inputs, commit, current)
-    check_renamed_run(job, stored, url)
+    check_renamed_run(job, commit.unpinned_job or job, stored)
     has_new_key = current.run_key != stored.run_key
     if (statistics := stored.input_statistics) and not statistics.has_raw_null_counts:
         statistics = remove_default_coverages(job, statistics)

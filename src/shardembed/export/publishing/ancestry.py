@@ -62,8 +62,8 @@ def get_name_marker_name(run_name: str) -> str:
     return get_marker_name(f"name/{run_name}")
 
 
-def get_commit_marker_name(run_name: str, model_digest: str) -> str:
-    return get_marker_name(f"commit/{run_name}/{model_digest}")
+def get_commit_marker_name(run_name_or_key: str, model_digest: str) -> str:
+    return get_marker_name(f"commit/{run_name_or_key}/{model_digest}")
 
 
 def list_run_marker_names(index: ExportIndex) -> tuple[str, ...]:
@@ -73,6 +73,6 @@ def list_run_marker_names(index: ExportIndex) -> tuple[str, ...]:
         names.append(get_work_marker_name(provenance.work_key))
         if provenance.run_name:
             names.append(get_name_marker_name(provenance.run_name))
-    elif index.provenance and index.provenance.run_name:  # Its run may publish later steps.
-        names.append(get_commit_marker_name(index.provenance.run_name, index.model_digest))
+    elif (provenance := index.provenance) and (key := provenance.run_name or provenance.run_key):
+        names.append(get_commit_marker_name(key, index.model_digest))  # Later steps may follow.
     return tuple(names)

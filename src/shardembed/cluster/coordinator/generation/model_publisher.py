@@ -44,6 +44,7 @@ from shardembed.export.lineage.publication_decision import (
     Candidate,
     PublicationDecision,
     find_conflict,
+    find_exported_result,
     publish_candidate,
     read_run_output,
 )
@@ -179,7 +180,7 @@ class ModelPublisher:
         if head.step == host.get_prepared_job().step_count:
             end_reason = "completed"
         stored = (cluster_state.provenance, cluster_state.warm_start_id, head.time)
-        commit = ResumedCommit(*stored, end_reason, is_copy)
+        commit = ResumedCommit(*stored, end_reason, is_copy, host.unpinned_job)
         return resume_run(self._build_inputs(), commit, on_progress)
 
     def _is_expired(self) -> bool:
@@ -208,6 +209,7 @@ class ModelPublisher:
         if head.step == candidate.planned_step_count:  # The deadline has not ended it.
             return None
         if decision := find_conflict(candidate, output, state):
+            decision = find_exported_result(run, head.model_digest, output) or decision
             decision = decision._replace(message=f"{message} {decision.message}")
             return self._build_outcome(decision, candidate.summary, run)
         return None
