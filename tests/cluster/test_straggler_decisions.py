@@ -502,3 +502,17 @@ def test_standbys_train_if_that_avoids_an_extra_micro_batch(
     policy = Policy(coordinator_host_count=3, micro_batch_count=micro_batch_count)
     agent_ids = select_members(Observation("0", agents), policy, agents)
     assert len(agent_ids) == expected_count and "0" not in agent_ids
+
+
+@pytest.mark.parametrize("max_host_count", [None, 15])
+@pytest.mark.parametrize("slowdown", [2.2, 9.0])
+def test_dedicated_coordinator_does_not_take_the_shards_of_a_straggler(max_host_count, slowdown):
+    agents = [AgentView(str(index), str(index)) for index in range(16)]
+    for index in (3, 4):
+        straggler = Straggler(agent_id=str(index), name="", resource="cpu", slowdown=slowdown)
+        agents[index] = replace(agents[index], straggler=straggler)
+    policy = Policy(coordinator_host_count=1, max_host_count=max_host_count)
+    agent_ids = select_members(Observation("0", tuple(agents)), policy, agents)
+    # Without a spare, only a much slower host is removed.
+    removed_ids = {"3", "4"} if slowdown == 9 else set()
+    assert set(agent_ids) == {agent.agent_id for agent in agents[1:]} - removed_ids

@@ -101,6 +101,24 @@ def isolate_standby(cluster, generator):
     cluster.network.break_links(index, peers)
 
 
+def partition_quarter(cluster, generator):
+    """A quarter of the agents return together, after the others have resumed training."""
+    indices = sorted(set(cluster.pids) - {cluster.get_coordinator()})
+    cut_off, start_time = indices[-(len(cluster.pids) // 4) :], time.time()
+    for index in cut_off:
+        cluster.network.break_links(index, sorted(set(cluster.pids) - set(cut_off)))
+    assert cluster.wait_until(
+        lambda: cluster.list_events("training_started", start_time), EXIT_TIMEOUT_SECONDS
+    )
+    cluster.network.is_broken[cut_off] = cluster.network.is_broken[:, cut_off] = False
+
+
+def delay_coordinator(cluster, generator):
+    """It returns after the heartbeats have timed out, and before its lease expires."""
+    timeouts = cluster.timeouts.scale_to_cluster(len(cluster.pids))
+    suspend_agent(cluster, cluster.get_coordinator(), timeouts.probe_seconds)
+
+
 def wait_for_planning(cluster, generator):
     start_time = time.time()
     assert cluster.wait_until(
@@ -121,9 +139,12 @@ FAULTS = {
     "member-links": break_member_links,
     "neighbor-links": break_neighbor_links,
     "isolate-standby": isolate_standby,
+    "partition": partition_quarter,
+    "delay-coordinator": delay_coordinator,
     "planning": wait_for_planning,
 }
 # A random schedule has none that needs a standby or another fault, and one kind of broken links.
 RANDOM_FAULT_NAMES = sorted(
-    FAULTS.keys() - {"quiet", "neighbor-links", "isolate-standby", "planning"}
+    FAULTS.keys()
+    - {"quiet", "neighbor-links", "isolate-standby", "partition", "delay-coordinator", "planning"}
 )

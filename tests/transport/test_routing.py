@@ -122,3 +122,20 @@ def test_long_call_finds_the_only_working_intermediary_among_many(hosts):
             source.router._detours.clear()
             reply = source.router.call(destination.address, "record", b"read", timeout=20)
             assert reply[0] == b"read"
+
+
+def test_only_a_destination_that_has_received_a_call_is_late(hosts):
+    source, destination, *_ = hosts
+    destination.may_reply.clear()
+    call = start_coroutine(source.router.call_async(destination.address, "record", b"slow"))
+    wait_until(lambda: destination.address in source.router.late_addresses, "a late reply")
+    destination.may_reply.set()
+    call.result()
+    assert not source.router.late_addresses
+    source.unreachable_addresses.add(destination.address)
+    destination.may_reply.clear()
+    call = start_coroutine(source.router.call_async(destination.address, "record", b"detour"))
+    wait_until(lambda: b"detour" in destination.requests, "the call through an intermediary")
+    assert not source.router.late_addresses
+    destination.may_reply.set()
+    call.result()

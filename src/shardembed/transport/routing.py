@@ -54,7 +54,7 @@ class SenderRecord:
 
 
 class Router:
-    """Has the `call` and `call_async` of an RpcClient. Only the event loop accesses its state."""
+    """Has the `call` and `call_async` of an RpcClient. Only the event loop changes its state."""
 
     def __init__(
         self, methods: MethodTable, client: RpcClient, delay_seconds: float = DETOUR_DELAY_SECONDS
@@ -66,6 +66,8 @@ class Router:
         self._open_indices: defaultdict[str, set[int]] = defaultdict(set)
         # By destination, the intermediary whose reply arrived first in the last call.
         self._detours: dict[str, str | None] = {}
+        # The destinations whose kernel has acknowledged a call that has no reply in time.
+        self.late_addresses: set[str] = set()
         self._senders: defaultdict[tuple[str, str], SenderRecord] = defaultdict(SenderRecord)
         self._decoder = msgspec.msgpack.Decoder(RoutedCall)
         # The addresses of agents that are probably alive. Any thread may replace it.
@@ -152,6 +154,7 @@ class Router:
                 intermediary = attempts.pop(attempt)
                 if not isinstance(error := attempt.exception(), UnreachableError):
                     self._detours[address] = intermediary
+                    self.late_addresses.discard(address)
                     return attempt.result()
                 if self._detours.get(address) == intermediary:
                     self._detours[address] = None
@@ -159,7 +162,9 @@ class Router:
                     raise error
             is_delivered = not direct_attempt.done() and any(map(Stream.is_link_working, streams))
             if is_delivered and time.monotonic() < lost_reply_time:
+                self.late_addresses.add(address)
                 continue
+            self.late_addresses.discard(address)
             if candidates is None:
                 candidates = self._choose_intermediaries(call.timeout, address, detour)
             if candidates:

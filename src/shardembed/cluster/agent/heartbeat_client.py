@@ -1,6 +1,5 @@
 """An agent's side of the protocol: it sends heartbeats and runs the coordinator's commands."""
 
-import contextlib
 import itertools
 import math
 import random
@@ -12,7 +11,7 @@ import msgspec
 
 from shardembed.cluster.agent.cpu_meter import PROBE_INTERVAL_SECONDS, CpuProbe
 from shardembed.cluster.agent.generation_executor import GenerationExecutor
-from shardembed.cluster.agent.heartbeat_relay import HeartbeatRelay
+from shardembed.cluster.agent.heartbeat_relay import HeartbeatRelay, HeartbeatSender
 from shardembed.cluster.agent.host_checks import HostChecks, PeriodicCheck
 from shardembed.cluster.agent.location_watcher import LocationWatcher
 from shardembed.cluster.common.host import Host
@@ -64,7 +63,8 @@ class HeartbeatClient:
         watch_seconds = host.timeouts.get_watch_interval(host.settings.min_host_count)
         self.location_watcher = LocationWatcher(host.checkpointer, watch_seconds)
         self._is_closed = False
-        self._relay = HeartbeatRelay(host.clock)
+        self._relay = HeartbeatRelay(host.clock, self._is_coordinator_late)
+        self._sender = HeartbeatSender()
         self._sequences = itertools.count(random.randrange(DIRECT_HEARTBEAT_PERIOD))
         self.recipient_state: RecipientState | None = None
         self.executor: GenerationExecutor | None = None
@@ -134,6 +134,10 @@ class HeartbeatClient:
         if self.executor:
             self.executor.abort(None)
             self.executor.join(timeout)
+
+    def _is_coordinator_late(self) -> bool:
+        coordinator, router = self._coordinator, self._host.control_rpc.router
+        return coordinator is not None and coordinator.address in router.late_addresses
 
     def _handle_command(self, generation_id: str, command: Command) -> None:
         host = self._host
@@ -281,20 +285,26 @@ class HeartbeatClient:
             heartbeat = msgspec.structs.replace(heartbeat, fingerprint=None, waiting_for=reason)
         relay_address = state.relay_address if (state := self.recipient_state) else None
         is_direct = relayed or self.is_leaving or heartbeat.sequence % DIRECT_HEARTBEAT_PERIOD == 0
-        if relay_address and not is_direct:
-            with contextlib.suppress(PeerError):
-                request = (coordinator.agent_id, heartbeat)
-                return control_rpc.call_directly(
-                    relay_address, "relay", request, HeartbeatResponse, timeouts.relay_seconds
-                )
-        beats = [AgedHeartbeat(heartbeat, 0.0), *relayed]
-        response = control_rpc.call(
-            coordinator.address, "heartbeat", beats, HeartbeatResponse, timeouts.probe_seconds
-        )
-        if heartbeat.is_leaving:
-            reach_fault_point("cluster.signal_announced")
-        self._relay.set_response(coordinator.agent_id, response, 2 * timeouts.relay_seconds)
-        return response
+
+        def call_relay() -> HeartbeatResponse:
+            assert relay_address
+            request = (coordinator.agent_id, heartbeat)
+            return control_rpc.call_directly(
+                relay_address, "relay", request, HeartbeatResponse, timeouts.relay_seconds
+            )
+
+        def call_coordinator() -> HeartbeatResponse:
+            beats = [AgedHeartbeat(heartbeat, 0.0), *relayed]
+            response = control_rpc.call(
+                coordinator.address, "heartbeat", beats, HeartbeatResponse, timeouts.probe_seconds
+            )
+            if heartbeat.is_leaving:
+                reach_fault_point("cluster.signal_announced")
+            self._relay.set_response(coordinator.agent_id, response, 2 * timeouts.relay_seconds)
+            return response
+
+        has_relay = relay_address and not is_direct
+        return self._sender.send_heartbeat(call_relay if has_relay else None, call_coordinator)
 
     def _record_peers(self, response: HeartbeatResponse) -> None:
         """The first replies of a new coordinator omit most agents, so earlier ones still count."""

@@ -89,7 +89,7 @@ class ResponsePublisher:
         )
         is_finished = state.last_monitor and state.last_monitor.state.phase == "finished"
         is_stopping = monitor and monitor.is_stopping
-        relay_addresses = assign_relays(connected, member.agent_id)
+        relay_addresses = assign_relays(connected, member.agent_id, self.responses.relay_addresses)
         agent_count = max(len(observation.agents), len(snapshot.registered_ids))
         is_deferring = may_others_have_commit(observation, select_connected(observation, policy))
         state.deferral_time = (

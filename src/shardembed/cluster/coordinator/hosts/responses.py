@@ -45,18 +45,30 @@ def select_spare_addresses(
     return tuple(itertools.islice(addresses, MAX_SHARED_SPARE_COUNT))
 
 
-def assign_relays(connected: Sequence[Heartbeat], coordinator_id: str) -> dict[str, str]:
-    """Return the address of each agent's relay: the first of a group of about sqrt(N) agents."""
+def assign_relays(
+    connected: Sequence[Heartbeat], coordinator_id: str, previous: Mapping[str, str] | None = None
+) -> dict[str, str]:
+    """Return the address of each agent's relay: the first of a group of about sqrt(N) agents.
+
+    The relays of `previous` remain, because agents bypass a new one until it has a response. So do
+    the entries of disconnected agents, which an overloaded coordinator must not get calls from.
+    """
     members = [
         beat.member
         for beat in connected
         if beat.generation and not beat.is_leaving and beat.member.agent_id != coordinator_id
     ]
-    if len(members) < MIN_TREE_AGENT_COUNT:
+    previous = previous or {}
+    if len(members) < MIN_TREE_AGENT_COUNT and not previous:
         return {}
-    group_size = math.isqrt(len(members))
-    return {
-        member.agent_id: members[index - index % group_size].address
-        for index, member in enumerate(members)
-        if index % group_size
-    }
+    group_size = math.isqrt(max(len(members), len(previous)))
+    connected_ids = {beat.member.agent_id for beat in connected}
+    relays = {key: address for key, address in previous.items() if key not in connected_ids}
+    addresses = set(previous.values())
+    starts = [i for i, member in enumerate(members) if i == 0 or member.address in addresses]
+    for start, stop in itertools.pairwise([*starts, len(members)]):
+        count = max(1, round((stop - start) / group_size))
+        bounds = [start + (stop - start) * index // count for index in range(count + 1)]
+        for first, end in itertools.pairwise(bounds):
+            relays |= {each.agent_id: members[first].address for each in members[first + 1 : end]}
+    return relays

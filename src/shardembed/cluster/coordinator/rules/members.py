@@ -253,8 +253,8 @@ def select_members(
         key=lambda agent: (
             # Of the failed disks, one that accepts writes and failed long ago most likely works.
             (bool(agent.disk_error), agent.disk_failure_time) * (agent.agent_id in failed_ids),
-            agent.is_replaceable,
             agent.agent_id == dedicated_id,
+            agent.is_replaceable,
             agent.agent_id not in running_ids,
             not agent.is_commit_member,
             max(agent.cpu_slowdown, agent.start_slowdown),
@@ -268,8 +268,9 @@ def select_members(
         policy.required_host_count,
         observation.min_member_count,
     )
-    stragglers = [agent.straggler for agent in candidates]
-    host_count = min(host_count, count_useful_hosts(stragglers, policy.required_host_count))
+    stragglers = [agent.straggler for agent in candidates if agent.agent_id != dedicated_id]
+    min_count = max(policy.required_host_count, observation.min_member_count)
+    host_count = min(host_count, count_useful_hosts(stragglers, min_count))
     working = ranked[: len(ranked) - len(failed_ids)]
     # Each member raises the number of disks that a commit needs. Those of `train` are one disk.
     if len(working) >= policy.required_host_count and not policy.fixed_agent_count:
