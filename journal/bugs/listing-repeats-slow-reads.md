@@ -17,3 +17,20 @@ host saves one result per 256 MiB of input instead of per GiB.
 
 **Tests.** `test_group_is_not_assigned_again_while_its_host_reads` and the four tests around it in
 `tests/cluster/test_listings.py`.
+
+## Requests that took longer than the host timeout
+
+**Found by** a second independent model-run test. Four hosts listed 333 MB from a server at 100 Mbit/s in 53 to 61 s, and fetched 1.85 to 2.16 times the input.
+
+**Cause.** A read counted only when its request of up to 8 MiB was complete. A host's 8 requests share its link and end together, so below 16 MiB/s it seemed silent for 4 s.
+
+**Fix.** Each 256 KiB of a reply counts. The same case took 35 s and fetched 1.23 times the input in two runs. The second traced the assignments, and each group had one. The other 0.23 were not traced;
+the footers and the planner's sample are read meanwhile. Below 0.5 MiB/s per host, a group can still be assigned twice.
+
+| Reading 1 GiB from a local server, on a loaded machine | CPU seconds |
+|---|---|
+| Whole replies | 1.8 to 2.4 |
+| Blocks of 128 KiB, joined; in a `BytesIO` | 4.1 to 4.4; 3.1 to 4.2 |
+| **Blocks of 256 KiB in a `BytesIO`** | 1.9 and 3.0, beside 1.8 and 2.4 for whole replies |
+
+**Test.** `test_read_reports_progress_before_its_reply_is_complete` in `tests/data/test_s3_input.py`.

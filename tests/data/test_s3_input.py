@@ -10,6 +10,7 @@ from shardembed.checkpoint.object_store import open_store
 from shardembed.data.description import get_entry_key
 from shardembed.data.formats import page_decoder, parquet, text
 from shardembed.data.input_files.files import InputUnavailableError
+from shardembed.data.input_files.input_storage import create_handle
 from shardembed.data.listing import find_entries, list_dataset
 from shardembed.data.loading.sample_loader import SampleLoader
 from shardembed.data.reader import iterate_batches
@@ -20,7 +21,7 @@ from shardembed.filesystems.filesystem import resolve_filesystem
 from shardembed.outages import is_outage
 from tests.support.numbered_input import create_item_job, encode_items
 from tests.support.samples import read_split
-from tests.support.scripted_s3 import start_scripted_s3
+from tests.support.scripted_s3 import BucketHandler, start_scripted_s3
 
 ITEMS = list(range(10_000))
 
@@ -190,3 +191,26 @@ def test_truncated_file_of_an_export_is_an_outage(server):
     with pytest.raises(OSError, match="truncated") as error:
         ExportDirectory("s3://bucket/model").read_file("a")
     assert is_outage(error.value)
+
+
+def test_read_reports_progress_before_its_reply_is_complete(server, monkeypatch):
+    """Otherwise the listing gives the files of a host with a slow link to a second host."""
+    content, has_progress = np.random.default_rng(0).bytes(2**20), threading.Event()
+    server.objects["large"] = content
+    send_reply = BucketHandler.send_reply
+
+    def send_first_half_early(handler):
+        write = handler.wfile.write
+
+        def write_in_parts(part):
+            if len(part) == len(content):
+                write(part[: 2**19])
+                part = part[2**19 :] if has_progress.wait(20) else b""
+            return write(part)
+
+        handler.wfile.write = write_in_parts
+        send_reply(handler)
+
+    monkeypatch.setattr(BucketHandler, "do_GET", send_first_half_early)
+    handle = create_handle("s3://bucket/large", has_progress.set)
+    assert handle.read_ranges([(0, len(content))]) == [content]

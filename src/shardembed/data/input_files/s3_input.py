@@ -1,6 +1,7 @@
 """Lists the input on S3, and reads one version of each object."""
 
 import bisect
+import contextlib
 import errno
 import io
 import os
@@ -23,6 +24,8 @@ from shardembed.system.threads import map_in_threads
 
 MAX_REQUEST_BYTES = 8 << 20
 READ_THREAD_COUNT = 8
+# A reply reports progress after this many bytes. All of it can take longer than the host timeout.
+PROGRESS_BYTES = 256 << 10
 
 
 def get_entity_tag(reply: dict[str, Any]) -> str:
@@ -113,7 +116,7 @@ class S3Handle(InputHandle):
                 # The range is beyond the end of a shorter version.
                 self._is_replaced |= error.response["ResponseMetadata"]["HTTPStatusCode"] == 416
                 raise
-            content = bytes(reply["Body"].read())
+            content = self._read_body(reply["Body"])
             if get_entity_tag(reply) not in ("", self._entity_tag):
                 self._is_replaced = True
                 raise OSError(errno.ESTALE, "The object was replaced while it was read")
@@ -121,9 +124,15 @@ class S3Handle(InputHandle):
                 raise TruncatedReplyError(f"{len(content)} of {stop - start} bytes")
             return content
 
-        content = send_request(request_part)
-        self.on_progress()
-        return content
+        return send_request(request_part)
+
+    def _read_body(self, body: Any) -> bytes:
+        content = io.BytesIO()
+        with contextlib.closing(body):  # `on_progress` may abort the read.
+            for block in body.iter_chunks(PROGRESS_BYTES):
+                content.write(block)
+                self.on_progress()
+        return content.getvalue()
 
 
 class S3File(io.RawIOBase):
