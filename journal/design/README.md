@@ -153,6 +153,7 @@ Each note has the problem, the options with their measurements, and what failed.
 - [faults-on-many-machines](faults-on-many-machines.md): A paused coordinator, a partition and the loss of a third on 500 machines.
 - [full-size-speed](full-size-speed.md): The same in 0.5.1, each change's gain, and what stands in the way.
 - [scaling](scaling.md): What failed on 16 to 1,000 machines, with its [data](scaling.csv) and [plot](scaling.svg).
+- [size-limits](size-limits.md): Tables, files and messages beyond 32 bits, a shift of the hot IDs, and each phase at ten times its size.
 - [fault-campaign](fault-campaign.md): Fault injection on real agents, with the findings of each release.
 - [test-changes](test-changes.md): Reviews of changed and deleted tests for lost strictness.
 - [tests-under-load](tests-under-load.md): Tests that failed on a loaded machine, and their causes.
