@@ -93,7 +93,7 @@ hosts sets each step and its speed depends on other guests. The questions:
 
 The first attempt on 500 machines gave no result, and cost a third of all the machine time. Its S3 server had one core and 4 GiB: 183 concurrent uploads
 exhausted its memory, and the listing then did not finish in 150 s. A 501st machine was not available, nor were 1,000 at the time of the runs above.
-[The second question](stragglers.md#the-pause-with-a-preload) was answered on 64. [The manual](../../docs/scaling.md) has the final runs.
+[The second question](stragglers.md#the-pause-with-a-preload) was answered on 64. [The final runs](#the-final-runs-of-release-050) are below.
 
 | Target | Result |
 |---|---|
@@ -401,3 +401,64 @@ Both systems ran on the same 8-core machines, with 16 million rows and batches o
 
 That is 2.4 to 3.0 times TorchRec's rate with 1 rank. On 16 other machines shardembed reached 25,300
 and 29,300.
+
+## The final runs of release 0.5.0
+
+Each row is one run, in the order of the runs.
+
+### The rate and the loss of a tenth
+
+496 agents have one core each: 468 members, a coordinator, two standbys and 25 spares. Three more machines run etcd,
+and one of 8 cores serves the input from S3. The job has 1.87 billion rows of 128 floats, which is 4 million per member, and 100 steps of
+29,952 samples on the `grid` route. No sample repeats, so commits have their real size. "This release" is 0.5.0, at revision `b3eb0058`.
+
+| Release | Committed samples/s | Step p50; p99, s | First step, s | Exchange; commits, kB/sample |
+|---|---|---|---|---|
+| This one | 25,800 | 0.98; 2.6 | 3 | 336; 79 |
+| 0.4.1 | 22,200 | 1.09; 5.2 | 10 | 319; 58 |
+| This one | 25,100 | 1.01; 2.7 | 3 | 319; 80 |
+| 0.4.1 | 23,800 | 1.00; 5.7 | 9 | 310; 60 |
+| This one | 26,900 | 0.92; 2.6 | 3 | 336; 79 |
+| 0.4.1 | 19,400 | 1.21; 5.1 | 17 | 311; 59 |
+
+The median rate is **1.16 times** that of 0.4.1, and the pairs have 1.06 to 1.39. About 40% of the gain is in the first step, so a longer job gains less.
+No run changed its members: replacing [slow hosts](../../docs/stragglers.md) would not repay its pause in 100 steps. Commits are larger because they
+survive the loss of a third of a group, instead of two hosts.
+
+The p99 is 2.6 to 2.8 times the median. The longest steps begin a commit, whose work then saturates the slowest hosts' only core.
+All 16 commits after step 0 of this release, here and below, have the reference's digest. The runs of 0.4.1 end with one digest.
+
+A member sends 26 MB per step. Streams without barriers, measured on 500 other machines of this type, give the roofline:
+
+| Sender | MB/s | Allows, samples/s | Reached by the best run |
+|---|---|---|---|
+| Median | 148 | 172,000 | 16% |
+| Slowest | 51 | 59,000 | 46% |
+
+The median member is 40% to 44% busy, and the busiest 77% to 83%. Each of a step's four dependent hops waits for the slowest host, and the hypervisor takes 7% of the
+median host's time and up to 48% of another's.
+
+In one more run, with `commit.interval_seconds = 20`, **50 machines were destroyed with their disks**, in five ranges of ten addresses. They included the coordinator.
+The next step finished on 443 hosts **45 s** later: 9 s to elect, 6 to gather and probe, 4 to plan, 21 to restore and 5 for the step.
+The restore waited for the spares, which load in advance only while a coordinator runs. Eight steps were replayed, and the next commit was reported 64 s after the fault.
+There was no further recovery, and the run reached its time limit at step 99.
+
+### Beside TorchRec
+
+Each host has 4 cores, 4 workers and 512 samples per step. The job has 16 million rows. A run is 6 passes over 786,432 samples,
+which takes 113 to 151 s. The input repeats, so commits are smaller than those of a single pass.
+
+| System | Committed samples/s | Step p50; p99, s | Exchange; commits, kB/sample | Sent per host, MB/s |
+|---|---|---|---|---|
+| TorchRec | 5,300 | 1.53; 2.24 | | |
+| Revision `63ac81c5` | 31,300 | 0.22; 0.78 | 80; 3.9 | 168 |
+| TorchRec | 11,300 | 0.68; 1.09 | | |
+| This release, `f8d188f4` | 41,800 | 0.18; 0.38 | 79; 4.5 | 226 |
+| TorchRec | 7,500 | 1.08; 1.42 | | |
+| This release | 34,400 | 0.22; 0.49 | 80; 4.2 | 190 |
+| TorchRec | 9,700 | 0.83; 1.15 | | |
+| This release | 35,400 | 0.20; 0.53 | 80; 4.5 | 198 |
+
+Of the last three pairs, this release's median is **3.65 times** TorchRec's, and its slowest run 3.0 times TorchRec's fastest. All four runs end with
+one digest, but the reference was not run. [The TorchRec baseline](../../docs/benchmarking.md) ran 20 steps with its batches in memory and nothing
+saved. It had one rank per host, since [more ranks were slower](#smaller-findings).
