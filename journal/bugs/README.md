@@ -175,6 +175,8 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [A killed agent pinned its table snapshot](snapshot-of-a-killed-agent.md)
 - [Local snapshots kept the space that a hand-over needed](snapshots-block-copies.md)
 - [Workers on busy cores: not reproduced](starved-workers.md)
+- [A compiled square root had other bits than PyTorch's on one type of CPU](square-root-depends-on-the-cpu.md)
+- [The tests filled the disk of CI](tests-fill-the-disk.md)
 - [A dedicated coordinator took the shards of a straggler](coordinator-replaces-straggler.md)
 - [A late coordinator lost its heartbeat tree, and stayed overloaded](heartbeat-tree-collapse.md)
 - [A coordinator decided from what only an earlier term knew](state-of-an-earlier-term.md)

@@ -13,7 +13,7 @@ EXACT_NAMES = frozenset(
     isnan le lift_fresh_copy logical_and logical_not logical_or logical_xor lt masked_fill max
     maximum min minimum mul ne neg new_empty new_empty_strided new_full new_ones new_zeros ones
     ones_like reciprocal relu repeat roll round rsub scalar_tensor select_backward sgn sign
-    slice_backward sqrt stack sub threshold_backward tril triu trunc where zero zeros zeros_like
+    slice_backward stack sub threshold_backward tril triu trunc where zero zeros zeros_like
     """.split()  # noqa: SIM905
 )
 # Their results differ from ATen's in rounding, so they are exact for integers.
@@ -31,7 +31,7 @@ ROUNDED_NAMES = frozenset(
     native_batch_norm_backward native_dropout_backward native_group_norm native_group_norm_backward
     native_layer_norm native_layer_norm_backward nll_loss_backward nll_loss_forward pow rsqrt
     scatter scatter_add sigmoid sigmoid_backward silu silu_backward sin smooth_l1_loss
-    softplus softplus_backward std sum tanh tanh_backward unfold_backward
+    softplus softplus_backward sqrt std sum tanh tanh_backward unfold_backward
     var var_mean
     """.split()  # noqa: SIM905
 )
