@@ -183,6 +183,7 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [The gate compared a trained prefix with a whole input](statistics-of-a-prefix.md)
 - [`status` had the counts of an unreported commit](status-counts-of-unreported-commit.md)
 - [`status` reported an older commit after a restart](status-forgets-commit.md)
+- [Just after etcd was emptied, `status` showed no commit as if that were certain](status-without-lower-bound.md)
 - [`stop` reported no commit for a job at `commit.url`](stop-denies-commit-at-url.md)
 - [`stop` took the agents of another job for paused members](stop-waits-for-other-job.md)
 - [The clients of tables had other outage rules and S3 settings than that of files](table-clients-differ-from-file-client.md)

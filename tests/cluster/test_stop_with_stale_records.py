@@ -236,6 +236,7 @@ def test_stop_reports_no_step_of_a_disk_if_etcd_has_no_run(harness, etcd, store)
     assert read_committed_step(harness, "a") == 4
     commit_id = read_latest_head(harness.state_directory).commit_id
     assert commit_id in start_control_command(harness, etcd, "status").wait_for_exit().stdout
+    assert fetch_status(store, JOB_ID, TOKEN).min_committed_step == 0
 
 
 def test_later_head_without_a_run_id_is_listed_and_not_matched_with_a_backup(harness, etcd, store):

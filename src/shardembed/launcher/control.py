@@ -191,7 +191,7 @@ def fetch_job_status(
             waiting_for = f"unknown, because the coordinator does not answer: {error}"
     status = build_stored_status(job_id, state)
     return msgspec.structs.replace(
-        status, phase=phase, waiting_for=waiting_for, min_committed_step=status.committed_step
+        status, phase=phase, waiting_for=waiting_for, min_committed_step=status.committed_step or 0
     )
 
 
