@@ -18,4 +18,6 @@ That test also found that the retry of a stopped night exited with 3 although `e
 of its own. It is now matched by run key and digest. And the marker of an intermediate commit missed a run that got its first name
 at the retry, so without a name it has the run key: `test_first_name_does_not_publish_a_withdrawn_intermediate_commit`.
 
+With any one of the four fixes removed, `test_retries_respect_the_commands_of_an_operator` fails.
+
 **Limit.** A run without a name may get its first one until it has ended, and keeps its snapshot.

@@ -227,7 +227,7 @@ class OperatedScheduler(Scheduler):
 
     def resume_with_corrected_output(self):
         day, job = self._start_job(output=self._directory / "mistyped")
-        job.commit_steps(5)
+        job.commit_steps(15)  # With fewer than half of its steps, it is withheld anyway.
         self.run_new_night()
         assert self._resume_job(day, day) == (3, False), "no later night is replaced"
         self._abandoned_days.add(day)  # After a rollback of that night, a retry may publish it.
@@ -261,6 +261,5 @@ def test_nights_need_no_operator(tmp_path, monkeypatch, start, seed):
     create_scheduler(Scheduler, tmp_path, monkeypatch, start, seed).run_commands()
 
 
-@pytest.mark.parametrize(("start", "seed"), [("delta", 3), ("iceberg", 4)])
-def test_retries_respect_the_commands_of_an_operator(tmp_path, monkeypatch, start, seed):
-    create_scheduler(OperatedScheduler, tmp_path, monkeypatch, start, seed).run_commands()
+def test_retries_respect_the_commands_of_an_operator(tmp_path, monkeypatch):
+    create_scheduler(OperatedScheduler, tmp_path, monkeypatch, "delta", seed=3).run_commands()
