@@ -16,7 +16,11 @@ Options that were rejected without being built: a subclass of `str` loses its ma
 same fallback. Refusing every conversion would refuse each model that logs. The guards of texts are not hashed, so that a job
 with `layers[str(x.shape[1])]` resumes.
 
-**Cost.** Six more passes of the code and of the graph at the launch. A harmless text that is kept in an attribute, or built without a
+**Not detected.** A text that the model raises, catches and reads again, and values that leave through a `to_dlpack` capsule, which no
+mode sees. Only the comparison on fixed inputs covers those.
+
+**Cost.** Six more passes of the code and of the graph at the launch. Tracing the benchmark's four models took 0.3 to 0.5 s longer (one run, on a loaded
+machine). They still compile, and their graph hashes and those of the test suite's 38 other traceable models are unchanged. A harmless text that is kept in an attribute, or built without a
 source file, is refused in evaluation mode. A logger is recognized by the name of its method, in a call whose result is discarded.
 
 **Test.** `tests/models/test_value_escapes.py`.

@@ -93,7 +93,7 @@ def test_imputation_from_the_batch_is_refused(tmp_path, statement):
     "statement",
     [
         "hidden = history[:, : embeddings.get_lengths('history').max().item()].sum(1)",
-        "hidden = hidden + torch.tensor([0.0, 1.0, 2.0])[dense[:1, :1].abs().long() % 3]",
+        "hidden = hidden + torch.tensor([0.0, 1.0, 2.0])[dense[:1, :1].long().clamp(0, 2)]",
         "hidden = hidden + (dense[:1, :1] == 4711)",
         "hidden = hidden + (dense.max() - 50).relu().sign()",
     ],
