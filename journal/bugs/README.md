@@ -169,6 +169,7 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [A rollback did not withhold a model](rollback-missed-by-a-publication.md)
 - [The reader tried every subset of stripes](search-for-corrupt-stripes.md)
 - [The serving check had no null elements and no categories](serving-check-without-nulls.md)
+- [The coordinator deleted an export one request at a time](serial-deletion-of-exports.md)
 - [The loaders depended on the state of their process](serving-depends-on-host-process.md)
 - [Serving programs with shared state, foreign operators or hidden dependences](serving-program-unchecked.md)
 - [A server accepted updates that it could not apply](serving-update-on-other-base.md)

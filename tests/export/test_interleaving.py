@@ -300,6 +300,7 @@ def run_world(url, tmp_path, monkeypatch, seed, round_count):
         monkeypatch.setattr(owner, name, lambda *arguments, wrapped=wrapped: wrapped(*arguments))
     monkeypatch.setattr(os, "fsync", lambda descriptor: None)
     monkeypatch.setattr(writer, "ThreadPoolExecutor", InlineExecutor)
+    monkeypatch.setattr("shardembed.export_format.directory.ThreadPoolExecutor", InlineExecutor)
     monkeypatch.setattr(publication, "MAX_CONFLICT_DELAY_SECONDS", 0)
     monkeypatch.setattr(attempts.psutil, "pid_exists", world.is_process_alive)
     for _ in range(round_count):

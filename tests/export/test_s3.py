@@ -1,3 +1,6 @@
+import errno
+import threading
+
 import boto3
 import msgspec
 import numpy as np
@@ -8,6 +11,7 @@ from shardembed.config.job import WarmStartConfig
 from shardembed.errors import InvalidJobError, ShardembedError
 from shardembed.export.inference.atomic_output import open_atomic_output
 from shardembed.export.inference.model import load_model
+from shardembed.export.publishing.attempts import delete_unused_exports
 from shardembed.export.publishing.writer import check_output
 from shardembed.export_format.directory import ExportDirectory
 from shardembed.export_format.index import InvalidExportError
@@ -51,6 +55,38 @@ def test_export_replace_load_and_warm_start(tmp_path):
 
         run_command("rollback", url)
         assert verify_export(url)["model_digest"] == old_digest
+
+
+def test_abandoned_attempt_is_deleted_by_concurrent_requests(tmp_path, fault_handlers):
+    names = [f"export-{'0' * 16}-{index:02}.weights.safetensors" for index in range(40)]
+    barrier, tombstone_listings = threading.Barrier(8), []
+
+    def fail_one_deletion(name, file_name=None, **context):
+        if name == "export.delete" and file_name == names[0]:
+            raise OSError(errno.EIO, "injected")
+
+    def record_deletion(name, file_name=None, **context):
+        if name == "export.delete" and file_name in names[: barrier.parties]:
+            barrier.wait(30)
+        elif name == "export.delete" and file_name.endswith(".tombstone"):
+            tombstone_listings.append(directory.list_files())
+
+    directory = ExportDirectory(tmp_path)
+    directory.is_s3 = True  # The start of a server would take 15 s.
+    for name in names:
+        directory.write_file(name, b"rows")
+    fault_handlers.append(fail_one_deletion)
+    with pytest.raises(OSError, match="injected"):
+        delete_unused_exports(directory, "1" * 16)
+    assert any(name.endswith(".tombstone") for name in directory.list_files())
+
+    for name in names:
+        directory.write_file(name, b"rows")
+    fault_handlers[:] = [record_deletion]
+    delete_unused_exports(directory, "1" * 16)
+    assert len(tombstone_listings) == 2
+    assert all(set(names).isdisjoint(listing) for listing in tombstone_listings)
+    assert not directory.list_files()
 
 
 def test_part_sizes_reach_five_tebibytes_within_the_limits_of_s3():

@@ -4,7 +4,8 @@ import contextlib
 import errno
 import os
 import secrets
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pyarrow.fs
@@ -34,6 +35,11 @@ from shardembed.filesystems.file_operations import (
 )
 from shardembed.filesystems.filesystem import resolve_filesystem
 from shardembed.system.durability import create_directory, fsync_directory
+from shardembed.system.threads import map_bounded
+
+# An export has 8,000 files per TB, and each deletion is a request.
+# See journal/bugs/serial-deletion-of-exports.md.
+S3_DELETION_THREAD_COUNT = 32
 
 
 class OutputFile:
@@ -129,6 +135,17 @@ class ExportDirectory:
     def delete(self, name: str) -> None:
         reach_fault_point("export.delete", file_name=name)
         delete_if_exists(self.filesystem, self.get_path(name))
+
+    def delete_files(self, names: Iterable[str], on_progress: Callable[[], None]) -> None:
+        """Delete in any order. No request is pending after this method has returned or raised."""
+        with ThreadPoolExecutor(S3_DELETION_THREAD_COUNT) as executor:
+            deletions = (
+                map_bounded(executor, self.delete, names, S3_DELETION_THREAD_COUNT)
+                if self.is_s3
+                else map(self.delete, names)
+            )
+            for _ in deletions:
+                on_progress()
 
     def list_files(self) -> dict[str, int]:
         """Return the size of each file by name."""

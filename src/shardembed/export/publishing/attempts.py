@@ -146,7 +146,7 @@ def delete_unused_exports(
         if get_expected_change_id(name) in state.publication.change_ids[:2]
     }
     names = [name for name in names if get_export_id(name) not in undecided_ids]
-    names = sorted(select_unused_files(state, names), key=lambda name: name.endswith(".tombstone"))
-    for name in (*names, *tombstones):
-        directory.delete(name)
-        on_progress()
+    names = select_unused_files(state, names)
+    tombstones += [name for name in names if name.endswith(".tombstone")]
+    directory.delete_files((name for name in names if not name.endswith(".tombstone")), on_progress)
+    directory.delete_files(tombstones, on_progress)
