@@ -18,10 +18,11 @@ from shardembed.checkpoint.format.records import Piece
 from shardembed.checkpoint.pacing import CommitPace, CommitPacer
 from shardembed.checkpoint.redundancy import piece_sender
 from shardembed.redundancy.groups import RedundancyGroup, assign_groups, build_groups
-from shardembed.redundancy.policy import build_loss_policy
+from shardembed.redundancy.policy import LossTolerance, build_loss_policy
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
-from tests.support.checkpoints import CheckpointCluster, inject_faults
+from tests.checkpoint.test_correlated_losses import get_status_tolerance, inspect_tolerance
+from tests.support.checkpoints import CheckpointCluster, build_job, check_commit, inject_faults
 from tests.support.clusters import wait_until
 
 MIB = 2**20
@@ -122,6 +123,21 @@ def test_commit_without_slow_receivers_survives_a_lost_third(tmp_path, lost_numb
         assert cluster.step == 1 and cluster.needs_commit
         cluster.commit()
         assert not cluster.needs_commit
+
+
+@pytest.mark.parametrize("redundancy", ["auto", "copies"])
+def test_reported_tolerance_without_a_slow_receiver_is_exact(tmp_path, redundancy):
+    with CheckpointCluster(tmp_path, build_job(redundancy=redundancy)) as cluster:
+        cluster.begin_generation(range(6))
+        set_slowdowns(cluster, {2: 4.0})
+        cluster.train(fraction=1.0)
+        assert {path.name.split("-")[3] for path in cluster.list_files(host=2)} == {"h2", "head"}
+        assert not cluster.needs_commit
+        for numbers, loss_count in [(range(6), 2), ([0, 1, 2, 3, 4], 1), ([0, 1, 2, 3], 0)]:
+            assert get_status_tolerance(cluster, numbers) == LossTolerance(loss_count)
+            assert inspect_tolerance(cluster, numbers) == LossTolerance(loss_count)
+        for numbers in itertools.combinations(range(6), 4):
+            check_commit([cluster.directory / f"host-{each}" for each in numbers], cluster.head)
 
 
 def test_slow_host_gets_a_stripe_if_other_disks_fail(cluster):
