@@ -135,6 +135,7 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [The date 9999-12-31 overflowed in nanoseconds](nanosecond-timestamp-overflow.md)
 - [New agents restarted a running job after etcd was emptied](newcomers-restart-running-job.md)
 - [JSON replaced infinity and NaN by null, and nothing read the result back](nonfinite-values-lost-in-json.md)
+- [A late host kept its work on 3 hosts, and does on small grids](no-balancing-on-few-hosts.md)
 - [Generated code selected other buckets, and omitted range checks](operators-differ-from-aten.md)
 - [An ORC stripe was decoded whole](orc-stripe-decoded-whole.md)
 - [A resume with another `--output` replaced a later night](other-output-replaces-later-night.md)

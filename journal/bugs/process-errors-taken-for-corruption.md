@@ -5,7 +5,7 @@
 **Symptom.** With `RLIMIT_NOFILE` at 0, or `EMFILE` injected into reads, an agent reported its intact pieces as corrupt: after 5 s in the background check, and
 at once in a restore, a check or a copy. A reader also blamed the pieces of a peer that had the error. A local snapshot that could not be opened was deleted.
 No loss of a commit was shown: restores also try pieces that are reported as corrupt, and a hand-over verifies them again. But a failed copy or check removed a piece
-from the hand-over's sources until its next retry.
+from the hand-over's sources until its next retry. Three real agents whose limit was 16 descriptors for 9 s resumed from their last commit, before and after the fix.
 
 **Cause.** Every `OSError` of a read counted as evidence. Readers of exports and input made an exception for `EMFILE` and `ENFILE`, but not for `ENOMEM`, `EINTR` and `EAGAIN`.
 

@@ -114,7 +114,10 @@ class LoadBalancer:
         self._previous_time[0] = times.max()
         if is_seen.all():
             nanoseconds = (times - times.min()).sum(axis=0)
-            return subtract_median(nanoseconds) / step_nanoseconds
+            # The median of two peers is the later one, which would then never have a delay.
+            is_pair = len(nanoseconds) == 2
+            delays = nanoseconds - nanoseconds.min() if is_pair else subtract_median(nanoseconds)
+            return delays / step_nanoseconds
         nanoseconds = np.zeros(times.shape[1])
         for phase_times, is_source in zip(times, is_seen, strict=True):
             nanoseconds[is_source] += subtract_median(phase_times[is_source])
