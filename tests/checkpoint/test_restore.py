@@ -61,7 +61,7 @@ def test_restore_without_a_head_resets_changed_rows(cluster):
 def count_chunk_reads(cluster, *arguments, **options):
     paths = []
 
-    def record_read(name, path, **context):
+    def record_read(name, path=None, **context):
         if name == "commit.read" and "-h" in path.name and "-head" not in path.name:
             paths.append(path)
 
