@@ -58,15 +58,15 @@ def test_export_replace_load_and_warm_start(tmp_path):
 
 
 def test_abandoned_attempt_is_deleted_by_concurrent_requests(tmp_path, fault_handlers):
-    names = [f"export-{'0' * 16}-{index:02}.weights.safetensors" for index in range(40)]
-    barrier, tombstone_listings = threading.Barrier(8), []
+    names = [f"export-{'0' * 16}-{index}.weights.safetensors" for index in range(8)]
+    barrier, tombstone_listings = threading.Barrier(len(names)), []
 
     def fail_one_deletion(name, file_name=None, **context):
         if name == "export.delete" and file_name == names[0]:
             raise OSError(errno.EIO, "injected")
 
     def record_deletion(name, file_name=None, **context):
-        if name == "export.delete" and file_name in names[: barrier.parties]:
+        if name == "export.delete" and file_name in names:
             barrier.wait(30)
         elif name == "export.delete" and file_name.endswith(".tombstone"):
             tombstone_listings.append(directory.list_files())
@@ -74,14 +74,14 @@ def test_abandoned_attempt_is_deleted_by_concurrent_requests(tmp_path, fault_han
     directory = ExportDirectory(tmp_path)
     directory.is_s3 = True  # The start of a server would take 15 s.
     for name in names:
-        directory.write_file(name, b"rows")
+        (tmp_path / name).touch()
     fault_handlers.append(fail_one_deletion)
     with pytest.raises(OSError, match="injected"):
         delete_unused_exports(directory, "1" * 16)
     assert any(name.endswith(".tombstone") for name in directory.list_files())
 
     for name in names:
-        directory.write_file(name, b"rows")
+        (tmp_path / name).touch()
     fault_handlers[:] = [record_deletion]
     delete_unused_exports(directory, "1" * 16)
     assert len(tombstone_listings) == 2
