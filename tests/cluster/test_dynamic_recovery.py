@@ -56,15 +56,18 @@ def test_commit_on_failure_undoes_the_keys_of_a_killed_manager(harness):
     assert any(0 < event["step"] <= 15 for event in harness.read_events("step_committed"))
 
 
-def check_status(harness, directory, min_time, expected_step):
+def compute_table_counts(harness, step):
+    job = load_job(harness.job_path, [f"training.max_steps={step}"])
+    return run_reference(job)["dynamic_tables"]
+
+
+def wait_for_table_counts(directory, min_time, expected_step):
     def read_later_status():
         status = json.loads(run_command("status", "--state-dir", directory, "--json").stdout)
         is_later = status["time"] > min_time and status["committed_step"] == expected_step
         return is_later and status["dynamic_tables"]
 
-    tables = wait_until(read_later_status, f"the counts in a status of commit {expected_step}")
-    job = load_job(harness.job_path, [f"training.max_steps={expected_step}"])
-    assert tables == run_reference(job)["dynamic_tables"]
+    return wait_until(read_later_status, f"the counts in a status of commit {expected_step}")
 
 
 def test_status_has_the_counts_of_the_reported_commit_while_a_later_one_is_stored(harness):
@@ -78,8 +81,9 @@ def test_status_has_the_counts_of_the_reported_commit_while_a_later_one_is_store
     harness.faults.mark_fired("reported")
     harness.faults.release("barrier")
     harness.wait_for_fault("head")
-    check_status(harness, harness.state_directory, time.time(), expected_step=4)
-    harness.faults.release("head")
+    counts = wait_for_table_counts(harness.state_directory, time.time(), expected_step=4)
+    harness.faults.release("head")  # The reference may compile for longer than a write may block.
+    assert counts == compute_table_counts(harness, 4)
     harness.check_result(command)
 
 
@@ -91,4 +95,5 @@ def test_status_has_the_counts_of_a_commit_that_an_adoption_reports(harness, etc
     test_adoption.remove_agent(harness, agents, "fault").kill()
     adoption = harness.wait_for_event("generation_adopted")
     directory = harness.state_directory / adoption["host"]
-    check_status(harness, directory, adoption["time"], expected_step=8)
+    counts = wait_for_table_counts(directory, adoption["time"], expected_step=8)
+    assert counts == compute_table_counts(harness, 8)

@@ -114,9 +114,7 @@ def test_new_process_loads_a_model_with_all_kinds_of_inputs(tmp_path):
     subprocess.run([sys.executable, "-P", "-c", code], cwd=tmp_path, check=True)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="Only native code receives the path"
-)
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="README.md")
 def test_load_refuses_a_changed_file_of_any_native_reader(tmp_path):
     expression = "read_with_libc(f'{DIRECTORY}/cap.bin')"
     run_reference(create_reading_job(tmp_path, [expression]), tmp_path / "model")

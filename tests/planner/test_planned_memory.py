@@ -58,9 +58,10 @@ def test_heap_may_take_the_planned_buffers_and_the_unplanned_memory_but_not_the_
         )
         assert planned.private_bytes > 0
         full_host = replace(host, memory_bytes=planned.memory_bytes)
-        private_bytes = int(planned.private_bytes + planned.bookkeeping_bytes)
-        assert planned.count_reserved_bytes(full_host) == private_bytes
-        assert planned.count_reserved_bytes(host) > private_bytes + 240 * 2**20
+        private_bytes = planned.private_bytes + planned.bookkeeping_bytes
+        assert planned.count_reserved_bytes(full_host) == int(private_bytes)
+        margin_bytes = 240 * 2**20 + (host.memory_bytes - planned.memory_bytes) / 8
+        assert planned.count_reserved_bytes(host) == int(private_bytes + margin_bytes)
 
 
 @pytest.mark.parametrize("relocation", [False, True])
