@@ -261,5 +261,6 @@ def test_nights_need_no_operator(tmp_path, monkeypatch, start, seed):
     create_scheduler(Scheduler, tmp_path, monkeypatch, start, seed).run_commands()
 
 
-def test_retries_respect_the_commands_of_an_operator(tmp_path, monkeypatch):
-    create_scheduler(OperatedScheduler, tmp_path, monkeypatch, "delta", seed=3).run_commands()
+@pytest.mark.parametrize(("start", "seed"), [("delta", 3), ("iceberg", 4)])
+def test_retries_respect_the_commands_of_an_operator(tmp_path, monkeypatch, start, seed):
+    create_scheduler(OperatedScheduler, tmp_path, monkeypatch, start, seed).run_commands()
