@@ -397,3 +397,25 @@ No other review has read these changes.
 
 Without the pin, the superseded coordinator of the third case writes its old head file to the URL again, after the successor has deleted it.
 That head was committed, readers take the latest one, and the next commit deletes it. Only a conditional write could prevent it, so it was left.
+
+### From `7f9070b6` to `837f02d8`
+
+An independent model-run review read every changed test, including those of the previous section. The simulator's earlier schedules and seeds are unchanged.
+
+| Change | As strict? | Reason, or repair |
+|---|---|---|
+| The reserved margin in `planner/test_planned_memory.py` | Restored | It had only a lower bound. It is compared exactly with the new rule |
+| The Iceberg seed of an operator's commands in `export/test_scheduler_model.py` | Restored | It had been removed, and passes |
+| `EIO` instead of `ENOMEM` in `checkpoint/test_verified_pieces.py` | Yes | A lack of memory no longer counts as damage, which `test_process_errors.py` covers |
+| `sqrt` among the rounded operators | No | [Its bits depend on the CPU](../bugs/square-root-depends-on-the-cpu.md). A new bucket case is compared exactly |
+| The error of an oversized message | Yes | Its status is now 2 |
+| Populated ranges instead of resident bytes | Yes | The limits are the same, one range became an equality, and a skip is gone |
+| The checker of `status` | Stricter | It accepts only the counts of the reported commit |
+| The simulator's store | Yes | It compares the previous head as `publish_head` does, and calls the product's checks of an adoption |
+| A category in `export/test_serving_purity.py` | Stricter | The earlier check already found the replaced case |
+
+A test of `status` in `cluster/test_dynamic_recovery.py` ran the reference, which may compile, while it blocked a write. It now releases the write first.
+
+At a load above 100 on 32 cores, both tests of `status` and the test of steal time passed 6 of 6 times, and six new tests with threads or
+process limits 25 of 25. The expected failure of local snapshots had step 28 or 29 in six runs, and would pass only above 42.
+`cluster/test_low_thresholds.py` was left as it is, although its four hosts need about 2.5 GB.
