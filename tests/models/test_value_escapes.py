@@ -152,3 +152,18 @@ def test_count_that_all_fixed_inputs_share_is_no_constant(tmp_path, statement):
 def test_data_assignment_changes_only_that_tensor(tmp_path, statements, expected):
     run_reference(create_job(tmp_path, statements), tmp_path / "model")
     np.testing.assert_allclose(predict_logits(tmp_path, [5002.0] * 2), [expected] * 2, atol=1e-5)
+
+
+@pytest.mark.xfail(strict=True, reason="README.md", raises=pytest.fail.Exception)
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "try: raise KeyError(str(scene))\nexcept KeyError as error: key = error.args[0]",
+        "key = str(torch.from_dlpack(torch.utils.dlpack.to_dlpack(scenes)).tolist()[0])",
+    ],
+    ids=["exception", "capsule"],
+)
+def test_value_that_returns_indirectly_is_refused(tmp_path, statement):
+    job = create_job(tmp_path, f"{SCENE}{statement}\nextra = OFFSETS.get(key, 0.0)")
+    with pytest.raises(InvalidJobError, match="cannot be traced"):
+        describe_host(job)
