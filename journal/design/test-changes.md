@@ -376,7 +376,7 @@ An independent model-run review read every changed test. No campaign's limit, ti
 
 Against flakiness, the forked child of `export/test_forked_predictions.py` has 60 s instead of 3 to show that it has no deadlock, and
 `cluster/test_loss_prefaulter.py` runs at the normal priority. That file still needs free huge pages, like `system/test_prefaulted_block.py`.
-`test_no_call_begins_while_a_fork_waits` waits for the fork to take its lock instead of for 0.5 s. No other review has read these changes.
+`test_no_call_begins_while_a_fork_waits` waits for the fork to take its lock instead of for 0.5 s.
 
 A sample of 20 regression tests ran on the source of `c4a132ed`, without the imports and arguments that it lacks. Each failed by its bug's symptom,
 one of them after its pattern for a new message was removed.
@@ -385,8 +385,6 @@ one of them after its pattern for a new message was removed.
 `reference` gives the digest that the test expects.
 
 ### Weak tests of 0.5.0 that were tightened
-
-No other review has read these changes.
 
 | Test | Weakness | Change |
 |---|---|---|
