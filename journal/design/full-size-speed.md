@@ -119,3 +119,14 @@ With 323 steps of `marketplace`, `7f9070b6` committed 35,000, 35,700 and 32,600 
 The manual's 3.45 is for 1,400 steps, which were not repeated.
 
 The three clusters took 42, 140 and 222 core-hours.
+
+## The cost of the later fixes
+
+The input's memory budget changed how a step's samples are buffered. `7dc7fa73` and `a3a1a6f5` ran alternately as [on one machine](#one-machine), with seed 51 and equal digests.
+
+| Case | Committed samples/s before | After |
+|---|---|---|
+| `marketplace` | 26,800; 32,200; 28,800 | 29,000; 27,400; 29,000 |
+| `long_bags` | 27,000; 24,100; 28,200 | 28,800; 26,700; 24,800 |
+
+The medians differ by 1%, but three such runs cannot exclude a cost of 5%. Two figures were worse in every run: the p99 step of `marketplace` by 6%, and the peak memory of `long_bags` by 0.2 GiB.
