@@ -581,3 +581,44 @@ The load average was 50 to 200 on 32 cores, and a job took 1 to 15 minutes. The 
 
 No commit had a wrong digest, and no job showed a defect of the product. The suite did not find the [deleted load](kernel-compilation.md#loads-that-llvm-deleted),
 since it ran only with AVX-512, and its tables have 32 columns.
+
+## Before release 0.5.1
+
+On `6e2ba692`, all 82 jobs of `check_faults.sh` ran once and passed, with 1,579 faults and 12,866 commits.
+Its stage `pytest tests/fault_injection` passed too, with all six injected bugs caught. No job was repeated, and no scenario, limit or seed was changed.
+
+The script itself was not the driver: its three sequences have no common limit on parallel jobs, which 9 cores need. Its command lines were recorded through `PYTHON`,
+and split into one process per seed. One queue ran those, three to eight at a time, each in its own session. That took about 105 minutes, at a load average of 40 to 780 on the machine's 32 cores.
+
+| Stage | Jobs | Faults | Commits | Longest job, s |
+|---|---|---|---|---|
+| `clients` | 1 | 14 | 160 | 856 |
+| `compiled` | 4 | 49 | 463 | 381 |
+| `control-relays` | 2 | 24 | 127 | 537 |
+| `directed` | 3 | 39 | 141 | 232 |
+| `dynamic-tables` | 7 | 86 | 630 | 400 |
+| `features` | 7 | 120 | 647 | 485 |
+| `grid-37` | 1 | 18 | 224 | 611 |
+| `grid-40` | 1 | 18 | 268 | 658 |
+| `grid-relays` | 1 | 6 | 20 | 167 |
+| `joins` | 3 | 54 | 932 | 638 |
+| `killed-workers` | 7 | 126 | 94 | 68 |
+| `locations` | 2 | 30 | 390 | 493 |
+| `members` | 2 | 29 | 541 | 585 |
+| `nan` | 2 | 10 | 95 | 206 |
+| `preemptions` | 3 | 27 | 289 | 403 |
+| `racks` | 2 | 26 | 785 | 708 |
+| `random` | 14 | 562 | 4,525 | 893 |
+| `repairs` | 2 | 32 | 80 | 491 |
+| `shared-storage` | 2 | 34 | 504 | 409 |
+| `single-hosts` | 3 | 54 | 345 | 543 |
+| `snapshots` | 2 | 29 | 189 | 534 |
+| `spares` | 3 | 77 | 341 | 366 |
+| `spot` | 2 | 16 | 418 | 480 |
+| `storage` | 3 | 57 | 518 | 523 |
+| `thresholds` | 3 | 42 | 140 | 673 |
+
+- No job met a [reused process ID](tests-under-load.md#a-reused-process-id), whose fix has a unit test.
+- That revision's check of `status` still accepted the [counts of the next commit](../bugs/status-counts-of-unreported-commit.md). With the fix and the exact check, one more job
+  of 5 hosts passed (seed 7040, 5 faults, 21 commits), in which 7 replies had counts.
+- Later changes to the selection of runs, the adoption and the memory budget did not run in this campaign. Nothing of the manual's [list of untested cases](../../docs/fault-testing.md#not-tested) was added to it.
