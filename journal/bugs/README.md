@@ -202,6 +202,7 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [An unsynced log line decided whether a commit was deleted](unsynced-report-log.md)
 - [A setting or a file name counted as protection](unverified-protection.md)
 - [Connections that nothing watched](unwatched-connections.md)
+- [A credential in `model.kwargs` changed the run key of `train`](url-parameter-changes-run-key.md)
 - [`predict --keep` could not write a UUID to CSV](uuid-not-written-to-csv.md)
 - [Three faults of a warm start that changes its tables](warm-start-changes.md)
 - [A widened decimal had two keys](widened-decimal-has-two-keys.md)

@@ -29,11 +29,13 @@ from shardembed.export.lineage.run_key import (
     get_released_source_hashes,
     hash_initial_values,
 )
+from shardembed.export.lineage.run_outcome import find_run_outcome, is_unnamed_run_withdrawn
 from shardembed.export.lineage.start_decision import (
     SAME_RUN,
     StartFacts,
     decide_start,
     describe_refusal,
+    find_own_ancestors,
     find_result,
 )
 from shardembed.export.publishing.ancestry import get_result_key, list_lineage
@@ -228,6 +230,20 @@ def check_changed_columns(
         raise InvalidJobError(f"The job would train twice on the same samples: {repetition}.")
 
 
+def has_recorded_keys(
+    provenance: Provenance, warm_start: ExportIndex | None, state: OutputState | None
+) -> bool:
+    """Return whether the warm start or the output knows the run by a key, not just by its name."""
+    provenance = replace(provenance, ancestors=list_lineage(warm_start))
+    identity = replace(provenance.get_identity(), run_name=None)
+    if find_own_ancestors(provenance):
+        return True
+    return state is not None and (
+        find_run_outcome(identity, state.list_accepted_lineage(), state.publication) is not None
+        or is_unnamed_run_withdrawn(provenance, state.publication)
+    )
+
+
 def check_new_run(
     inputs: RunInputs,
     warm_start: ExportIndex | None,
@@ -237,15 +253,19 @@ def check_new_run(
     """Decide the start without a write. `initial_values` is the dense table of a new module."""
     job, url = inputs.job, inputs.output_url
     values_hash = hash_initial_values(inputs, initial_values)
-    provenance = build_provenance(inputs, values_hash, get_released_source_hashes(warm_start))
-    if inputs.step_count:
-        provenance = replace(provenance, own_files=identify_files(job, inputs.listing))
+    source_hashes = get_released_source_hashes(warm_start)
+    provenance = build_provenance(inputs, values_hash, source_hashes)
+    released = build_provenance(inputs, values_hash, source_hashes, hashes_credentials=True)
+    own_files = identify_files(job, inputs.listing) if inputs.step_count else None
+    state = read_output_state(ExportDirectory(url)) if url else None
+    if released.run_key != provenance.run_key and has_recorded_keys(released, warm_start, state):
+        provenance = released
+    provenance = replace(provenance, own_files=own_files)
     statistics = create_statistics(job, inputs.listing.sample_count)
     if warm_start:
         provenance = record_warm_start(job, provenance, warm_start)
         statistics = add_export_baselines(job, statistics, warm_start)
     provenance = replace(provenance, input_statistics=statistics)
-    state = read_output_state(ExportDirectory(url)) if url else None
     if state and state.published not in (None, warm_start):
         check_warm_start_unchanged(job, warm_start)  # The run must not replace its successor.
     result = check_start(inputs, provenance, state, warm_start, True, on_progress)
@@ -333,7 +353,11 @@ def resume_run(
     job, url, stored = inputs.job, inputs.output_url, commit.provenance
     is_keyed = stored and stored.run_key
     values_hash = stored.initial_values_hash if stored and is_keyed else None
-    current = build_provenance(inputs, values_hash, stored.released_source_hashes if stored else {})
+    source_hashes = stored.released_source_hashes if stored else {}
+    current = build_provenance(inputs, values_hash, source_hashes, hashes_credentials=True)
+    stored_keys = (stored.run_key, stored.training_hash) if stored else ()
+    if current.run_key not in stored_keys and current.training_hash not in stored_keys:
+        current = build_provenance(inputs, values_hash, source_hashes)
     if stored and stored.run_name and not stored.unnamed_run_key:  # It was accepted without it.
         current = replace(current, unnamed_run_key=None)
     if not (stored and is_keyed):

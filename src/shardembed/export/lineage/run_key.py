@@ -10,7 +10,9 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
+from shardembed.config.identity import format_value
 from shardembed.config.job import Job
+from shardembed.config.redaction import redact_committed_job
 from shardembed.data.listing import Listing, get_content_key
 from shardembed.export_format.index import ExportIndex
 from shardembed.export_format.provenance import Provenance, hash_document
@@ -34,8 +36,10 @@ def hash_samples(listing: Listing) -> str:
     return hash_document((keys, listing.row_start, listing.row_stop))
 
 
-def select_hashed_settings(arithmetic: dict[str, str]) -> dict[str, str]:
-    """A retry on other CPU types enables `training.portable_arithmetic`."""
+def select_hashed_settings(inputs: RunInputs, hashes_credentials: bool) -> dict[str, str]:
+    """A retry may enable `training.portable_arithmetic`, and rotate the credentials in URLs."""
+    job = inputs.job if hashes_credentials else redact_committed_job(inputs.job)
+    arithmetic = inputs.arithmetic | {"model.kwargs": format_value(job.model.kwargs)}
     return {key: text for key, text in arithmetic.items() if key != "training.portable_arithmetic"}
 
 
@@ -62,14 +66,20 @@ def get_released_source_hashes(warm_start: ExportIndex | None) -> dict[str, str]
 
 
 def build_provenance(
-    inputs: RunInputs, initial_values_hash: str | None, released_source_hashes: dict[str, str]
+    inputs: RunInputs,
+    initial_values_hash: str | None,
+    released_source_hashes: dict[str, str],
+    hashes_credentials: bool = False,
 ) -> Provenance:
-    """Return the part of a run's provenance that its own inputs determine."""
+    """Return the part of a run's provenance that its own inputs determine.
+
+    With `hashes_credentials`, the keys are those of release 0.5.0 and earlier.
+    """
     job, layout, listings = inputs.job, inputs.dense_layout, (inputs.listing, inputs.eval_listing)
     train_hash, evaluation_hash = map(hash_samples, listings)
     train_keys, evaluation_keys = (set(map(get_content_key, each.files)) for each in listings)
     is_in_sample = not job.data.eval_fraction and train_keys == evaluation_keys
-    settings = select_hashed_settings(inputs.arithmetic)
+    settings = select_hashed_settings(inputs, hashes_credentials)
     extent = (job.training.epochs, job.training.max_steps, job.warm_start is not None)
     released_settings = {key: settings[key] for key in settings.keys() - {"data.sequence_nulls"}}
     training_hash, released_hash = (
