@@ -161,6 +161,7 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [A restored `commit.url` could not be resumed](restored-commit-url.md)
 - [Three faults around an output's index and a job's ID](restored-index-and-refused-launch.md)
 - [A resume accepted the same files in another order](resume-accepts-other-file-order.md)
+- [A resume with a new or moved `--output` needed its warm start](resume-needs-warm-start.md)
 - [A frozen layer's cache kept its initial values after a warm start](retained-initial-values.md)
 - [A retry with other columns trained twice](retry-with-other-columns.md)
 - [A run after `export` or `rollback` published or reported the wrong thing](retries-after-operator-commands.md)

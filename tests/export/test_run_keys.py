@@ -335,3 +335,19 @@ def test_resume_replaces_the_model_of_another_output_only_like_a_new_run(nights,
         nights.run_night()
     run_reference(load_job(nights.write_job(sample_count=256)), output)
     assert job.resume_job(settings, output) == (3 if has_later_night else 0)
+
+
+@pytest.mark.parametrize(
+    ("output_state", "expected_status"), [("empty", 0), ("moved", 0), ("occupied", 3)]
+)
+def test_resume_with_another_output_needs_no_warm_start(nights, output_state, expected_status):
+    job_path, output = nights.write_job(training=DEADLINE), nights.directory / "other"
+    settings = load_job(job_path, ["warm_start.check_rollback=false"])
+    job = ResumableJob(settings, nights.directory / "first")
+    job.commit_steps(30)
+    if output_state == "moved":
+        (nights.directory / "first").rename(output)
+    elif output_state == "occupied":
+        run_reference(load_job(nights.write_job(sample_count=256)), output)
+    (nights.output_directory / "model.json").write_text("{")
+    assert job.resume_job(settings, output) == expected_status

@@ -307,13 +307,23 @@ def migrate_commit(inputs: RunInputs, commit: ResumedCommit, current: Provenance
     return replace(stored, run_key=current.run_key) if is_unchanged else stored
 
 
-def is_warm_start_replaced(job: Job, provenance: Provenance) -> bool:
-    """Return whether `warm_start.path` has another run's export than the one that was loaded."""
-    if job.warm_start is None or (index := read_published_index(job.warm_start.path)) is None:
-        return False
-    is_own = index.provenance is not None and index.provenance.start_time == provenance.start_time
-    loaded_digests = [each.model_digest for each in provenance.ancestors[:1]]
-    return not is_own and index.model_digest not in loaded_digests
+def is_warm_start_current(job: Job, provenance: Provenance) -> bool:
+    """Return whether `warm_start.path` is known to have no other run's export than the loaded one.
+
+    The read is optional, unless the job has to read that location before it publishes.
+    """
+    if (warm_start := job.warm_start) is None:
+        return True
+
+    def compare_index() -> bool:
+        if (index := read_published_index(warm_start.path)) is None:
+            return True
+        if index.provenance and index.provenance.start_time == provenance.start_time:
+            return True
+        return index.model_digest in [each.model_digest for each in provenance.ancestors[:1]]
+
+    is_required = warm_start.check_rollback and not provenance.has_oldest_warm_start
+    return compare_index() if is_required else bool(read_optional(compare_index))
 
 
 def update_output(inputs: RunInputs, provenance: Provenance, is_new_result: bool) -> Provenance:
@@ -325,10 +335,12 @@ def update_output(inputs: RunInputs, provenance: Provenance, is_new_result: bool
     url, stored = inputs.output_url, provenance.output
     if url is None or (stored and stored.url_hash == hash_url(url)):
         return provenance
-    may_replace = is_new_result and not is_warm_start_replaced(inputs.job, provenance)
-    output = record_output(url, read_published_index(url) if may_replace else None)
+    published = read_published_index(url) if is_new_result else None
+    output = record_output(url, None)
     if stored and stored.location_id == output.location_id:  # Only its mount path has changed.
         output = replace(stored, url_hash=output.url_hash, mount_depth=output.mount_depth)
+    elif published and is_warm_start_current(inputs.job, provenance):
+        output = record_published_export(output, published)
     return replace(provenance, output=output)
 
 
