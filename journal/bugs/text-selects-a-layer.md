@@ -23,4 +23,15 @@ mode sees. Only the comparison on fixed inputs covers those.
 machine). They still compile, and their graph hashes and those of the test suite's 38 other traceable models are unchanged. A harmless text that is kept in an attribute, or built without a
 source file, is refused in evaluation mode. A logger is recognized by the name of its method, in a call whose result is discarded.
 
+**Corrections before the release,** after a second independent model-run test:
+
+- `row += biases[str(scene)]` in a helper counted as a rebinding, so all scenes had the fallback. A write in place (`+=`, `append`, an item) is now
+  followed only into a variable that the function creates or that holds a `str`. A method such as `add_` is refused.
+- Messages were refused if they passed a local list, a dataclass, a child module's method, a lambda or a `functools.partial`.
+- The replay that looks for counts which depend on values also varied constant masks and repeat counts, and refused correct models. It now varies only
+  arguments that the inputs or a floating-point state determine. A mask that is built with `ones_like(input)` still counts as one.
+
+**Open.** The guard of a size's text hides a later branch on the sample count, so that model has fewer graphs than in 0.5.0, and another hash.
+So has a model that assigns to the `.data` of one slice and reads a disjoint one: slices that are disjoint in one trace may overlap at other sizes.
+
 **Test.** `tests/models/test_value_escapes.py`.

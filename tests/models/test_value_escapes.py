@@ -19,6 +19,23 @@ def describe(value): return f"{value}"
 def report(rank, text):
     if rank == 0: LOGGER.debug("scene %s", text)
 def log(text): NAMES[:] = [text]
+def add_offset(row, scene): row += OFFSETS.get(str(scene), 0.0)
+def add_offset_to_view(rows, scene): row = rows[0]; row += OFFSETS.get(str(scene), 0.0)
+def add_in_place(row, scene): row = row.add_(OFFSETS.get(str(scene), 0.0))
+def append_key(keys, scene): keys.append(str(scene))
+def extend_keys(keys, scene): keys += [str(scene)]
+def print_suffixed(prefix, scene): prefix += f" {scene}"; print(prefix)
+store = lambda text: NAMES.append(text)
+ignore = lambda *args: None
+debug_lambda = lambda text: LOGGER.debug(text)
+print_error, trace = functools.partial(print, file=sys.stderr), print
+BUFFER = io.StringIO()
+print_buffer = functools.partial(print, file=BUFFER)
+@dataclasses.dataclass
+class Features: scenes: torch.Tensor
+class Monitor(nn.Module):
+    def report(self, text): LOGGER.debug(text)
+PARENT = nn.ModuleDict({"monitor": Monitor()})
 """
 SCENE = "scenes = dense[:, 0].long()\nscene = scenes[0].item()\n"
 RETURN = "\nreturn 0 * self.head.bias + 0 * embeddings['item'].sum(1) + extra"
@@ -55,6 +72,16 @@ def predict_logits(directory, values):
         "key = str(copy.copy(scene)); print(key)",
         "log(str(scene)); key = NAMES[0]",
         "text = io.StringIO(); print(scene, file=text); key = text.getvalue().strip()",
+        "add_offset(dense[:, 0] * 1, scene); key = ''",
+        "add_offset_to_view(dense * 1, scene); key = ''",
+        "add_in_place(dense[:, 0] * 1, scene); key = ''",
+        "keys = []; append_key(keys, scene); key = keys[0]",
+        "keys = []; extend_keys(keys, scene); key = keys[0]",
+        "keys = []; alias = keys; keys.append(str(scene)); key = alias[0]",
+        "keys = alias = {}; keys[0] = str(scene); key = alias[0]",
+        "store(str(scene)); key = NAMES.pop()",
+        "print_buffer(scene); key = BUFFER.getvalue()",
+        "key = str(Features(scenes))",
     ],
 )
 def test_text_that_may_select_a_layer_is_refused(tmp_path, statement):
@@ -75,6 +102,17 @@ message += repr(dense.size(0))
 warnings.warn(message, DeprecationWarning)
 assert len(dense) < 10**6, message
 with torch.profiler.record_function(f"batch {dense.size(0)}"): pass
+parts, fields = [], {}
+parts.append(f"{dense.mean():.3f}")
+fields["scene"] = str(scene)
+LOGGER.debug(", ".join(parts), extra=fields)
+LOGGER.debug(f"{Features(scenes)}")
+PARENT.monitor.report(f"{scene}")
+print_suffixed("scene", scene)
+ignore(f"{scene}")
+debug_lambda(f"{scene}")
+print_error(scene)
+trace(scene)
 if self.training: NAMES[:] = [str(scene)]
 """
 
@@ -130,12 +168,31 @@ def test_serving_refuses_what_its_program_lacks(tmp_path, statement, reason):
         "extra = len(torch.arange(buckets.max().tolist() + 1).unbind())",
         "extra = len(nn.functional.one_hot(buckets).unbind(1))",
         "for each in torch.arange(3)[(buckets[:, None] == torch.arange(3)).any(0)]: extra += each",
+        "m = torch.zeros(2) > 0; m[buckets] = True; extra = len(dense[:, ~m].unbind(1))",
     ],
 )
 def test_count_that_all_fixed_inputs_share_is_no_constant(tmp_path, statement):
     job = create_job(tmp_path, f"buckets = (dense[:, 0] > 5000).long()\n{statement}")
     with pytest.raises(InvalidJobError, match=f"cannot be traced.*{re.escape(statement)}"):
         describe_host(job)
+
+
+@pytest.mark.parametrize(
+    "selection",
+    [
+        "dense[:, torch.tensor([True, False])]",
+        "dense[:, self.selected]",
+        "dense.repeat_interleave(torch.tensor([1, 0]), 1)",
+        "dense[:, : torch.tensor(1)]",
+    ],
+)
+def test_count_of_a_constant_selection_is_accepted(tmp_path, selection):
+    constructor = "self.register_buffer('selected', torch.tensor([True, False]))"
+    forward = f"extra = sum({selection}.unbind(1)){RETURN}"
+    options = {"training": {"max_steps": 0}}
+    job = create_model_job(tmp_path, constructor, forward, job_options=options)
+    run_reference(job, tmp_path / "model")
+    np.testing.assert_allclose(predict_logits(tmp_path, [2.0, -1.0]), [2, -1], atol=1e-5)
 
 
 @pytest.mark.parametrize(
@@ -167,3 +224,25 @@ def test_value_that_returns_indirectly_is_refused(tmp_path, statement):
     job = create_job(tmp_path, f"{SCENE}{statement}\nextra = OFFSETS.get(key, 0.0)")
     with pytest.raises(InvalidJobError, match="cannot be traced"):
         describe_host(job)
+
+
+BRANCH = "extra = dense[:, 0].squeeze()\nif len(dense) == 1: extra = extra.view(1)"
+SLICES = "code, rest = dense[:, :1], dense[:, 1:]\n{}\nextra = (code + rest)[:, 0]"
+
+
+@pytest.mark.xfail(strict=True, reason="README.md", raises=AssertionError)
+@pytest.mark.parametrize(
+    "forwards",
+    [
+        (f"self.last_shape = str(dense.shape)\n{BRANCH}", BRANCH),
+        (
+            SLICES.format("code.data = code.sign()"),
+            SLICES.format("value = code.sign(); code.detach().copy_(value)"),
+        ),
+    ],
+    ids=["text", "data"],
+)
+def test_harmless_text_or_assignment_keeps_the_hash(tmp_path, forwards):
+    """Release 0.5.0 gave both of `forwards` one hash."""
+    jobs = (create_job(tmp_path / str(index), each) for index, each in enumerate(forwards))
+    assert len({describe_host(job)[0].graphs.scoring_hash for job in jobs}) == 1

@@ -15,11 +15,12 @@ from shardembed.models.graphs.records import (
     GUARD,
     SAMPLE_COUNT,
     SELECTING_METHODS,
+    STATE,
     Node,
     iterate_references,
 )
 from shardembed.models.graphs.tracing import Trace
-from shardembed.models.operator_log import list_tensors
+from shardembed.models.operator_log import get_storage_key, list_tensors
 
 MAX_ELEMENT_COUNT = 2**21
 RECURRENT_FUNCTIONS = frozenset({"torch.gru", "torch.lstm", "torch.rnn_tanh", "torch.rnn_relu"})
@@ -61,6 +62,8 @@ class SizeMode(TorchDispatchMode):
         self.has_read_values = False  # Whether values may have determined a size.
         self.has_placeholder = False
         self.variation: Variation | None = None
+        self.constant_keys = set[int]()  # Of the storages that `variation` does not change.
+        self.written_keys = set[int]()
 
     @classmethod
     def _should_skip_dynamo(cls) -> bool:
@@ -74,6 +77,8 @@ class SizeMode(TorchDispatchMode):
         if function is torch.ops.aten.index.Tensor:
             reads_values = any(each.dtype == torch.bool for each in list_tensors(args[1]))
         self.has_read_values |= reads_values
+        if function._schema.is_mutable:
+            self.written_keys.update(map(get_storage_key, list_tensors((args[:1], kwargs))))
         if reads_values and self.variation:
             return self._call_varied_operator(function, list(args), kwargs)
         if not self._limits_memory:
@@ -95,14 +100,21 @@ class SizeMode(TorchDispatchMode):
         return tree_map_only(Tensor, lambda x: create_placeholder(x.shape, x.dtype), result)
 
     def _call_varied_operator(self, function: Any, args: list[Any], kwargs: Any) -> Any:
+        def is_variable(tensor: Tensor) -> bool:
+            return get_storage_key(tensor) not in self.constant_keys
+
         if self.variation == "integers":
-            return increment_integers(function(*args, **kwargs))
+            result = function(*args, **kwargs)
+            return (
+                increment_integers(result) if any(map(is_variable, list_tensors(args))) else result
+            )
         if function is torch.ops.aten.index.Tensor:
-            is_mask = [each is not None and each.dtype == torch.bool for each in args[1]]
+            is_mask = [x is not None and x.dtype == torch.bool and is_variable(x) for x in args[1]]
             args[1] = [vary_selection(x) if y else x for x, y in zip(args[1], is_mask, strict=True)]
         elif torch.Tag.dynamic_output_shape in function.tags:
             index = int(function is torch.ops.aten.masked_select.default)
-            args[index] = vary_selection(args[index])
+            if is_variable(args[index]):
+                args[index] = vary_selection(args[index])
         return function(*args, **kwargs)
 
 
@@ -118,6 +130,32 @@ def create_recurrent_placeholder(node: Node) -> Callable[[list[Any]], Any]:
         return create_placeholder((*inputs.shape[:-1], width)), *states
 
     return create_results
+
+
+class ValueDependence:
+    """Finds the results that the inputs' values or a floating-point state determine."""
+
+    def __init__(self, source_indices: Collection[int]) -> None:
+        self._indices = set(source_indices)
+        self._written_keys = set[int]()  # Of the storages to which such a node has written.
+
+    def is_dependent(self, index: int, result: object) -> bool:
+        keys = map(get_storage_key, list_tensors(result))
+        return index in self._indices or not self._written_keys.isdisjoint(keys)
+
+    def list_constant_keys(self, arguments: list[int], results: list[Any]) -> set[int]:
+        constants = [results[x] for x in arguments if not self.is_dependent(x, results[x])]
+        return set(map(get_storage_key, list_tensors(constants)))
+
+    def add_node(
+        self, index: int, node: Node, results: list[Any], written_keys: Collection[int]
+    ) -> None:
+        arguments = (each["node"] for each in iterate_references(node))
+        is_dependent = any(self.is_dependent(each, results[each]) for each in arguments)
+        is_trainable = node.function == STATE and results[index].is_floating_point()
+        if is_trainable or (is_dependent and node.function not in SHAPE_FUNCTIONS):
+            self._indices.add(index)
+            self._written_keys.update(written_keys)
 
 
 class SizeReplay:
@@ -141,6 +179,7 @@ class SizeReplay:
         """
         results: list[Any] = [*[None] * len(self._nodes), inputs]
         failed_indices, placeholder_indices, observations = set[int](), set[int](), {}
+        dependence = ValueDependence(variations or ())
         with SizeMode(limits_memory) as mode, torch.no_grad():
             for index, node in enumerate(self._nodes):
                 arguments, function = self._arguments[index], self._functions[index]
@@ -152,6 +191,9 @@ class SizeReplay:
                 mode.has_read_values = node.function in SELECTING_METHODS
                 mode.has_placeholder = not placeholder_indices.isdisjoint(arguments)
                 mode.variation = variations.get(index) if variations else None
+                mode.written_keys.clear()
+                if mode.variation:
+                    mode.constant_keys = dependence.list_constant_keys(arguments, results)
                 try:
                     result = function(results)
                     if mode.variation == "integers" and node.function == "Tensor.tolist":
@@ -161,6 +203,8 @@ class SizeReplay:
                 except Exception:  # The code would fail too, or take another path.
                     failed_indices.add(index)
                     continue
+                if variations:
+                    dependence.add_node(index, node, results, mode.written_keys)
                 if mode.has_read_values or not self.data_dependent_indices.isdisjoint(arguments):
                     self.data_dependent_indices.add(index)
                 if mode.has_placeholder and node.function not in SHAPE_FUNCTIONS:

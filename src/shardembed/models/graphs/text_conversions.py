@@ -33,6 +33,11 @@ FORWARDING_PREFIXES = (
     torch.overrides.__file__,
     torch._tensor.__file__,
 )
+# These always create an object, which no other variable refers to.
+CREATING_EXPRESSIONS = (
+    ast.Constant | ast.JoinedStr | ast.BinOp | ast.List | ast.ListComp | ast.Dict | ast.DictComp
+)
+CREATING_NAMES = frozenset({"str", "repr", "format", "join", "list", "dict"})
 FunctionNode = ast.FunctionDef | ast.AsyncFunctionDef
 Parents = dict[ast.AST, ast.AST]
 
@@ -55,8 +60,39 @@ def read_parents(path: str) -> Parents:
 def resolve_name(node: ast.AST | None, namespace: dict[str, Any]) -> object:
     """Return the value of a dotted name, or None. This runs no property."""
     if isinstance(node, ast.Attribute):
-        return inspect.getattr_static(resolve_name(node.value, namespace), node.attr, None)
+        owner = resolve_name(node.value, namespace)
+        children = vars(owner).get("_modules", {}) if isinstance(owner, torch.nn.Module) else {}
+        return inspect.getattr_static(owner, node.attr, children.get(node.attr))
     return namespace.get(node.id) if isinstance(node, ast.Name) else None
+
+
+def get_called_name(call: ast.Call) -> str:
+    return getattr(call.func, "attr", getattr(call.func, "id", ""))
+
+
+def is_new_object(node: ast.AST | None) -> bool:
+    if isinstance(node, ast.IfExp):
+        return is_new_object(node.body) and is_new_object(node.orelse)
+    if isinstance(node, ast.Call):
+        return get_called_name(node) in CREATING_NAMES
+    return isinstance(node, CREATING_EXPRESSIONS)
+
+
+def find_assigned_value(parents: Parents, target: ast.AST) -> ast.AST | None:
+    """Return the expression that an assignment binds to `target` alone, or None."""
+    match parent := parents[target]:
+        case ast.Assign(targets=[_], value=value) | ast.AnnAssign(value=value):
+            return value
+        case ast.Tuple(elts=targets):
+            values = find_assigned_value(parents, parent)
+            if isinstance(values, ast.Tuple) and len(values.elts) == len(targets):
+                return values.elts[targets.index(target)]  # type: ignore[arg-type]
+    return None
+
+
+def is_file(file: object) -> bool:
+    """The code could read a `StringIO` again."""
+    return file is sys.stdout or file is sys.stderr or isinstance(file, io.TextIOWrapper)
 
 
 def list_receiving_parameters(
@@ -91,17 +127,28 @@ class TextFlow:
 
     def reaches_only_outputs(self, node: ast.AST, child: ast.AST | None = None) -> bool:
         """`child` is the operand of `node` that has the text, if that is known."""
-        if isinstance(node, ast.Call) and self._is_output_call(node, child):
-            return True
+        if isinstance(node, ast.Call):
+            name = get_called_name(node)
+            if name.endswith("_") and not name.endswith("__"):  # An in-place operator.
+                return False
+            is_discarded = isinstance(self._parents[node], ast.Expr | ast.withitem)
+            if (is_discarded or name == "print") and self._is_output_call(node, child):
+                return True
         match parent := self._parents[node]:
             case ast.Raise():
                 return True
             case ast.Assert():
                 return node is parent.msg
-            case ast.Assign(targets=[ast.Name(id=name)]):
+            case ast.Assign(targets=[ast.Name(id=name)]) | ast.AnnAssign(target=ast.Name(id=name)):
                 return self._is_output_variable(self._find_function(parent), name)
-            case ast.AugAssign(target=ast.Name(id=name)) | ast.AnnAssign(target=ast.Name(id=name)):
-                return self._is_output_variable(self._find_function(parent), name)
+            case (
+                ast.AugAssign(target=ast.Name(id=name))
+                | ast.Assign(targets=[ast.Subscript(value=ast.Name(id=name))])
+                | ast.Expr(ast.Call(ast.Attribute(ast.Name(id=name), "append" | "extend")))
+            ):
+                function = self._find_function(parent)
+                is_unshared = function is not None and self._is_unshared_variable(function, name)
+                return is_unshared and self._is_output_variable(function, name)
             case ast.Return():
                 return self._is_output_result(self._find_function(parent))
             case ast.stmt() | ast.NamedExpr() | ast.Yield() | ast.YieldFrom() | ast.Module():
@@ -114,27 +161,56 @@ class TextFlow:
         return self._find_function(self._parents.get(node))
 
     def _is_output_call(self, call: ast.Call, argument: ast.AST | None) -> bool:
-        name = getattr(call.func, "attr", getattr(call.func, "id", ""))
-        if name != "print" and not isinstance(self._parents[call], ast.Expr | ast.withitem):
-            return False
-        function = inspect.unwrap(resolve_name(call.func, self._namespace))  # type: ignore[arg-type]
+        name, function = get_called_name(call), resolve_name(call.func, self._namespace)
+        keywords = {each.arg: resolve_name(each.value, self._namespace) for each in call.keywords}
+        if isinstance(function, functools.partial):
+            keywords = {**function.keywords, **keywords}  # type: ignore[dict-item]
+            argument, function = None if function.args else argument, function.func
+        function = inspect.unwrap(function)  # type: ignore[arg-type]
+        if function is print or getattr(function, "__module__", None) == "logging":
+            name = getattr(function, "__name__", name)
         if inspect.isfunction(function) and not is_standard_library(function.__globals__):
             is_installed = "site-packages" in function.__code__.co_filename
             if not (is_installed and name in OUTPUT_NAMES):
                 return self._has_output_parameters(function, call, argument)
-        files = [each.value for each in call.keywords if each.arg in ("file", "stream")]
-        files += [getattr(call.func, "value", call.func)] * (name == "write")
-        return name in OUTPUT_NAMES and all(map(self._is_file, files))
+        files = [keywords[each] for each in ("file", "stream") if each in keywords]
+        if name == "write":
+            files.append(resolve_name(getattr(call.func, "value", call.func), self._namespace))
+        return name in OUTPUT_NAMES and all(map(is_file, files))
 
-    def _is_file(self, node: ast.AST | None) -> bool:
-        """The code could read a `StringIO` again."""
-        file = resolve_name(node, self._namespace)
-        return file is sys.stdout or file is sys.stderr or isinstance(file, io.TextIOWrapper)
+    def _is_unshared_variable(self, function: FunctionNode, name: str) -> bool:
+        """Return whether a write in place, as by `+=`, can change no object of other code."""
+        bindings = [
+            x
+            for x in ast.walk(function)
+            if (isinstance(x, ast.arg) and x.arg == name)
+            or (isinstance(x, ast.Name) and x.id == name and isinstance(x.ctx, ast.Store))
+        ]
+        bindings = [x for x in bindings if not isinstance(self._parents[x], ast.AugAssign)]
+        if function not in map(self._find_function, bindings):
+            return False
+        if len(bindings) == 1 and self._frame and isinstance(self._frame.f_locals.get(name), str):
+            return True
+        return all(is_new_object(find_assigned_value(self._parents, x)) for x in bindings)
+
+    def _is_output_lambda(self, node: ast.Lambda) -> bool:
+        """Return whether its body is a constant or an output call."""
+        if isinstance(node.body, ast.Call) and (node, "") not in self._visited:
+            self._visited.add((node, ""))
+            is_output = self._is_output_call(node.body, None)
+            self._visited.remove((node, ""))
+            return is_output
+        return isinstance(node.body, ast.Constant)
 
     def _has_output_parameters(self, function: Any, call: ast.Call, argument: object) -> bool:
         code = function.__code__
         parents = read_parents(code.co_filename)
         flow = TextFlow(parents, function.__globals__, None, self._visited)
+        if code.co_name == "<lambda>":
+            lambdas = [
+                x for x in parents if isinstance(x, ast.Lambda) and x.lineno == code.co_firstlineno
+            ]
+            return bool(lambdas) and all(map(flow._is_output_lambda, lambdas))
         for node in parents:
             if isinstance(node, FunctionNode) and node.name == code.co_name:
                 lines = [each.lineno for each in (node, *node.decorator_list)]
@@ -167,6 +243,8 @@ def find_converting_frame(frame: FrameType | None) -> FrameType | None:
     while frame and (
         frame.f_code.co_filename.startswith(FORWARDING_PREFIXES)
         or is_standard_library(frame.f_globals)
+        # Generated code, as of a dataclass.
+        or (frame.f_code.co_name == "__repr__" and frame.f_code.co_filename.startswith("<"))
     ):
         frame = frame.f_back
     return frame
