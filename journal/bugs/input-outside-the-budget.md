@@ -24,6 +24,20 @@ copies in shared memory, one per open step, had no limit either. Nor had a worke
 **Cost.** The plan counts the samples that a host decodes for others, as far as their four copies exceed 160 MiB. Reading the lengths first added 12% to 44% to the CPU time of
 Arrow for 38 million values with Zstandard (three runs on a busy machine), and fetches those pages twice. Reading the free memory takes 0.25 ms, for a batch above 2 MiB.
 
+## Uniform rows exceeded the budget
+
+**Found by** an independent model-run test of that fix. No release had it.
+
+**Symptom.** With 360 keys in every row, row groups of 32,768 rows and intermediate evaluations, a job with 300 MiB more than its plan failed with "out of memory" at every retry.
+
+**Cause.** 32 MiB per thread were planned, but a thread encodes a whole batch, here of 90 MiB, before it can pause. Nothing was planned for the loader or the indices of an evaluation.
+
+**Fix.** A thread's latest batch is not drawn from the budget, and the evaluation's samples and indices are planned.
+
+**Tests.** `tests/data/test_input_memory.py` and `tests/planner/test_planned_memory.py`.
+
+**Cost.** Intermediate evaluations add 32 MiB per decoding thread and about 300 bytes per lookup of a step to the plan. An evaluation's copies of a step share the 160 MiB above.
+
 ## The budget included the memory that tracks rows
 
 **Found by** a model-run review of the plan for 4 billion rows on 64 hosts.

@@ -44,6 +44,12 @@ the host decodes of a usual step, and the budget has any excess. Counting all of
 window's memory between two extents. The margin remains for what is not counted: 240 MiB per thread for one batch, and an eighth of the unplanned memory for the
 private arrays of the index kernels, which took 94 MiB beside a heap of 930. It is at most half of the unplanned memory.
 
+A thread cannot pause within a batch. The encoded ranges of its latest batch, up to 160 MiB, therefore count as the reader's memory, like the decoded
+batch: the free memory limits both, and the plan has a batch of 8,192 rows. Planning a whole row group was rejected, since a host with little free memory streams it.
+An intermediate evaluation has a second loader, whose 32 MiB per thread and four copies are planned too. Its batches are left to the margin.
+Its steps also have indices of their own, so the plan has those twice. On one host with dynamic tables, they raised the heap from 41 to 70 MiB, and from
+116 to 251 with four times the batch size. Several hosts were not measured, and the plan has no second copy of the replies.
+
 Pre-images are the only buffer that a step can do without.
 
 | Option | Result |

@@ -8,6 +8,7 @@ import pytest
 
 from shardembed.data.formats import parquet
 from shardembed.data.listing import list_dataset
+from shardembed.data.loading import sample_loader
 from shardembed.data.loading.input_memory import InputMemory
 from shardembed.data.loading.sample_loader import SampleLoader
 from shardembed.errors import WorkerError
@@ -75,3 +76,31 @@ def test_shared_copy_of_the_messages_counts_until_it_is_released():
         buffer.copy_messages({0: bytes(13 * MIB)}, 1)
     buffer.release()
     assert arena.budget.count_free_bytes() == 8 * MIB
+
+
+def create_uniform_job(directory, row_group_size, **sections):
+    """A row group of 4,096 rows has 16 MiB of keys, and a step has 1 MiB."""
+    offsets = np.arange(8192 + 1) * 512
+    item = pa.LargeListArray.from_arrays(offsets, np.zeros(offsets[-1], np.int32))
+    return create_job(
+        directory,
+        tables=[{"name": "item", "num_embeddings": 1024, "embedding_dim": 4, "dynamic": True}],
+        train_data=[{"item": item, "label": np.arange(len(item)) % 2}],
+        dense_feature_count=0,
+        eval_sample_count=0,
+        row_group_size=row_group_size,
+        training={"batch_size": BATCH_SIZE},
+        **sections,
+    )
+
+
+@pytest.mark.parametrize("row_group_size", [2048, 4096])  # Arrow, and the page decoder.
+def test_uniform_rows_draw_nothing_from_the_budget(tmp_path, monkeypatch, row_group_size):
+    monkeypatch.setattr(sample_loader, "MAX_BUFFERED_BYTES", 2 * MIB)
+    job, budget = create_uniform_job(tmp_path, row_group_size), Arena().budget
+    budget.set_limit(1)
+    memory, listing = InputMemory(budget, (2 + 4) * MIB), list_dataset(job, "train")
+    with contextlib.closing(SampleLoader(job, listing, "train", 0, 1, 0, memory=memory)) as loader:
+        for step in range(8192 // BATCH_SIZE):
+            assert len(loader.read_messages(step)[0]) > MIB
+    assert not budget.is_exceeded

@@ -42,6 +42,20 @@ def test_each_evaluated_label_takes_memory_for_its_histograms():
     assert get_process_bytes(many) - get_process_bytes(job) >= 100 * 12 * 2**20
 
 
+def test_samples_of_an_intermediate_evaluation_are_planned():
+    job, cluster = build_job(SMALL_TABLES), build_cluster(2)
+    data = replace(job.data, eval="unused")
+    evaluating = replace(job, data=data, evaluation=replace(job.evaluation, interval_steps=50))
+    without, with_evaluation = (
+        create_checked_plan(each, draw_statistics(SMALL_TABLES), cluster).estimate.hosts[0]
+        for each in (job, evaluating)
+    )
+    # Both loaders hold their ranges and their messages at once.
+    assert with_evaluation.input_bytes == pytest.approx(2 * without.input_bytes)
+    assert with_evaluation.private_bytes - without.private_bytes >= 32 * 2**20
+    assert with_evaluation.buffer_bytes - without.buffer_bytes >= 80 * without.lookup_count
+
+
 def test_heap_may_take_the_planned_buffers_and_the_unplanned_memory_but_not_the_shards():
     job, cluster = build_job(SMALL_TABLES), build_cluster(3)
     plan, estimate = create_checked_plan(job, draw_statistics(SMALL_TABLES), cluster)

@@ -50,6 +50,9 @@ MAX_THREAD_COUNT = 8
 # A thread pauses while either limit is exceeded, unless the next step needs it.
 MAX_BUFFERED_BYTES = 32 << 20
 MAX_LOOKAHEAD_STEPS = 256
+# A thread cannot pause within a batch, whose size the reader limits by the free memory. The ranges
+# of its latest batch therefore belong to the reader's memory, up to those of the largest row group.
+MAX_ENCODED_BATCH_BYTES = 160 << 20
 # A decoded shuffle buffer exists as its parts, their concatenation and its permutation.
 SHUFFLE_COPY_COUNT = 3
 # It grows by one per step. Otherwise all hosts would delay the first step's reads with later ones.
@@ -109,6 +112,11 @@ class DecoderState:
     shuffled_bytes: int = 0  # Of the shuffle buffer that is being decoded.
     read_index: int = 0  # The one that is being decoded, or that raised `error`.
     error: Exception | None = None
+    batch_bytes: int = 0  # The ranges of the latest batch, unless it is a shuffle buffer.
+
+    def count_held_bytes(self) -> int:
+        """Return the size of the samples that count in `InputMemory`."""
+        return max(0, self.buffered_bytes - self.batch_bytes) + self.shuffled_bytes
 
 
 def count_decoding_threads(worker_count: int) -> int:
@@ -206,7 +214,7 @@ class SampleLoader:
         A thread calls it before it records its bytes, so that its error fails no earlier step.
         """
         if self.memory:
-            byte_count = sum(state.buffered_bytes + state.shuffled_bytes for state in self.states)
+            byte_count = sum(state.count_held_bytes() for state in self.states)
             byte_count += self.message_bytes + added_bytes
             self.memory.set_size(self, 0 if self.is_closed else byte_count)
 
@@ -399,10 +407,19 @@ class SampleLoader:
             sample_range = self.codec.encode_sample_range(
                 batch, part.start, part.stop, part.position
             )
+            max_batch_bytes = 0 if self.schedule.is_shuffled else MAX_ENCODED_BATCH_BYTES
             with self.condition:
-                self.update_budget(len(sample_range))
+                reader_bytes = min(len(sample_range), max_batch_bytes - state.batch_bytes)
+                self.update_budget(len(sample_range) - reader_bytes)
+                state.batch_bytes += reader_bytes
                 state.sample_ranges[step].append((host_index, sample_range))
                 state.buffered_bytes += len(sample_range)
+
+    def begin_batch(self, state: DecoderState) -> None:
+        """Count the remaining ranges of the previous batch, or raise WorkerError."""
+        with self.condition:
+            self.update_budget(min(state.buffered_bytes, state.batch_bytes))
+            state.batch_bytes = 0
 
     def set_shuffled_bytes(self, state: DecoderState, byte_count: int) -> None:
         with self.condition:
@@ -426,6 +443,7 @@ class SampleLoader:
                     batch = None  # Only compact sample ranges stay in memory while this waits.
                     yield step
                     reach_fault_point("input.read", step=step, host_index=self.host_index)
+                    self.begin_batch(state)
                     batch, rows = next(batches)
                     if self.yields_to_workers and len(batch.ids) >= MIN_LOW_PRIORITY_ID_COUNT:
                         set_worker_niceness()

@@ -56,7 +56,7 @@ GROUPED_AUC_BYTES = 20 * MAX_RECORD_BYTES
 GROUPED_AUC_COPY_COUNT = 3.6  # With the keys.
 # The encoded samples of a step exist as ranges, as messages and in the two buffers of the agent.
 MESSAGE_COPY_COUNT = 4
-# The part of them for other hosts that HOST_BYTES includes.
+# The part of them for other hosts and for evaluations that HOST_BYTES includes.
 FITTED_MESSAGE_BYTES = 160 * 2**20
 # Buffer bytes per byte that a host sends or receives, and per byte of its model input, in a step.
 # A model with factored gradients stores few input vectors, but its measured peak is no lower.
@@ -147,11 +147,34 @@ def compute_sample_message_bytes(profile: AccessProfile) -> tuple[FloatArray, Fl
     return sample_bytes * own_counts, sample_bytes * other_counts
 
 
+def has_intermediate_evaluation(job: Job) -> bool:
+    return bool((job.data.eval or job.data.eval_fraction) and job.evaluation.interval_steps)
+
+
+def count_index_copies(job: Job) -> int:
+    """An intermediate evaluation prepares its steps while those of training remain open."""
+    return 1 + has_intermediate_evaluation(job)
+
+
+def compute_evaluation_input_bytes(profile: AccessProfile) -> tuple[FloatArray, FloatArray]:
+    """Return the messages and the buffered ranges that an evaluation adds to those of training.
+
+    During the final evaluation, only the agent's two buffers of training messages remain.
+    """
+    job, (own_bytes, other_bytes) = profile.job, compute_sample_message_bytes(profile)
+    if not has_intermediate_evaluation(job):
+        has_evaluation = bool(job.data.eval or job.data.eval_fraction)
+        return has_evaluation * (own_bytes + other_bytes) / 2, np.zeros(profile.host_count)
+    return own_bytes + other_bytes, MAX_BUFFERED_BYTES * count_host_decoding_threads(profile)
+
+
 def compute_input_bytes(profile: AccessProfile) -> FloatArray:
     """Return the usual size of the samples that each agent holds. Its budget has any excess."""
     own_bytes, other_bytes = compute_sample_message_bytes(profile)
     buffered_bytes = MAX_BUFFERED_BYTES * count_host_decoding_threads(profile)
-    return own_bytes + other_bytes + buffered_bytes + compute_shuffle_bytes(profile)
+    training_bytes = own_bytes + other_bytes + buffered_bytes + compute_shuffle_bytes(profile)
+    evaluation_message_bytes, evaluation_range_bytes = compute_evaluation_input_bytes(profile)
+    return training_bytes + evaluation_message_bytes + evaluation_range_bytes
 
 
 def compute_shuffle_bytes(profile: AccessProfile) -> FloatArray:
@@ -209,13 +232,16 @@ def compute_private_bytes(profile: AccessProfile) -> FloatArray:
     lookup_rate = sum(table.input_lookup_rate for table in profile.statistics.tables)
     lookup_rate = max(lookup_rate, profile.statistics.decoded_element_rate)
     has_evaluation = bool(job.data.eval or job.data.eval_fraction)
+    evaluation_message_bytes, evaluation_range_bytes = compute_evaluation_input_bytes(profile)
+    message_bytes = compute_sample_message_bytes(profile)[1] + evaluation_message_bytes
     return (
         COORDINATOR_BYTES * min(profile.host_count, HOSTS_PER_COORDINATOR_HOST)
         + min(READER_BYTES * lookup_rate, MAX_READER_BYTES) * thread_counts
         + LABEL_METRIC_BYTES * (len(job.data.label_names) - 1) * has_evaluation
         + GROUPED_AUC_BYTES * min(1, count_grouped_auc_bytes(profile) / MAX_RECORD_BYTES)
         + compute_shuffle_bytes(profile)
-        + np.maximum(compute_sample_message_bytes(profile)[1] - FITTED_MESSAGE_BYTES, 0)
+        + np.maximum(message_bytes - FITTED_MESSAGE_BYTES, 0)
+        + evaluation_range_bytes
         + profile.worker_counts.astype(np.float64) * worker_bytes
     )
 
@@ -255,7 +281,7 @@ def compute_owner_buffer_bytes(profile: AccessProfile, loads: ShardLoads) -> Flo
     replica_bytes = copy_count * loads.replica_update_bytes + loads.copy_list_bytes
     return (
         LINK_BUFFER_FACTOR * link_bytes
-        + OWNER_INDEX_BYTES * row_counts
+        + OWNER_INDEX_BYTES * count_index_copies(profile.job) * row_counts
         + pre_image_bytes
         + replica_bytes
     )
@@ -263,12 +289,14 @@ def compute_owner_buffer_bytes(profile: AccessProfile, loads: ShardLoads) -> Flo
 
 def compute_requester_buffer_bytes(profile: AccessProfile, loads: ShardLoads) -> FloatArray:
     link_bytes = profile.remote_share * compute_message_bytes(loads).sum()
+    copy_count = count_index_copies(profile.job)
     return LINK_BUFFER_FACTOR * loads.replica_update_bytes.sum() + profile.sample_shares * (
         LINK_BUFFER_FACTOR * link_bytes
         + RELOCATION_BUFFER_FACTOR * 2 * loads.relocated_bytes.sum()
         + VECTOR_BUFFER_FACTOR * 4 * (profile.input_vector_counts @ profile.widths)
-        + REQUESTER_INDEX_BYTES * loads.lookup_counts.sum()
+        + REQUESTER_INDEX_BYTES * copy_count * loads.lookup_counts.sum()
         + REPEATED_LOOKUP_BYTES
+        * copy_count
         * (profile.input_lookup_counts - profile.access_counts[:, LOOKUPS]).sum()
     )
 
