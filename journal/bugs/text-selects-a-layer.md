@@ -16,7 +16,7 @@ Options that were rejected without being built: a subclass of `str` loses its ma
 same fallback. Refusing every conversion would refuse each model that logs. The guards of texts are not hashed, so that a job
 with `layers[str(x.shape[1])]` resumes.
 
-**Not detected.** A text that the model raises, catches and reads again, and values that leave through a `to_dlpack` capsule, which no
+**Not detected.** A text that the model raises, catches and reads again, one that a function stores if its result is assigned and never used, and values that leave through a `to_dlpack` capsule, which no
 mode sees. Only the comparison on fixed inputs covers those.
 
 **Cost.** Six more passes of the code and of the graph at the launch. Tracing the benchmark's four models took 0.3 to 0.5 s longer (one run, on a loaded

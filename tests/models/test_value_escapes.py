@@ -217,8 +217,9 @@ def test_data_assignment_changes_only_that_tensor(tmp_path, statements, expected
     [
         "try: raise KeyError(str(scene))\nexcept KeyError as error: key = error.args[0]",
         "key = str(torch.from_dlpack(torch.utils.dlpack.to_dlpack(scenes)).tolist()[0])",
+        "unused = log(str(scene)); key = NAMES[0]",
     ],
-    ids=["exception", "capsule"],
+    ids=["exception", "capsule", "side effect"],
 )
 def test_value_that_returns_indirectly_is_refused(tmp_path, statement):
     job = create_job(tmp_path, f"{SCENE}{statement}\nextra = OFFSETS.get(key, 0.0)")
