@@ -417,3 +417,10 @@ A test of `status` in `cluster/test_dynamic_recovery.py` ran the reference, whic
 At a load above 100 on 32 cores, both tests of `status` and the test of steal time passed 6 of 6 times, and six new tests with threads or
 process limits 25 of 25. The expected failure of local snapshots had step 28 or 29 in six runs, and would pass only above 42.
 `cluster/test_low_thresholds.py` was left as it is, although its four hosts need about 2.5 GB.
+
+## A commit's own read counted as a restore
+
+`test_fault_before_the_updates_loses_no_finished_step` failed once in CI, and in 4 of 20 cases that ran ten at a time. Each time, host 0 had read a file of its own
+during the commit of step 0, before the fault. By reading, that is the stripe writer, which reads the full copy when its queue lacks the bytes.
+The rule now counts reads of the first commit's files after that commit, and the test also requires that all hosts resume from memory.
+It then passed 20 of 20 such cases, and the rule fired in a job that rolls back.

@@ -38,6 +38,7 @@ def kill_blocked_worker(harness, rule_names, *options):
     """Start the job, and kill the worker once step 0 is committed and `rule_names` have fired."""
     command = harness.start_train(HOST_COUNT, *options, worker_count=2)
     harness.wait_for_event("step_committed", step=0)
+    harness.faults.mark_fired("first-commit")
     for name in rule_names:
         harness.wait_for_fault(name)
     os.kill(harness.wait_for_fault("worker"), signal.SIGKILL)
@@ -53,6 +54,12 @@ def list_start_steps(harness):
     return list({event["generation"]: event["step"] for event in events}.values())
 
 
+def watch_restore_reads(harness):
+    """A running commit may read its own file again, so only reads of the first commit count."""
+    options = {"path": "-g1-h0", "after_rule": "first-commit"}
+    harness.faults.add_rule("read", "commit.read", "delay", **options)
+
+
 def count_resumed_hosts(harness):
     return len(harness.read_events("shards_restored", is_resumed=True))
 
@@ -60,7 +67,7 @@ def count_resumed_hosts(harness):
 @pytest.mark.parametrize("pre_images", [True, False])
 def test_fault_before_the_updates_loses_no_finished_step(harness, pre_images):
     write_job(harness, pre_images=pre_images)
-    harness.faults.add_rule("read", "commit.read", "delay", path="-h0")
+    watch_restore_reads(harness)
     harness.add_step_barrier(FAULT_STEP + 1)
     command = kill_blocked_worker(harness, block_worker_before_updates(harness))
     harness.wait_for_fault("barrier")
@@ -68,6 +75,7 @@ def test_fault_before_the_updates_loses_no_finished_step(harness, pre_images):
     harness.faults.release("barrier")
     assert harness.check_result(command)["recovery_count"] == 1
     assert list_start_steps(harness) == [0, FAULT_STEP]
+    assert count_resumed_hosts(harness) == HOST_COUNT
 
 
 @pytest.mark.parametrize(
