@@ -26,8 +26,11 @@ import pyarrow.parquet as pq
 import pytest
 
 import shardembed
+from shardembed.cluster.common.job_metadata import JobMetadata
 from shardembed.config.loader import load_job
+from shardembed.config.run_record import RunRecord
 from shardembed.export.serving.serving_model import ServingModel
+from shardembed.metadata.embedded import EmbeddedStore
 from shardembed.reference.trainer import run_reference
 from tests.cluster.test_runs_without_id import delete_run_ids
 from tests.support.clusters import JobHarness
@@ -97,6 +100,17 @@ def release(tmp_path, version):
 def test_files_are_intact(release, version, location):
     result = release.start_command("verify", release.directory / location, "--json").get_summary()
     assert (result["step"], result["model_digest"]) == (3, COMMITTED_DIGESTS[version])
+
+
+@pytest.mark.parametrize("version", ["0.5.0"])
+def test_run_record_without_an_initial_model_hash_is_read(release):
+    with contextlib.closing(EmbeddedStore(release.state_directory / "metadata.sqlite")) as store:
+        metadata = JobMetadata(store, "local-da05da5e2ee1")
+        content = store.list_prefix(metadata.state_prefix)[metadata.state_prefix + "run"].value
+        assert b"initial_model_hash" not in content
+        assert metadata.read_state().run == RunRecord(
+            run_id="859696fc85f33b8b", job_fingerprint="400680b4ec4bc4e40c751d00f123a0fd"
+        )
 
 
 @pytest.mark.parametrize("lost_hosts", [(), (0, 2)])

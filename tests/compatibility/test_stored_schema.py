@@ -11,15 +11,23 @@ from pathlib import Path
 import msgspec
 from msgspec import inspect
 
+from shardembed.checkpoint.failure_domains import DomainRecord
+from shardembed.checkpoint.fencing import RunToken
 from shardembed.checkpoint.format.records import CommitHead, Manifest
+from shardembed.checkpoint.local_snapshots import LocalSnapshot
 from shardembed.checkpoint.relocation.slot_map import StoredSlotMap
 from shardembed.cluster.agent.state_directory import DiskIdentity
 from shardembed.cluster.common.cluster_state import ClusterState
-from shardembed.cluster.common.job_metadata import GenerationRecord, MemberRecord
+from shardembed.cluster.common.job_metadata import AgentRecord, GenerationRecord, MemberRecord
 from shardembed.config import stored_job
 from shardembed.config.job import Job
+from shardembed.config.run_record import RunRecord
+from shardembed.config.table_source import SnapshotPin
+from shardembed.data.input_files.files import InputFile
 from shardembed.export.serving.index import ServingIndex
-from shardembed.export_format.index import ExportIndex
+from shardembed.export_format.index import EmptyIndex, ExportIndex
+from shardembed.export_format.location import LocationFile
+from shardembed.models.graphs.records import ScoringGraphs
 from shardembed.telemetry.outcome import Outcome
 
 RECORD_TYPES = {
@@ -34,6 +42,16 @@ RECORD_TYPES = {
     "disk": DiskIdentity,
     "slot_map": StoredSlotMap,
     "serving": ServingIndex,
+    "run": RunRecord,
+    "run_token": RunToken,
+    "agent": AgentRecord,
+    "snapshot_pin": SnapshotPin,
+    "failure_domain": DomainRecord,
+    "local_snapshot": LocalSnapshot,
+    "input_file": InputFile,
+    "empty_index": EmptyIndex,
+    "location": LocationFile,
+    "graphs": ScoringGraphs,
 }
 # Decoding ignores these stored fields. Their names must not be used again.
 REMOVED_FIELDS = (
@@ -60,10 +78,11 @@ SCHEMA_PATH = Path(__file__).with_name("stored-schema.json")
 
 
 def iterate_fields(node, path):
-    if isinstance(node, inspect.StructType) and (node.cls is not Job or path == "job"):
+    is_record = isinstance(node, inspect.StructType | inspect.NamedTupleType)
+    if is_record and (node.cls is not Job or path == "job"):
         for index, field in enumerate(node.fields):
             key = f"{path}.{field.encode_name}"
-            description = {"index": index} if node.array_like else {}
+            description = {"index": index} if getattr(node, "array_like", True) else {}
             if field.required:
                 description["required"] = True
             elif field.default is not msgspec.NODEFAULT and not isinstance(
