@@ -16,9 +16,6 @@ Options that were rejected without being built: a subclass of `str` loses its ma
 same fallback. Refusing every conversion would refuse each model that logs. The guards of texts are not hashed, so that a job
 with `layers[str(x.shape[1])]` resumes.
 
-**Not detected.** A text that the model raises, catches and reads again, one that a function stores if its result is assigned and never used, and values that leave through a `to_dlpack` capsule, which no
-mode sees. Only the comparison on fixed inputs covers those.
-
 **Cost.** Six more passes of the code and of the graph at the launch. Tracing the benchmark's four models took 0.3 to 0.5 s longer (one run, on a loaded
 machine). They still compile, and their graph hashes and those of the test suite's 38 other traceable models are unchanged. A harmless text that is kept in an attribute, or built without a
 source file, is refused in evaluation mode. A logger is recognized by the name of its method, in a call whose result is discarded.
@@ -35,3 +32,28 @@ source file, is refused in evaluation mode. A logger is recognized by the name o
 So has a model that assigns to the `.data` of one slice and reads a disjoint one: slices that are disjoint in one trace may overlap at other sizes.
 
 **Test.** `tests/models/test_value_escapes.py`.
+
+## Values still escaped through exceptions, side effects and capsules
+
+**Found by** an independent model-run test of that fix. A review of the cause added more forms: all 19 cases of the test were accepted.
+
+**Cause.** The analysis followed only the result of each expression. It assumed that a call on the way has no side effect, and that an exception ends the pass.
+`to_dlpack` is a native function that no mode of PyTorch sees.
+
+**Fix.** Each step of the text must now be harmless too:
+
+- A call that receives it is a method that changes nothing, a library's function, or a function of the model that only prints or returns it, or has no side effect.
+- The operands that it selects, as of `and` or a comprehension, have no side effect.
+- The handlers that its exception can reach, also in callers, pass it only to outputs. A lookup by it must not be inside a handler that continues.
+
+While a scoring graph is recorded, `to_dlpack` is replaced by a function that the recorder sees. For a reference that this misses, such as a default argument, the recorder
+notices that the result of `from_dlpack` lies in the memory of an input. The compiler and `torch.export` already refused capsules.
+
+Options that were rejected without being built: `sys.setprofile` sees native calls, but neither their arguments nor those that `map` makes. Allowing only builtins
+on the way would refuse `print(shorten(text))`.
+
+**Limits.** It is an analysis of the source, not a proof. A model can still read back its own output or log file, or give a text to a library's function or a constructor that stores it globally.
+
+**Cost.** A harmless text is refused if it passes an unknown method, as in `print(self.formatters[0](text))`.
+
+**Test.** `test_value_that_returns_indirectly_is_refused` and `test_indirect_messages_are_accepted`.

@@ -211,20 +211,93 @@ def test_data_assignment_changes_only_that_tensor(tmp_path, statements, expected
     np.testing.assert_allclose(predict_logits(tmp_path, [5002.0] * 2), [expected] * 2, atol=1e-5)
 
 
-@pytest.mark.xfail(strict=True, reason="README.md", raises=pytest.fail.Exception)
+INDIRECT_DEFINITIONS = """
+import contextlib, textwrap, traceback
+from torch.utils.dlpack import to_dlpack as export_tensor
+def check_scene(scene): raise KeyError(str(scene))
+def raise_text(text): raise KeyError(text)
+def store_exception(text):
+    try: raise KeyError(text)
+    except LookupError as error: NAMES[:] = error.args
+def store_and_return(text): NAMES[:] = [text]; return text
+def select_by_text(text):
+    if text == "5000": NAMES.append("5000")
+    return text
+def convert(tensor, export=torch.to_dlpack): return torch.from_dlpack(export(tensor))
+def shorten(text):
+    if len(text) > 80: text = text[:77] + "..."
+    return text
+class SceneError(ValueError):
+    def __init__(self, text): self.text = text
+class Formatter:
+    count = 0
+    def add_count(self, text):
+        self.count += 1
+        return self.indent(f"{self.count}: {text}")
+    def indent(self, text): return textwrap.indent(shorten(text), "  ")
+    def select(self, text): self.key = text; return text
+FORMATTER = Formatter()
+def require(condition, text):
+    if not condition: raise SceneError(text)
+"""
+CATCH = "try: {}\nexcept KeyError as error: key = error.args[0]"
+
+
+def create_indirect_job(directory, forward, model=None):
+    definitions, options = DEFINITIONS + INDIRECT_DEFINITIONS, {"training": {"max_steps": 0}}
+    return create_model_job(
+        directory, "", SCENE + forward + RETURN, definitions, model=model, job_options=options
+    )
+
+
 @pytest.mark.parametrize(
     "statement",
     [
-        "try: raise KeyError(str(scene))\nexcept KeyError as error: key = error.args[0]",
-        "key = str(torch.from_dlpack(torch.utils.dlpack.to_dlpack(scenes)).tolist()[0])",
+        CATCH.format("raise KeyError(str(scene))"),
+        CATCH.format("check_scene(scene)"),
+        CATCH.format("raise_text(str(scene))"),
+        "try: assert False, str(scene)\nexcept Exception: key = traceback.format_exc()[-5:-1]",
+        "store_exception(str(scene)); key = NAMES[0]",
+        "try: _ = OFFSETS[str(scene)]; key = '5000'\nexcept KeyError: key = ''",
+        "key = ''\nwith contextlib.suppress(KeyError): print(OFFSETS[str(scene)]); key = '5000'",
         "unused = log(str(scene)); key = NAMES[0]",
+        "print(store_and_return(str(scene))); key = NAMES[0]",
+        "NAMES[:] = ['']; print(select_by_text(str(scene))); key = NAMES[-1]",
+        "LOGGER.debug(FORMATTER.select(str(scene))); key = FORMATTER.key",
+        "keys = {}; unused = keys.setdefault(0, str(scene)); key = keys[0]",
+        "unused = setattr(self, 'key', str(scene)); key = self.key",
+        "unused = [log(each) for each in [str(scene)]]; key = NAMES[0]",
+        "unused = list(map(log, [str(scene)])); key = NAMES[0]",
+        "NAMES[:] = ['']; unused = str(scene) == '5000' and log('5000'); key = NAMES[0]",
+        "key = str(torch.from_dlpack(torch.utils.dlpack.to_dlpack(scenes)).tolist()[0])",
+        "key = str(torch.from_dlpack(export_tensor(scenes)).tolist()[0])",
+        "key = str(convert(scenes).tolist()[0])",
     ],
-    ids=["exception", "capsule", "side effect"],
 )
 def test_value_that_returns_indirectly_is_refused(tmp_path, statement):
-    job = create_job(tmp_path, f"{SCENE}{statement}\nextra = OFFSETS.get(key, 0.0)")
-    with pytest.raises(InvalidJobError, match="cannot be traced"):
+    job = create_indirect_job(tmp_path, f"{statement}\nextra = OFFSETS.get(key, 0.0)")
+    with pytest.raises(InvalidJobError, match=r"cannot be traced: it (converts|passes|reads)"):
         describe_host(job)
+
+
+INDIRECT_MESSAGES = """
+print(shorten(f"{scenes}").strip().upper(), json.dumps({"scene": str(scene)}))
+LOGGER.debug(FORMATTER.add_count(f"{scene}"))
+LOGGER.debug(f"{scene}" if LOGGER.isEnabledFor(10) else "", OFFSETS.get(str(scene)))
+fields = {"scene": str(scene)}
+LOGGER.debug(" ".join(f"{name}={text.rjust(8)}" for name, text in fields.items()))
+require(True, f"scene {scene}")
+try: require(False, f"scene {scene}")
+except SceneError as error: LOGGER.debug("%s %s", error, traceback.format_exc())
+except OSError as cause: NAMES[:] = [cause.errno]
+if self.training: export_tensor(scenes)
+weights = torch.from_dlpack(export_tensor(torch.tensor([1.0, 0.0])))
+extra = dense @ weights"""
+
+
+def test_indirect_messages_are_accepted(tmp_path):
+    run_reference(create_indirect_job(tmp_path, INDIRECT_MESSAGES), tmp_path / "model")
+    np.testing.assert_allclose(predict_logits(tmp_path, [2.0, -1.0]), [2, -1], atol=1e-5)
 
 
 BRANCH = "extra = dense[:, 0].squeeze()\nif len(dense) == 1: extra = extra.view(1)"

@@ -22,6 +22,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 
 from shardembed.models.call_arguments import UnsupportedArgumentError, encode_argument
 from shardembed.models.execution.random_draws import bind_arguments, is_random_call
+from shardembed.models.graphs.capsules import create_capsule, list_aliased_tensors
 from shardembed.models.graphs.data_assignments import CopiedAssignments
 from shardembed.models.graphs.functions import (
     AUTOGRAD_NAMES,
@@ -366,7 +367,7 @@ class GraphRecorder(TorchFunctionMode):
         has_effect = self._call_draws or bool(self._call_writes)
         if not (has_effect or self._dependences[index] or list_tensors(result)):
             return result
-        if name in ("numpy", "__array__", "__dlpack__", "data_ptr"):
+        if name in ("numpy", "__array__", "__dlpack__", "data_ptr", create_capsule.__name__):
             self.refuse_graph("it passes a tensor to NumPy or another library")
         elif self._is_stored and function_name not in list_functions():
             self.refuse_graph(f"it calls {name}, which a stored graph cannot have")
@@ -460,6 +461,10 @@ class GraphRecorder(TorchFunctionMode):
     def _has_dependence(self, tensor: Tensor) -> bool:
         return bool(self._storage_dependences.get(get_storage_key(tensor)))
 
+    def _shares_dependent_memory(self, tensor: Tensor) -> bool:
+        others = (each for each, _ in self._tensors.values())
+        return any(map(self._has_dependence, list_aliased_tensors(tensor, others)))
+
     def _depends_on_values(self, tensor: Tensor) -> bool:
         return self._storage_dependences.get(get_storage_key(tensor)) == Dependence.VALUES
 
@@ -523,7 +528,7 @@ class GraphRecorder(TorchFunctionMode):
             return None
         dependence = self._storage_dependences.get(get_storage_key(value), Dependence.NONE)
         if id(value) not in self._tensors:
-            if dependence:
+            if dependence or (self._is_stored and self._shares_dependent_memory(value)):
                 self.refuse_graph("it reads a view that no PyTorch function of this pass returned")
             self.assignments.add_constant(value)
             self._add_constant(value)

@@ -1,18 +1,22 @@
 """Decides whether the text of a traced value can affect a pass.
 
 A `str` records nothing, so a graph cannot follow a text that selects a layer. A conversion has no
-effect only if the source code shows that its result reaches nothing but an output or an exception.
+effect only if the source code shows that its result reaches nothing but an output or an exception,
+that no expression on the way has a side effect, and that no handler reads the exception.
 """
 
 import ast
+import builtins
 import functools
 import inspect
 import io
+import itertools
 import linecache
 import sys
 import traceback
+from collections.abc import Iterator
 from pathlib import Path
-from types import FrameType
+from types import CodeType, FrameType
 from typing import Any
 
 import torch
@@ -38,12 +42,21 @@ CREATING_EXPRESSIONS = (
     ast.Constant | ast.JoinedStr | ast.BinOp | ast.List | ast.ListComp | ast.Dict | ast.DictComp
 )
 CREATING_NAMES = frozenset({"str", "repr", "format", "join", "list", "dict"})
+# The methods that change no object, and the functions of libraries that do.
+READING_METHOD_NAMES = frozenset(
+    {*dir(str), *dir(torch.Tensor), "get", "items", "keys", "copy", "dumps", "pformat"}
+    | {"substitute", "safe_substitute", "with_traceback"}
+) - {"add", "put", "sort", "backward", "register_hook", "__setattr__", "__setitem__"}
+WRITING_FUNCTION_NAMES = frozenset(
+    {"setattr", "delattr", "setitem", "delitem", "exec", "eval", "next", "heappush", "insort"}
+)
+EXCEPTION_READING_NAMES = frozenset({"exc_info", "exception", "format_exc"})
 FunctionNode = ast.FunctionDef | ast.AsyncFunctionDef
 Parents = dict[ast.AST, ast.AST]
 
 
 def is_standard_library(namespace: dict[str, Any]) -> bool:
-    return namespace.get("__name__", "").partition(".")[0] in sys.stdlib_module_names
+    return get_package_name(namespace) in sys.stdlib_module_names
 
 
 @functools.lru_cache(maxsize=32)
@@ -63,11 +76,41 @@ def resolve_name(node: ast.AST | None, namespace: dict[str, Any]) -> object:
         owner = resolve_name(node.value, namespace)
         children = vars(owner).get("_modules", {}) if isinstance(owner, torch.nn.Module) else {}
         return inspect.getattr_static(owner, node.attr, children.get(node.attr))
-    return namespace.get(node.id) if isinstance(node, ast.Name) else None
+    if isinstance(node, ast.Name):
+        return namespace.get(node.id, vars(builtins).get(node.id))
+    return None
 
 
 def get_called_name(call: ast.Call) -> str:
     return getattr(call.func, "attr", getattr(call.func, "id", ""))
+
+
+def is_in_place_call(call: ast.Call) -> bool:
+    name = get_called_name(call)
+    return name.endswith("_") and not name.endswith("__")
+
+
+def get_package_name(namespace: dict[str, Any]) -> str:
+    return namespace.get("__name__", "").partition(".")[0]
+
+
+def is_user_function(function: object, caller_namespace: dict[str, Any]) -> bool:
+    """An installed function counts only if its caller is in the same package."""
+    if not inspect.isfunction(function) or is_standard_library(function.__globals__):
+        return False
+    is_installed = "site-packages" in function.__code__.co_filename
+    has_same_package = get_package_name(function.__globals__) == get_package_name(caller_namespace)
+    return has_same_package or not is_installed
+
+
+def is_condition(node: ast.AST, child: ast.AST | None) -> bool:
+    """Return whether `child` determines which other operands of `node` run, or their variables."""
+    match node:
+        case ast.IfExp(test=test):
+            return child is test
+        case ast.BoolOp(values=values):
+            return child in values[:-1]
+    return isinstance(child, ast.comprehension)
 
 
 def is_new_object(node: ast.AST | None) -> bool:
@@ -111,6 +154,17 @@ def list_receiving_parameters(
     return positional[index + is_method :][:1] or variadic
 
 
+def find_definitions(parents: Parents, code: CodeType) -> list[FunctionNode | ast.Lambda]:
+    """One line may have several lambdas."""
+    return [
+        node
+        for node in parents
+        if isinstance(node, FunctionNode | ast.Lambda)
+        and getattr(node, "name", "<lambda>") == code.co_name
+        and code.co_firstlineno in (x.lineno for x in (node, *getattr(node, "decorator_list", ())))
+    ]
+
+
 class TextFlow:
     """Follows a text through the local variables and the result of one function."""
 
@@ -120,25 +174,36 @@ class TextFlow:
         namespace: dict[str, Any],
         frame: FrameType | None,
         visited: set[tuple[ast.AST, str]],
+        caller: tuple["TextFlow", ast.Call] | None = None,
+        is_result_followed: bool = False,
     ) -> None:
-        """`frame` is None for a function that has not been called yet."""
+        """A function that has not been called yet has a `caller` instead of a `frame`."""
+        self._caller, self._is_result_followed = caller, is_result_followed
         self._parents, self._namespace = parents, namespace
         self._frame, self._visited = frame, visited
 
     def reaches_only_outputs(self, node: ast.AST, child: ast.AST | None = None) -> bool:
         """`child` is the operand of `node` that has the text, if that is known."""
         if isinstance(node, ast.Call):
-            name = get_called_name(node)
-            if name.endswith("_") and not name.endswith("__"):  # An in-place operator.
+            if is_in_place_call(node):
                 return False
-            is_discarded = isinstance(self._parents[node], ast.Expr | ast.withitem)
-            if (is_discarded or name == "print") and self._is_output_call(node, child):
-                return True
+            if isinstance(self._parents[node], ast.Expr | ast.withitem):
+                if self._is_output_call(node, child):
+                    return True
+            elif get_called_name(node) == "print":
+                return self._is_output_call(node, child)
+            elif child and not self._only_returns_text(node, child):
+                return False
+        elif is_condition(node, child) and self._has_side_effect(node):
+            return False
+        elif isinstance(node, ast.Subscript) and child is node.slice and self._is_caught(node):
+            return False  # The text determines whether the lookup fails.
         match parent := self._parents[node]:
-            case ast.Raise():
-                return True
+            case ast.Raise(exc=exception):
+                created = exception.func if isinstance(exception, ast.Call) else None
+                return self._is_output_exception(parent, resolve_name(created, self._namespace))
             case ast.Assert():
-                return node is parent.msg
+                return node is parent.msg and self._is_output_exception(parent, AssertionError)
             case ast.Assign(targets=[ast.Name(id=name)]) | ast.AnnAssign(target=ast.Name(id=name)):
                 return self._is_output_variable(self._find_function(parent), name)
             case (
@@ -150,7 +215,8 @@ class TextFlow:
                 is_unshared = function is not None and self._is_unshared_variable(function, name)
                 return is_unshared and self._is_output_variable(function, name)
             case ast.Return():
-                return self._is_output_result(self._find_function(parent))
+                function = self._find_function(parent)
+                return self._is_result_followed or self._is_output_result(function)
             case ast.stmt() | ast.NamedExpr() | ast.Yield() | ast.YieldFrom() | ast.Module():
                 return False
         return self.reaches_only_outputs(parent, node)
@@ -202,22 +268,143 @@ class TextFlow:
             return is_output
         return isinstance(node.body, ast.Constant)
 
-    def _has_output_parameters(self, function: Any, call: ast.Call, argument: object) -> bool:
-        code = function.__code__
-        parents = read_parents(code.co_filename)
-        flow = TextFlow(parents, function.__globals__, None, self._visited)
-        if code.co_name == "<lambda>":
-            lambdas = [
-                x for x in parents if isinstance(x, ast.Lambda) and x.lineno == code.co_firstlineno
-            ]
-            return bool(lambdas) and all(map(flow._is_output_lambda, lambdas))
-        for node in parents:
-            if isinstance(node, FunctionNode) and node.name == code.co_name:
-                lines = [each.lineno for each in (node, *node.decorator_list)]
-                if code.co_firstlineno in lines:
-                    names = list_receiving_parameters(node.args, call, argument)
-                    return all(flow._is_output_variable(node, name) for name in names)
+    def _enter_function(
+        self, function: Any, call: ast.Call, is_result_followed: bool = False
+    ) -> "TextFlow":
+        """A result of False does not end the analysis, so the new flow has its own `_visited`."""
+        code, namespace = function.__code__, function.__globals__
+        if isinstance(call.func, ast.Attribute) and code.co_varnames[:1] in (("self",), ("cls",)):
+            owner = resolve_name(call.func.value, self._namespace)
+            namespace = namespace | {code.co_varnames[0]: owner}
+        parents, visited = read_parents(code.co_filename), set(self._visited)
+        return TextFlow(parents, namespace, None, visited, (self, call), is_result_followed)
+
+    def _has_output_parameters(
+        self, function: Any, call: ast.Call, argument: object, is_result_followed: bool = False
+    ) -> bool:
+        flow = self._enter_function(function, call, is_result_followed)
+        definitions = find_definitions(flow._parents, function.__code__)
+        return bool(definitions) and all(
+            flow._is_output_lambda(node)
+            if isinstance(node, ast.Lambda)
+            else all(
+                flow._is_output_variable(node, name)
+                for name in list_receiving_parameters(node.args, call, argument)
+            )
+            for node in definitions
+        )
+
+    def _only_returns_text(self, call: ast.Call, argument: ast.AST) -> bool:
+        """Return whether `argument` affects nothing but outputs and the result of `call`."""
+        function = inspect.unwrap(resolve_name(call.func, self._namespace))  # type: ignore[arg-type]
+        if not is_user_function(function, self._namespace):
+            return not self._is_writing_call(call)
+        if self._has_output_parameters(function, call, argument, is_result_followed=True):
+            return True
+        return not (self._is_writing_call(call) or self._is_caught(call))
+
+    def _has_side_effect(self, root: ast.AST) -> bool:
+        """Return whether the code may change anything but outputs and its local variables."""
+        for node in ast.walk(root):
+            match node:
+                case ast.Global() | ast.Nonlocal() | ast.NamedExpr():
+                    return True
+                case ast.AugAssign(ast.Name(), _, ast.JoinedStr() | ast.Constant(str())):
+                    pass
+                case (
+                    ast.AugAssign(target=target)
+                    | ast.Attribute(value=target, ctx=ast.Store() | ast.Del())
+                    | ast.Subscript(value=target, ctx=ast.Store() | ast.Del())
+                    | ast.Call(ast.Attribute(target, "append" | "extend"))
+                ):
+                    function, name = self._find_function(node), getattr(target, "id", "")
+                    if not (function and self._is_unshared_variable(function, name)):
+                        return True
+                case ast.Call() if self._is_writing_call(node):
+                    return True
         return False
+
+    def _is_writing_call(self, call: ast.Call) -> bool:
+        """An unknown method counts as one. A function among the arguments counts as called."""
+        if is_in_place_call(call):
+            return True
+        for node in (call.func, *call.args, *(each.value for each in call.keywords)):
+            function = resolve_name(node, self._namespace)
+            function = function.func if isinstance(function, functools.partial) else function
+            function = inspect.unwrap(function) if callable(function) else None
+            if is_user_function(function, self._namespace):
+                is_writing = self._is_writing_function(function, call)
+            elif isinstance(node, ast.Lambda):
+                is_writing = self._has_side_effect(node)
+            else:
+                is_writing = node is call.func and not self._is_reading_library_call(function, call)
+            if is_writing:
+                return True
+        return False
+
+    def _is_writing_function(self, function: Any, call: ast.Call) -> bool:
+        flow = self._enter_function(function, call)
+        definitions = find_definitions(flow._parents, function.__code__)
+        new_definitions = [x for x in definitions if (x, "<effects>") not in self._visited]
+        flow._visited.update((x, "<effects>") for x in definitions)
+        return not definitions or any(map(flow._has_side_effect, new_definitions))
+
+    def _is_reading_library_call(self, function: object, call: ast.Call) -> bool:
+        """A constructor writes only to its new object."""
+        owner = getattr(function, "__self__", None) if inspect.isroutine(function) else None
+        if isinstance(call.func, ast.Attribute):
+            owner = resolve_name(call.func.value, self._namespace) if function else call
+        is_function = inspect.isroutine(function) and (owner is None or inspect.ismodule(owner))
+        if is_function or inspect.isclass(function):
+            return get_called_name(call) not in WRITING_FUNCTION_NAMES
+        is_method = isinstance(call.func, ast.Attribute)
+        is_reading = is_method and get_called_name(call) in READING_METHOD_NAMES
+        return is_reading or self._is_output_call(call, None)
+
+    def _iterate_handlers(
+        self, node: ast.AST
+    ) -> Iterator[tuple["TextFlow", ast.ExceptHandler | ast.withitem]]:
+        """Yield the handlers of the model's code that an exception of `node` can reach."""
+        while parent := self._parents.get(node):
+            if isinstance(parent, FunctionNode):
+                break
+            if isinstance(parent, ast.Try) and node in parent.body:
+                yield from ((self, each) for each in parent.handlers)
+            elif isinstance(parent, ast.With) and node in parent.body:
+                for item in parent.items:
+                    call = item.context_expr
+                    if isinstance(call, ast.Call) and get_called_name(call) == "suppress":
+                        yield self, item
+            node = parent
+        caller = self._caller or (self._frame and find_model_caller(self._frame))
+        if caller:
+            yield from caller[0]._iterate_handlers(caller[1])
+
+    def _is_caught(self, node: ast.AST) -> bool:
+        """Return whether the pass may continue after an exception of `node`."""
+        return any(
+            isinstance(handler, ast.withitem) or not isinstance(handler.body[-1], ast.Raise)
+            for _, handler in self._iterate_handlers(node)
+        )
+
+    def _is_output_exception(self, statement: ast.stmt, exception_type: object) -> bool:
+        return all(
+            flow._is_output_handler(handler, exception_type)
+            for flow, handler in self._iterate_handlers(statement)
+            if isinstance(handler, ast.ExceptHandler)
+        )
+
+    def _is_output_handler(self, handler: ast.ExceptHandler, exception_type: object) -> bool:
+        names = getattr(handler.type, "elts", [handler.type])
+        types: Any = (exception_type, *(resolve_name(each, self._namespace) for each in names))
+        if all(map(inspect.isclass, types)) and not issubclass(types[0], types[1:]):
+            return True
+        return all(
+            self.reaches_only_outputs(node)
+            for node in ast.walk(handler)
+            if (isinstance(node, ast.Name) and node.id == handler.name)
+            or (isinstance(node, ast.Call) and get_called_name(node) in EXCEPTION_READING_NAMES)
+        )
 
     def _is_output_variable(self, function: FunctionNode | None, name: str) -> bool:
         if function is None or (function, name) in self._visited:
@@ -254,19 +441,34 @@ def is_library_frame(frame: FrameType) -> bool:
     return frame.f_code.co_filename.startswith(LIBRARY_DIRECTORIES)
 
 
-def is_output_frame(frame: FrameType) -> bool:
-    """Follow the innermost expression around the current instruction. It needs the source."""
+def find_current_expression(frame: FrameType) -> tuple[TextFlow, ast.expr] | None:
+    """Return the innermost expression around the current instruction. It needs the source."""
     parents = read_parents(frame.f_code.co_filename)
     line, end_line, column, end_column = list(frame.f_code.co_positions())[frame.f_lasti // 2]
     start, end = (line or 0, column or 0), (end_line or 0, end_column or 0)
-    flow = TextFlow(parents, {**frame.f_globals, **frame.f_locals}, frame, set())
     for node in reversed(parents):
         if isinstance(node, ast.expr):
             node_end = (node.end_lineno or 0, node.end_col_offset or 0)
             is_enclosing = (node.lineno, node.col_offset) <= start and end <= node_end
             if is_enclosing and not is_formatted_operand(parents, node):
-                return flow.reaches_only_outputs(node)
-    return False
+                return TextFlow(parents, {**frame.f_globals, **frame.f_locals}, frame, set()), node
+    return None
+
+
+def find_model_caller(frame: FrameType) -> tuple[TextFlow, ast.expr] | None:
+    """Return the call that led to `frame`, unless this package has made it."""
+    for caller, _ in itertools.islice(traceback.walk_stack(frame), 1, None):
+        if caller.f_globals.get("__name__", "").startswith("shardembed."):
+            break
+        is_model_code = not (is_library_frame(caller) or is_standard_library(caller.f_globals))
+        if is_model_code and (call := find_current_expression(caller)):
+            return call
+    return None
+
+
+def is_output_frame(frame: FrameType) -> bool:
+    current = find_current_expression(frame)
+    return current is not None and current[0].reaches_only_outputs(current[1])
 
 
 def is_formatted_operand(parents: Parents, node: ast.AST | None) -> bool:

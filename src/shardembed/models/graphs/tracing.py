@@ -19,6 +19,7 @@ from shardembed.models.embedding_batch import EmbeddingBatch
 from shardembed.models.execution.attention import disable_attention_fast_path
 from shardembed.models.execution.module_state import build_parameter_write_error
 from shardembed.models.execution.runner import DenseRunner
+from shardembed.models.graphs.capsules import replace_capsule_function
 from shardembed.models.graphs.recorder import UNKNOWN_LOCATION, GraphRecorder
 from shardembed.models.graphs.records import (
     DENSE,
@@ -94,15 +95,20 @@ def create_arguments(spec: ModelSpec, inputs: SyntheticInput) -> tuple[Tensor, E
     return torch.tensor(inputs.batch.dense), EmbeddingBatch(vectors)
 
 
+def iterate_user_namespaces(module: nn.Module) -> Iterator[dict[str, Any]]:
+    for name in {*imported_sources, *(type(layer).__module__ for layer in module.modules())}:
+        path = getattr(sys.modules.get(name), "__file__", None)
+        if path and not path.startswith(LIBRARY_DIRECTORIES):
+            yield vars(sys.modules[name])
+
+
 @contextlib.contextmanager
 def record_pass(
     runner: DenseRunner, inputs: SyntheticInput, recorder: GraphRecorder
 ) -> Iterator[tuple[Tensor, EmbeddingBatch]]:
     """Yield the arguments of the model."""
-    for name in {*imported_sources, *(type(layer).__module__ for layer in runner.module.modules())}:
-        path = getattr(sys.modules.get(name), "__file__", None)
-        if path and not path.startswith(LIBRARY_DIRECTORIES):
-            vars(sys.modules[name]).update(TRACED_BUILTINS | vars(sys.modules[name]))
+    for namespace in iterate_user_namespaces(runner.module):
+        namespace.update(TRACED_BUILTINS | namespace)
     if "torch._dynamo" in sys.modules:
         torch.compiler.set_stance("force_eager")
     runner.state.load_copies()
@@ -149,6 +155,8 @@ def trace_scoring(
 ) -> Trace | None:
     """Return None if the pass needs `rebinds_data`."""
     recorder = GraphRecorder(is_stored=True, rebinds_data=rebinds_data)
+    layers = runner.module.modules()
+    replace_capsule_function([*iterate_user_namespaces(runner.module), *map(vars, layers)])
     outputs = record_scoring(runner, inputs, recorder)
     if isinstance(outputs, Mapping):  # Only the loss can use an object of another type.
         outputs = {
