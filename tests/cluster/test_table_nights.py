@@ -1,7 +1,9 @@
 """Which commit at `commit.url` and which snapshot the next command on a table gets."""
 
 import datetime
+import os
 import shutil
+import signal
 
 import numpy as np
 import pyarrow as pa
@@ -110,3 +112,18 @@ def test_new_name_does_not_publish_the_withdrawn_snapshot_again(harness, etcd, m
     agent = harness.start_agent("b", etcd, 1, "--set=training.run_name=corrected")
     assert "new --job-id" in " ".join(agent.wait_for_exit(2).stderr.split())
     assert read_index(harness.output_directory).model_digest == expected
+
+
+def test_accepted_name_is_not_refused_at_a_recovery(harness, etcd, monkeypatch):
+    writer = write_table_job(harness, monkeypatch, "delta")
+    writer.append_rows(draw_rows(1, 1280))
+    options = ("--set=training.run_name=day", "--set=training.max_steps=2")
+    harness.start_agent("a", etcd, 1, *options).wait_for_exit()
+    harness.faults.add_rule("step", "worker.gradients", "block", step=6)
+    options = ("--set=training.run_name=corrected", "--set=commit.interval_steps=1000")
+    agent = harness.start_agent("a", etcd, 1, *options)
+    process_id = harness.wait_for_fault("step")
+    writer.append_rows(draw_rows(2, 300))
+    os.kill(process_id, signal.SIGKILL)
+    assert agent.get_summary()["committed_samples"] == 1280
+    assert read_index(harness.output_directory).provenance.run_name == "corrected"

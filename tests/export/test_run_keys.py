@@ -7,6 +7,7 @@ from shardembed import load_model
 from shardembed.config.loader import load_job
 from shardembed.errors import InvalidJobError, QualityGateError
 from shardembed.export.lineage.run import end_run
+from shardembed.export.publishing.attempts import create_owner
 from shardembed.export.publishing.rollback import describe_history, restore_previous_export
 from shardembed.export_format.index import InvalidExportError
 from shardembed.reference.trainer import run_reference
@@ -274,6 +275,30 @@ def test_rollback_in_another_location_during_the_swap_withholds_the_model(
     assert read_index(output).model_digest == digest not in digests
     for earlier_digest in digests[: keep_count - 1]:
         assert restore_previous_export(output)["model_digest"] == earlier_digest
+
+
+@pytest.mark.parametrize(
+    ("keep_count", "is_interrupted", "expected_status", "is_undone"),
+    [(3, True, 3, True), (1, True, 3, False), (3, False, 0, False)],
+)
+def test_resume_repeats_the_check_of_an_interrupted_publication(
+    nights, keep_count, is_interrupted, expected_status, is_undone
+):
+    job_path = nights.write_job(sample_count=256, export={"keep_count": keep_count})
+    output, earlier_digest = nights.directory / "tuned", run_stage(job_path, "model", "tuned")
+    nights.run_night(sample_count=256)
+    job = ResumableJob(settings := load_job(job_path), output)
+    job.commit_steps()
+    assert job.resume_job(settings, output) == 0
+    index = read_index(output)
+    if is_interrupted:  # A coordinator deletes this file after its check.
+        (output / create_owner().get_file_name(index.export_id)).touch()
+    restore_previous_export(nights.output_directory)
+    assert job.resume_job(settings, output) == expected_status
+    expected_digest = earlier_digest if is_undone else index.model_digest
+    assert load_model(output).summary["model_digest"] == expected_digest
+    if is_undone:
+        assert [each["model_digest"] for each in describe_history(output)] == [earlier_digest]
 
 
 def test_retry_that_gains_its_first_name_is_still_withdrawn(nights):

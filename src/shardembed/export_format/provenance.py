@@ -76,6 +76,8 @@ class Provenance(Struct, frozen=True, omit_defaults=True):
     released_training_hash: str | None = None
     # The `run_key` of the same run without its name, unless it declares a repetition.
     unnamed_run_key: str | None = None
+    # The key of the same run without the credentials that 0.5.0 hashed, if `run_key` covers them.
+    redacted_run_key: str | None = None
     # Only in commits. An export has both in its lineage file.
     own_files: TrainedFiles | None = None
     inherited_files: tuple[TrainedFiles, ...] = ()

@@ -21,6 +21,7 @@ from shardembed.export.gate.quality_gate import (
 from shardembed.export.gate.whole_input import estimate_whole_input
 from shardembed.export.lineage.repeated_samples import find_repeated_samples
 from shardembed.export.lineage.run import read_optional
+from shardembed.export.lineage.run_key import has_url_arguments
 from shardembed.export.lineage.run_outcome import (
     find_run_outcome,
     is_run_withdrawn,
@@ -37,8 +38,9 @@ from shardembed.export.publishing.ancestry import (
     get_result_marker_name,
     list_lineage,
 )
+from shardembed.export.publishing.attempts import delete_unused_exports, list_attempt_files
 from shardembed.export.publishing.history import OutputState, read_output_state
-from shardembed.export.publishing.publication import Precondition
+from shardembed.export.publishing.publication import Precondition, undo_stored_publication
 from shardembed.export.publishing.trained_files import load_inherited_files
 from shardembed.export.publishing.writer import translate_write_errors
 from shardembed.export_format.directory import ExportDirectory
@@ -102,6 +104,11 @@ def keep_later_result(url: str) -> PublicationDecision:
 def withhold_withdrawn_model(url: str, remedy: str) -> PublicationDecision:
     reason = f"it was rolled back in {url}. To publish it again, {remedy}"
     return withhold_model(reason, is_final=False)
+
+
+def withhold_replaced_model(url: str) -> PublicationDecision:
+    reason = f"{url} has a model that was published after this job had finished"
+    return withhold_model(f"{reason}. To replace it, {NAME_REMEDY}", is_final=False)
 
 
 def has_export(ancestors: tuple[Ancestor, ...], index: ExportIndex) -> bool:
@@ -178,6 +185,22 @@ def is_model_withdrawn(candidate: Candidate, state: OutputState) -> bool:
     return is_withdrawn or is_marked
 
 
+def find_equal_result(
+    candidate: Candidate, url: str, state: OutputState
+) -> PublicationDecision | None:
+    """Only its digest shows an unnamed run of 0.5.0 whose `model.kwargs` had other credentials."""
+    digest, lineage = candidate.summary.model_digest, state.list_accepted_lineage()
+    if candidate.provenance.run_name or not (lineage and has_url_arguments(candidate.job)):
+        return None
+    if digest == lineage[0].model_digest:  # Corrected code may replace equal weights.
+        return None
+    if any(each.model_digest == digest for each in lineage):
+        return keep_later_result(url)
+    log = state.publication.publication_log
+    is_replaced = any(each.run_key and each.model_digest == digest for each in log)
+    return withhold_replaced_model(url) if is_replaced else None
+
+
 def is_replaceable(provenance: Provenance, step: int, state: OutputState) -> bool:
     """Return whether the published export is one that the run has seen, or its own earlier one."""
     if (published := state.published) is None or has_export(provenance.ancestors, published):
@@ -218,6 +241,8 @@ def find_conflict(candidate: Candidate, url: str, state: OutputState) -> Publica
         return withhold_withdrawn_model(
             url, select_withdrawal_remedy(provenance, state.publication)
         )
+    if not is_successor and (decision := find_equal_result(candidate, url, state)):
+        return decision
     conflict = describe_withdrawn_ancestor(url, state, provenance)
     if not (conflict or is_repeated or is_replaceable(provenance, step, state)):
         moment = "started" if job.warm_start else "finished"
@@ -242,8 +267,7 @@ def find_finished_conflict(
         case "withdrawn":
             return withhold_withdrawn_model(url, NAME_REMEDY if run.run_name else REPEAT_REMEDY)
         case "replaced":
-            reason = f"{url} has a model that was published after this job had finished"
-            return withhold_model(f"{reason}. To replace it, {NAME_REMEDY}", is_final=False)
+            return withhold_replaced_model(url)
     return None
 
 
@@ -310,6 +334,34 @@ def read_run_output(provenance: Provenance, url: str) -> OutputState:
     return state
 
 
+def recheck_publication(candidate: Candidate, url: str) -> PublicationDecision | None:
+    """Repeat the last check of `publish_index`, if a failure has interrupted this job's attempt.
+
+    Return None unless that check withholds the model.
+    """
+    warm_start, provenance = candidate.job.warm_start, candidate.provenance
+    if not (warm_start and warm_start.check_rollback and warm_start.path != url):
+        return None
+    state, directory = read_run_output(provenance, url), ExportDirectory(url)
+    if (index := state.published) is None or index.is_exported_commit:
+        return None
+    if not index.provenance or index.provenance.start_time != provenance.start_time:
+        return None
+    with translate_write_errors(url):
+        if not (attempt_names := list_attempt_files(directory, index.export_id)):
+            return None
+    reason = describe_withdrawn_warm_start(warm_start.path, provenance)
+    with translate_write_errors(url):
+        if reason is None:
+            directory.delete_files(attempt_names, lambda: None)
+            return None
+        if undo_stored_publication(directory, state):
+            delete_unused_exports(directory, index.export_id)
+            return withhold_model(reason, is_final=False)
+    message = f"The model was published in {url}, but {reason}. Do not serve it."
+    return PublicationDecision(False, message, QualityGateError.exit_status, False, reason)
+
+
 def decide_replacement(
     candidate: Candidate, output_url: str, state: OutputState
 ) -> PublicationDecision:
@@ -366,6 +418,8 @@ def publish_candidate(
         return decision.is_publishable
 
     if output_url and decision.is_publishable:
+        if refusal := recheck_publication(candidate, output_url):
+            return refusal
         job, provenance = candidate.job, candidate.provenance
         waits = job.warm_start is not None and job.warm_start.check_rollback
         provenance = load_inherited_files(job, provenance, waits)

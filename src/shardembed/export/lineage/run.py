@@ -26,6 +26,7 @@ from shardembed.export.lineage.repeated_samples import describe_repetition
 from shardembed.export.lineage.run_key import (
     RunInputs,
     build_provenance,
+    build_released_provenance,
     get_released_source_hashes,
     hash_initial_values,
 )
@@ -92,6 +93,7 @@ class ResumedCommit(NamedTuple):
     end_reason: EndReason | None  # Set if the job, as it is now, has no step left to train.
     is_copy: bool  # Whether a new job continues the commit of another.
     unpinned_job: Job | None = None  # As it was loaded, without the commit's table snapshots.
+    job: Job | None = None  # As it is stored. Up to 0.5.0, `model.kwargs` has its credentials.
 
 
 def read_published_index(url: str) -> ExportIndex | None:
@@ -253,9 +255,8 @@ def check_new_run(
     """Decide the start without a write. `initial_values` is the dense table of a new module."""
     job, url = inputs.job, inputs.output_url
     values_hash = hash_initial_values(inputs, initial_values)
-    source_hashes = get_released_source_hashes(warm_start)
-    provenance = build_provenance(inputs, values_hash, source_hashes)
-    released = build_provenance(inputs, values_hash, source_hashes, hashes_credentials=True)
+    provenance = build_provenance(inputs, values_hash, get_released_source_hashes(warm_start))
+    released = build_released_provenance(inputs, provenance, job.model.kwargs)
     own_files = identify_files(job, inputs.listing) if inputs.step_count else None
     state = read_output_state(ExportDirectory(url)) if url else None
     if released.run_key != provenance.run_key and has_recorded_keys(released, warm_start, state):
@@ -358,6 +359,21 @@ def restore_deleted_output(stored: Provenance, url: str) -> None:
             create_location_id(ExportDirectory(url), output.location_id)
 
 
+def select_resumed_keys(
+    inputs: RunInputs, commit: ResumedCommit, current: Provenance
+) -> Provenance:
+    """A run of release 0.5.0 keeps its keys, whichever credentials `model.kwargs` has by now."""
+    if (stored := commit.provenance) is None:
+        return current
+    if stored.redacted_run_key == current.run_key:
+        return replace(stored, evaluation_hash=current.evaluation_hash)
+    for job in filter(None, (inputs.job, commit.job)):
+        released = build_released_provenance(inputs, current, job.model.kwargs)
+        if released.run_key == stored.run_key or released.training_hash == stored.training_hash:
+            return released
+    return current
+
+
 def resume_run(
     inputs: RunInputs, commit: ResumedCommit, on_progress: Callable[[], None] = lambda: None
 ) -> Provenance | EarlierResult:
@@ -366,10 +382,8 @@ def resume_run(
     is_keyed = stored and stored.run_key
     values_hash = stored.initial_values_hash if stored and is_keyed else None
     source_hashes = stored.released_source_hashes if stored else {}
-    current = build_provenance(inputs, values_hash, source_hashes, hashes_credentials=True)
-    stored_keys = (stored.run_key, stored.training_hash) if stored else ()
-    if current.run_key not in stored_keys and current.training_hash not in stored_keys:
-        current = build_provenance(inputs, values_hash, source_hashes)
+    current = build_provenance(inputs, values_hash, source_hashes)
+    current = select_resumed_keys(inputs, commit, current)
     if stored and stored.run_name and not stored.unnamed_run_key:  # It was accepted without it.
         current = replace(current, unnamed_run_key=None)
     if not (stored and is_keyed):

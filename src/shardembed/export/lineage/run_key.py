@@ -4,10 +4,11 @@ It covers no path, no warm start's ID, no deadline and no result.
 """
 
 import time
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 import xxhash
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shardembed.config.identity import format_value
@@ -36,10 +37,10 @@ def hash_samples(listing: Listing) -> str:
     return hash_document((keys, listing.row_start, listing.row_stop))
 
 
-def select_hashed_settings(inputs: RunInputs, hashes_credentials: bool) -> dict[str, str]:
+def select_hashed_settings(inputs: RunInputs, kwargs: dict[str, Any] | None) -> dict[str, str]:
     """A retry may enable `training.portable_arithmetic`, and rotate the credentials in URLs."""
-    job = inputs.job if hashes_credentials else redact_committed_job(inputs.job)
-    arithmetic = inputs.arithmetic | {"model.kwargs": format_value(job.model.kwargs)}
+    kwargs = redact_committed_job(inputs.job).model.kwargs if kwargs is None else kwargs
+    arithmetic = inputs.arithmetic | {"model.kwargs": format_value(kwargs)}
     return {key: text for key, text in arithmetic.items() if key != "training.portable_arithmetic"}
 
 
@@ -69,17 +70,17 @@ def build_provenance(
     inputs: RunInputs,
     initial_values_hash: str | None,
     released_source_hashes: dict[str, str],
-    hashes_credentials: bool = False,
+    released_kwargs: dict[str, Any] | None = None,
 ) -> Provenance:
     """Return the part of a run's provenance that its own inputs determine.
 
-    With `hashes_credentials`, the keys are those of release 0.5.0 and earlier.
+    The keys cover `released_kwargs`, if it is set, instead of the redacted `model.kwargs`.
     """
     job, layout, listings = inputs.job, inputs.dense_layout, (inputs.listing, inputs.eval_listing)
     train_hash, evaluation_hash = map(hash_samples, listings)
     train_keys, evaluation_keys = (set(map(get_content_key, each.files)) for each in listings)
     is_in_sample = not job.data.eval_fraction and train_keys == evaluation_keys
-    settings = select_hashed_settings(inputs, hashes_credentials)
+    settings = select_hashed_settings(inputs, released_kwargs)
     extent = (job.training.epochs, job.training.max_steps, job.warm_start is not None)
     released_settings = {key: settings[key] for key in settings.keys() - {"data.sequence_nulls"}}
     training_hash, released_hash = (
@@ -108,3 +109,19 @@ def build_provenance(
         released_source_hashes=released_source_hashes,
         released_training_hash=released_hash if released_source_hashes else None,
     )
+
+
+def build_released_provenance(
+    inputs: RunInputs, current: Provenance, kwargs: dict[str, Any]
+) -> Provenance:
+    """Return `current` with the keys that release 0.5.0 gave its run for these `model.kwargs`."""
+    hashes = (current.initial_values_hash, current.released_source_hashes)
+    released = build_provenance(inputs, *hashes, kwargs)
+    if released.run_key == current.run_key:
+        return current
+    return replace(released, redacted_run_key=current.run_key)
+
+
+def has_url_arguments(job: Job) -> bool:
+    """Return whether release 0.5.0 may have given the run another key, with other credentials."""
+    return "://" in format_value(job.model.kwargs)

@@ -93,6 +93,12 @@ def has_attempt(directory: ExportDirectory, min_generation_number: int) -> bool:
     return any(int(match[2]) >= min_generation_number for match in matches)
 
 
+def list_attempt_files(directory: ExportDirectory, export_id: str) -> list[str]:
+    """A published export has one if its coordinator failed before the end of the attempt."""
+    names = filter(OWNER_PATTERN.fullmatch, directory.list_files())
+    return [name for name in names if get_export_id(name) == export_id]
+
+
 def select_unused_files(state: OutputState, names: list[str]) -> list[str]:
     exports = state.publication.exports
     if (

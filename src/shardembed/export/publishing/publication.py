@@ -25,6 +25,7 @@ from shardembed.export.publishing.history import (
     OutputState,
     describe_result,
     describe_stored_export,
+    find_stored_index,
     get_withdrawal_name,
     read_output_state,
     remove_revoked_withdrawals,
@@ -253,6 +254,17 @@ def undo_publication(directory: ExportDirectory, replaced: OutputState, export_i
         wait_after_conflict(directory, swap_count)
     directory.sync()
     return True
+
+
+def undo_stored_publication(directory: ExportDirectory, state: OutputState) -> bool:
+    """Undo the last publication in `state`. Return False if the export before it is not kept."""
+    (own, *kept), log = state.publication.exports, state.publication.publication_log[1:]
+    found = find_stored_index(directory, state, kept[0]) if kept else None
+    if found is None and (kept or log):
+        return False
+    content, previous = found or (None, None)
+    replaced = OutputState(content, previous, replace(state.publication, publication_log=log))
+    return undo_publication(directory, replaced, own.export_id)
 
 
 def publish_index(

@@ -44,6 +44,7 @@ from shardembed.cluster.coordinator.generation.snapshot_committer import Snapsho
 from shardembed.cluster.coordinator.plans.planning import Hardware, MemberPlacement, Planning
 from shardembed.cluster.coordinator.replicator import Replicator
 from shardembed.config.id_rules import UnrecordedSettings, list_unrecorded_settings
+from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.listing import list_empty_files
 from shardembed.data.reading.invalid_rows import SkippedRows
@@ -113,7 +114,7 @@ class GenerationDriver:
         if commits.head and commits.head != self._context.state.head:
             # That of `commit.url`, which has proved usable.
             self._records.publish_head(commits.head)
-        if outcome := self._begin_run(previous_state):
+        if outcome := self._begin_run(manifest.job if manifest else None, previous_state):
             if previous_state and (
                 self._opener.has_new_reader_settings(commits)
                 or self._opener.is_missing_at_url(commits)
@@ -169,7 +170,7 @@ class GenerationDriver:
             if not has_steps_left and self._opener.has_new_export_settings(commits):
                 is_complete = False  # No later commit would record them.
             starts_with_commit = self.request.requires_commit or not (is_complete or defers_repair)
-            starts_with_commit |= not runs_steps
+            starts_with_commit |= not runs_steps or self._opener.has_new_run_name(commits)
         self._context.update_state(requires_commit=starts_with_commit or defers_repair)
         self._start_training(
             progress, starts_with_commit, results, placement, cluster_state, runs_steps
@@ -178,13 +179,16 @@ class GenerationDriver:
             commits.repair_head()
         return self._follow_training(commits, cluster_state)
 
-    def _begin_run(self, previous_state: ClusterState | None) -> Outcome | None:
+    def _begin_run(
+        self, stored_job: Job | None, previous_state: ClusterState | None
+    ) -> Outcome | None:
         """Return an outcome if the job has nothing to do."""
         if previous_state is None and not self._host.settings.local_agent_count:
             self._opener.create_survey().check_coordinator()
         self._announce_locations(previous_state.provenance if previous_state else None)
         outcome = self._publisher.begin_generation(
             self._context.state.head,
+            stored_job,
             previous_state,
             self.request.is_restart,
             self._context.record_activity,

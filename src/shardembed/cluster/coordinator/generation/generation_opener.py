@@ -131,6 +131,11 @@ class GenerationOpener:
         sections = [(job.training, job.data.eval, job.evaluation, job.export) for job in jobs]
         return bool(sections) and sections[0] != sections[1]
 
+    def has_new_run_name(self, commits: CommitCoordinator) -> bool:
+        """Until a commit has the name, each recovery would repeat `check_renamed_run`."""
+        manifest, name = commits.manifest, self._host.job.training.run_name
+        return manifest is not None and manifest.job.training.run_name != name
+
     def is_missing_at_url(self, commits: CommitCoordinator) -> bool:
         """Return whether `commit.url` is set, and lacks the head or one of its files."""
         if not self._host.job.commit.url:

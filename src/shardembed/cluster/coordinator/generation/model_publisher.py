@@ -24,6 +24,7 @@ from shardembed.cluster.common.summary import build_summary
 from shardembed.cluster.coordinator.generation.generation_state import GenerationState
 from shardembed.config.deadline import Deadline, check_deadline, get_stop_time
 from shardembed.config.id_rules import inherit_id_rules
+from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
 from shardembed.config.run_record import RunIdentity
 from shardembed.data.overlap import check_held_out
@@ -47,6 +48,7 @@ from shardembed.export.lineage.publication_decision import (
     find_exported_result,
     publish_candidate,
     read_run_output,
+    recheck_publication,
 )
 from shardembed.export.lineage.run import (
     EarlierResult,
@@ -92,6 +94,7 @@ class ModelPublisher:
     def begin_generation(
         self,
         head: CommitHead | None,
+        stored_job: Job | None,
         cluster_state: ClusterState | None,
         is_restart: bool,
         on_progress: Callable[[], None],
@@ -103,7 +106,7 @@ class ModelPublisher:
         if is_restart and self.provenance and host.settings.output:
             restore_deleted_output(self.provenance, host.settings.output)
         if head and cluster_state:
-            result = self._resume_job(head, cluster_state, on_progress)
+            result = self._resume_job(head, stored_job, cluster_state, on_progress)
         else:
             result = self._start_job(on_progress)
         if isinstance(result, EarlierResult):
@@ -169,7 +172,11 @@ class ModelPublisher:
         return result
 
     def _resume_job(
-        self, head: CommitHead, cluster_state: ClusterState, on_progress: Callable[[], None]
+        self,
+        head: CommitHead,
+        stored_job: Job | None,
+        cluster_state: ClusterState,
+        on_progress: Callable[[], None],
     ) -> Provenance | EarlierResult:
         host, deadline = self._host, cluster_state.deadline
         if is_copy := is_copied_commit(head):  # The stored deadline is that of the original job.
@@ -180,7 +187,7 @@ class ModelPublisher:
         if head.step == host.get_prepared_job().step_count:
             end_reason = "completed"
         stored = (cluster_state.provenance, cluster_state.warm_start_id, head.time)
-        commit = ResumedCommit(*stored, end_reason, is_copy, host.unpinned_job)
+        commit = ResumedCommit(*stored, end_reason, is_copy, host.unpinned_job, stored_job)
         return resume_run(self._build_inputs(), commit, on_progress)
 
     def _is_expired(self) -> bool:
@@ -197,6 +204,8 @@ class ModelPublisher:
         """Return an outcome unless the job has yet to publish its result."""
         candidate = self._build_candidate(build_summary(head, "deadline", 0))
         run = candidate.provenance.get_identity()
+        if decision := recheck_publication(candidate, output):
+            return self._build_outcome(decision, candidate.summary, run)
         state = read_run_output(candidate.provenance, output)
         published, lineage = state.published, state.list_accepted_lineage()
         is_published = find_run_outcome(run, lineage, state.publication) == "published"
