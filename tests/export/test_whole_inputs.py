@@ -46,6 +46,35 @@ def test_intact_nights_are_published_around_a_shortened_one(nights, prefix_night
         )
 
 
+@pytest.mark.parametrize("nights", ["ranges"], indirect=True)
+@pytest.mark.parametrize("prefix_nights", [(1,), (0,), (1, 2)])
+@pytest.mark.parametrize(("first_row", "estimated_count"), [(0, 0), (187, 100)])
+def test_feature_of_a_small_partition_withholds_no_intact_night(
+    nights, prefix_nights, first_row, estimated_count
+):
+    """One range has all of the partition's 100 rows, or none has any."""
+
+    def select_partition(values):
+        return pa.array(values, mask=(np.arange(len(values)) - first_row) // 100 != 0)
+
+    for night in range(4):
+        training = PREFIX if night in prefix_nights else {}
+        nights.run_night({"price": select_partition}, sample_count=ROW_COUNT, training=training)
+        statistics = read_index(nights.output_directory).provenance.input_statistics
+        assert statistics.features[1].non_null_count == (estimated_count if training else 100)
+
+
+@pytest.mark.parametrize("nights", ["ranges"], indirect=True)
+def test_loss_of_a_rare_feature_is_found_after_a_shortened_night(nights):
+    def select_rows(values):
+        return pa.array(values, mask=np.arange(len(values)) % 50 != 0)
+
+    for training in {}, PREFIX:
+        nights.run_night({"price": select_rows}, sample_count=ROW_COUNT, training=training)
+    with pytest.raises(QualityGateError, match="feature 'price' fell from 2% to 0%"):
+        nights.run_night({"price": make_null}, sample_count=ROW_COUNT)
+
+
 @pytest.mark.parametrize("corrupt", [{"label": lose_half}, {"item": make_null}])
 def test_corrupt_input_is_withheld_although_nights_are_shortened(nights, corrupt):
     run_ordered_night(nights, training=PREFIX)

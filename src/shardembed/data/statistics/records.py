@@ -51,6 +51,11 @@ class FeatureBaseline(Struct, frozen=True, omit_defaults=True):
     # The overlap of the IDs of its two halves, and of its IDs with those of its own warm start.
     internal_overlap: Proportion | None = None
     previous_overlap: Proportion | None = None
+    # If `coverage` is an estimate: the part of it that the sampling error cannot explain.
+    min_coverage: Proportion | None = None
+
+    def get_min_coverage(self) -> Proportion:
+        return self.min_coverage or self.coverage
 
 
 class FeatureStatistics(Struct, frozen=True, omit_defaults=True):

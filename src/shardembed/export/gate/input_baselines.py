@@ -21,16 +21,27 @@ from shardembed.data.statistics.sketches import (
     get_half_sketches,
     merge_sketches,
 )
+from shardembed.export.gate.input_checks import compute_estimate_error
 from shardembed.export_format.index import ExportIndex
 
 # A week of nights, whose median no single short or long job moves.
 MAX_PREVIOUS_INPUT_COUNT = 7
 
 
-def build_feature_baseline(stored: InputStatistics, feature: FeatureStatistics) -> FeatureBaseline:
+def compute_min_coverage(stored: InputStatistics, feature: FeatureStatistics) -> Proportion | None:
+    """An estimate raises the earlier baseline only by what exceeds its sampling error."""
     coverage = stored.get_coverage(feature)
+    if not (error := compute_estimate_error(stored.size, coverage.value)):
+        return None
+    earlier_share = feature.baseline.get_min_coverage().value if feature.baseline else 0.0
+    share = min(coverage.value, max(earlier_share, coverage.value - error))
+    return Proportion(round(share * coverage.total), coverage.total)
+
+
+def build_feature_baseline(stored: InputStatistics, feature: FeatureStatistics) -> FeatureBaseline:
+    coverage, min_coverage = stored.get_coverage(feature), compute_min_coverage(stored, feature)
     if not feature.sketches:
-        return FeatureBaseline(coverage)
+        return FeatureBaseline(coverage, min_coverage=min_coverage)
     halves = get_half_sketches(feature)
     sketch = lineage_sketch = merge_sketches(*halves)
     if feature.baseline:
@@ -42,6 +53,7 @@ def build_feature_baseline(stored: InputStatistics, feature: FeatureStatistics) 
         lineage_sketch.tobytes(),
         internal_overlap if internal_overlap.total else None,
         estimate_baseline_overlap(feature),
+        min_coverage,
     )
 
 

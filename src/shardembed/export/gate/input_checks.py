@@ -9,8 +9,10 @@ from statistics import median_high
 import msgspec
 
 from shardembed.config.job import ExportConfig
+from shardembed.data.statistics.estimate import RANGE_COUNT
 from shardembed.data.statistics.records import (
     FeatureStatistics,
+    InputSize,
     InputStatistics,
     LabelRate,
     LabelStatistics,
@@ -47,6 +49,17 @@ def has_dropped(new: Proportion, old: Proportion, min_ratio: float) -> bool:
     variance = min_ratio * pooled * (1 - min_ratio * pooled) / new.total
     variance += min_ratio**2 * pooled * (1 - pooled) / old.total
     return min_ratio * old.value - new.value > SHARE_LIMIT_Z_SCORE * math.sqrt(variance)
+
+
+def compute_estimate_error(size: InputSize, share: float) -> float:
+    """Return how far the ranges of an estimate can be from `share` of the whole input.
+
+    A feature may be null in whole partitions, so each range counts as one observation.
+    """
+    if not size.is_estimate:
+        return 0.0
+    unread_fraction = max(0.0, 1 - size.sample_count / size.row_count)
+    return SHARE_LIMIT_Z_SCORE * math.sqrt(unread_fraction * share * (1 - share) / RANGE_COUNT)
 
 
 def find_missing_rows(statistics: InputStatistics, min_ratio: float) -> str | None:
@@ -141,9 +154,10 @@ def find_coverage_drop(
 ) -> str | None:
     if feature.baseline is None:
         return None
-    new, old = statistics.get_coverage(feature), feature.baseline.coverage
+    new, old = statistics.get_coverage(feature), feature.baseline.get_min_coverage()
+    is_significant = old.value - new.value > compute_estimate_error(statistics.size, old.value)
     finding: str | None
-    if has_dropped(new, old, 1 - limit):
+    if is_significant and has_dropped(new, old, 1 - limit):
         finding = (
             f"the non-null share of {describe_feature(feature)} fell from {100 * old.value:.3g}% "
             f"to {100 * new.value:.3g}%"
