@@ -24,6 +24,20 @@ a name and corrected code are the documented way to replace a withdrawn model.
 The first export of an output has no index to restore. A directory has no conditional deletion, and a plain one could delete a later job's index. So that swap writes
 an index without an export, which readers of every release refuse and the next publication replaces.
 
-**Not fixable.** Two locations have no common transaction, so a crash between the two swaps leaves the model, as a rollback just after the publication does.
-
 **Cost.** One more read of the warm start's index. An undone publication loses the oldest kept export.
+
+## A crash between the two swaps
+
+**Symptom.** `train` was killed before the second swap. Its resume found its own model published, and exited with 0.
+
+**Cause.** A repeated export skips the check, because a rollback after a finished publication withdraws nothing.
+
+**Fix.** The `.attempt` file of a published export shows that its coordinator did not finish. The job's next generation then repeats the check,
+and restores the export before it, or the index without an export. It cannot tell whether the rollback preceded the crash, but the job has reported nothing yet.
+
+**Limits.** Readers see the model until the job resumes: two locations have no common transaction. With `export.keep_count = 1`, no copy of the
+replaced index exists, so the job exits with 3 and says that the model must not be served.
+
+**Cost.** One more read of the output's index, if the warm start is in another location.
+
+**Tests.** `tests/cluster/test_interrupted_publication.py` and `test_resume_repeats_the_check_of_an_interrupted_publication`.

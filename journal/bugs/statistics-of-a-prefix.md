@@ -29,3 +29,23 @@ rates of the last seven ancestors are now all acceptable. And a night without a 
 or 16 row groups, whichever is more. With 40 int8 columns and row groups of 2^20 rows, one file took 0.4 s and 64 took 3.9 s (one run). A deadline's reserve must cover it.
 
 **Tests.** `tests/export/test_whole_inputs.py`.
+
+## The ranges missed or overcounted a small partition
+
+**Found by** an independent model-run test of this fix.
+
+**Symptom.** Only a partition with 0.4% of the rows had a feature. If the ranges missed it, the stopped night was withheld. If one hit it,
+the export stored 1%, and every later night was withheld.
+
+**Cause.** The gate took the rows of the ranges for independent samples. For a partition, there are only 64 observations.
+
+**Fix.** A fall in an estimate must also exceed 3.5 standard errors of 64 observations. As a baseline, an estimate raises the earlier share only
+as far as that error allows, so the next complete night still finds the loss of a rare feature.
+
+The variance between the ranges would be exact for a feature that is evenly rare, but is 0 if all ranges miss the partition.
+
+**Cost.** A shortened night no longer finds the loss of a feature that under 16% of the samples have. Labels keep the error of independent rows,
+since that of 64 observations would hide the loss of all clicks. So a label that is positive only in one small partition can still withhold a
+shortened night. Later ones also accept the rates of the nights before it.
+
+**Tests.** `test_feature_of_a_small_partition_withholds_no_intact_night` and the one after it.

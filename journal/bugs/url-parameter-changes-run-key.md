@@ -14,4 +14,25 @@ Hashing the whole URL again was rejected: a resume with a rotated credential wou
 
 **Test.** `tests/compatibility/test_released_url_parameters.py`.
 
-**Cost.** A run computes its keys twice. A run of 0.5.0 is recognized only with the credentials that it had.
+**Cost.** A run computes its keys twice.
+
+## A night of 0.5.0 replaced a later one after a rotation
+
+**Found by** reading the fix above, and reproduced with 0.5.0 and the unchanged programs.
+
+**Symptom.** 0.5.0 had published a first night and a second. With a new `token=`, both the rerun of the first one's state directory and
+its retry published it again, with status 0. 0.5.0 had refused such a resume. No file was trained twice: a warm start's retry exits with 2.
+
+**Cause.** The stored key is a hash of the old credential, so the run got a new one. A cold start with a new key replaces what it finds.
+
+**Fix.** A resume computes the old key from `model.kwargs` in the commit of 0.5.0. Later commits lack the credential, so they store
+`redacted_run_key`, which shows that the run is still the same. A retry has no commit. If it has no name and a URL in `model.kwargs`,
+it does not publish a digest that the output has since replaced. A withdrawn digest was already withheld.
+
+Comparing the job with those of the stored exports would save the training, but was not built: it covers only `export.keep_count` nights,
+and an export of 0.5.0 has also redacted parameters such as `key` that do change the run.
+
+**Open.** An unnamed retry with another digest is a new run: one that a deadline ends at another step, or a withdrawn night on top of a
+later one. The output then has only hashes that cover the old credential. 0.5.0 behaved alike.
+
+**Tests.** Those with `rotated` in their names, in the same file. One is an expected failure.
