@@ -12,3 +12,16 @@ it is traced again with the real assignment. Always doing so would have changed 
 **Cost.** A second trace for such models.
 
 **Test.** `test_data_assignment_changes_only_that_tensor` in `tests/models/test_value_escapes.py`.
+
+## `export-serving` refused any use of `.data`
+
+**Found by** an independent model-run test of this fix. 0.5.0 has it too.
+
+**Symptom.** "We found a fake tensor in the exported program constant's list", for `lifted_tensor_0`.
+
+**Cause.** `tensor.data` calls no operator, so `torch.export` takes its result for a constant. It cannot record an assignment either.
+
+**Fix.** During the export, a read is a `detach`, and the calls after an assignment receive the assigned value (`export/serving/data_accesses.py`).
+Replacing only the reads would have dropped the assignments that the failure had refused so far.
+
+**Test.** `test_serving_has_the_effects_of_data_accesses`. It replaces the case of `test_serving_refuses_what_its_program_lacks` that expected this failure.

@@ -7,6 +7,7 @@ import pytest
 
 import shardembed
 from shardembed.errors import InvalidJobError
+from shardembed.export.serving.serving_model import ServingModel
 from shardembed.export.serving.writer import write_serving_export
 from shardembed.reference.trainer import ReferenceTrainer, run_reference
 from tests.support.model_changes import EAGER, describe_host
@@ -48,11 +49,11 @@ def create_job(directory, forward, model=None):
     )
 
 
-def predict_logits(directory, values):
+def predict_logits(directory, values, model=None):
     count = len(values)
     request = {"user": [1] * count, "item": [1] * count, "history": [[1]] * count}
     request |= {"tag": [1] * count, "dense_0": values, "dense_1": [0.0] * count}
-    scores = shardembed.load_model(directory / "model").predict(request)
+    scores = (model or shardembed.load_model(directory / "model")).predict(request)
     return np.log(scores / (1 - scores))
 
 
@@ -146,16 +147,10 @@ def test_text_in_training_is_not_compiled(tmp_path, key):
         ReferenceTrainer(create_job(tmp_path, forward, {"execution": "compiled"}))
 
 
-@pytest.mark.parametrize(
-    ("statement", "reason"),
-    [
-        ("extra = OFFSETS.get(str(scene), 0.0)", "to a text"),
-        ("x = dense[:, 0]; x.data = x.data.clamp(max=5000); extra = x", "torch.export"),
-    ],
-)
-def test_serving_refuses_what_its_program_lacks(tmp_path, statement, reason):
-    run_reference(create_job(tmp_path, SCENE + statement, EAGER), tmp_path / "model")
-    with pytest.raises(InvalidJobError, match=reason):
+def test_serving_refuses_what_its_program_lacks(tmp_path):
+    job = create_job(tmp_path, f"{SCENE}extra = OFFSETS.get(str(scene), 0.0)", EAGER)
+    run_reference(job, tmp_path / "model")
+    with pytest.raises(InvalidJobError, match="to a text"):
         write_serving_export(tmp_path / "model", tmp_path / "serving")
 
 
@@ -209,6 +204,21 @@ def test_count_of_a_constant_selection_is_accepted(tmp_path, selection):
 def test_data_assignment_changes_only_that_tensor(tmp_path, statements, expected):
     run_reference(create_job(tmp_path, statements), tmp_path / "model")
     np.testing.assert_allclose(predict_logits(tmp_path, [5002.0] * 2), [expected] * 2, atol=1e-5)
+
+
+DATA_ACCESSES = """
+x = dense[:, 0]; y = x.data; x.data = x.clamp(max=5000); assigned = y - x
+z = dense[:, 0] * 1; z.data -= 5000; z.data.mul_(0.5)
+dense.data = dense.data[:, 0].clamp(max=0.25)
+extra = assigned + z + dense + 0 * self.head.weight.data.sum()"""
+
+
+@pytest.mark.parametrize("model", [None, EAGER], ids=["traced", "eager"])
+def test_serving_has_the_effects_of_data_accesses(tmp_path, model):
+    run_reference(create_job(tmp_path, DATA_ACCESSES, model), tmp_path / "model")
+    write_serving_export(tmp_path / "model", tmp_path / "serving")
+    logits = predict_logits(tmp_path, [5002.0, 4998.0], ServingModel(tmp_path / "serving"))
+    np.testing.assert_allclose(logits, [2 + 1 + 0.25, 0 - 1 + 0.25], atol=1e-5)
 
 
 INDIRECT_DEFINITIONS = """

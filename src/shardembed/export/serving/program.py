@@ -11,6 +11,7 @@ from torch import Tensor, nn
 from torch.utils._pytree import tree_map
 
 from shardembed.errors import InvalidJobError, ModelAllocationError
+from shardembed.export.serving.data_accesses import DataAccessMode
 from shardembed.export.serving.program_check import VECTOR_SCALE, ProgramChecker
 from shardembed.export.serving.program_graph import check_operators, clone_written_state
 from shardembed.export.serving.program_inputs import build_program_arguments
@@ -76,9 +77,9 @@ class TensorModel(nn.Module):
     def _run_model(self, buffers: dict[str, Tensor], dense: Tensor, *embeddings: Any) -> Tensor:
         """A buffer that the model assigns to is replaced in `buffers`."""
         arguments = (dense.clone(), TensorEmbeddingBatch(self.spec, *embeddings))
-        with PaddedRecurrenceMode():
+        with PaddedRecurrenceMode(), DataAccessMode():
             outputs = torch.func.functional_call(self.model, buffers, arguments)
-        return extract_logits(outputs, self.spec.label_names, dense.shape[0])
+            return extract_logits(outputs, self.spec.label_names, dense.shape[0])
 
 
 @contextlib.contextmanager
