@@ -26,7 +26,7 @@ source file, is refused in evaluation mode. A logger is recognized by the name o
   followed only into a variable that the function creates or that holds a `str`. A method such as `add_` is refused.
 - Messages were refused if they passed a local list, a dataclass, a child module's method, a lambda or a `functools.partial`.
 - The replay that looks for counts which depend on values also varied constant masks and repeat counts, and refused correct models. It now varies only
-  arguments that the inputs or a floating-point state determine. A mask that is built with `ones_like(input)` still counts as one.
+  arguments that the inputs or a floating-point state determine.
 
 **Open.** The guard of a size's text hides a later branch on the sample count, so that model has fewer graphs than in 0.5.0, and another hash.
 So has a model that assigns to the `.data` of one slice and reads a disjoint one: slices that are disjoint in one trace may overlap at other sizes.
@@ -57,3 +57,17 @@ on the way would refuse `print(shorten(text))`.
 **Cost.** A harmless text is refused if it passes an unknown method, as in `print(self.formatters[0](text))`.
 
 **Test.** `test_value_that_returns_indirectly_is_refused` and `test_indirect_messages_are_accepted`.
+
+## These checks refused five kinds of models that 0.5.0 traced correctly
+
+**Found by** an independent model-run test of resumes. No release has it.
+
+| The model | Cause | Fix |
+|---|---|---|
+| Selects with `x.new_ones(...)`, `ones_like(x)` or `type_as(x)` | Every argument passed on a dependence on values | An argument of which only the type or shape is read does not |
+| Selects with a float buffer | All floating-point state counted as trained | Only trained parameters count, and buffers that the training pass writes or replaces |
+| Dispatches experts by `bincount(argmax, minlength=n)` | The replay counted values that `argmax` cannot return | It keeps the bound of an index through views and copies. Trusting any `minlength` would accept a model that fails to score larger values |
+| Logs in a lambda hook | Only a statement counted as an output call | A lambda's body does too, and any call that resolves to a logging package |
+| Passes a message to a function that returns another argument | Its result was followed, whatever it returned | The result is followed only if the text can reach it |
+
+**Test.** `test_count_of_a_constant_selection_is_accepted` and `test_indirect_messages_are_accepted`.

@@ -164,6 +164,11 @@ def test_serving_refuses_what_its_program_lacks(tmp_path):
         "extra = len(nn.functional.one_hot(buckets).unbind(1))",
         "for each in torch.arange(3)[(buckets[:, None] == torch.arange(3)).any(0)]: extra += each",
         "m = torch.zeros(2) > 0; m[buckets] = True; extra = len(dense[:, ~m].unbind(1))",
+        "m = dense.new_zeros(2) > 0; m[buckets] = True; extra = len(torch.ones(2)[m].unbind())",
+        "extra = len(torch.ones_like(buckets.unique()).nonzero().unbind())",
+        "extra = len(buckets.bincount(minlength=1).tolist())",
+        "extra = len((5000 - dense).clamp(max=0).argmax(1).bincount(minlength=1).tolist())",
+        "i = dense.argmax(1); i += 2 * buckets; extra = len(i.bincount(minlength=2).tolist())",
     ],
 )
 def test_count_that_all_fixed_inputs_share_is_no_constant(tmp_path, statement):
@@ -179,15 +184,30 @@ def test_count_that_all_fixed_inputs_share_is_no_constant(tmp_path, statement):
         "dense[:, self.selected]",
         "dense.repeat_interleave(torch.tensor([1, 0]), 1)",
         "dense[:, : torch.tensor(1)]",
+        "dense[:, dense.new_ones(2, 2).tril()[0].bool()]",
+        "dense[:, torch.ones_like(dense[0]).cumsum(0) < 2]",
+        "dense[:, torch.tensor([1, 0]).type_as(dense).bool()]",
+        "dense[:, self.weights > 0]",
+        "dense[:, : len(dense.argmax(1).bincount(minlength=2).tolist()) - 1]",
+        "dense[:, : len(dense.topk(2)[1].T.flatten().bincount(minlength=2).tolist()) - 1]",
     ],
 )
 def test_count_of_a_constant_selection_is_accepted(tmp_path, selection):
     constructor = "self.register_buffer('selected', torch.tensor([True, False]))"
+    constructor += "\nself.register_buffer('weights', torch.tensor([1.0, 0.0]))"
     forward = f"extra = sum({selection}.unbind(1)){RETURN}"
     options = {"training": {"max_steps": 0}}
     job = create_model_job(tmp_path, constructor, forward, job_options=options)
     run_reference(job, tmp_path / "model")
     np.testing.assert_allclose(predict_logits(tmp_path, [2.0, -1.0]), [2, -1], atol=1e-5)
+
+
+@pytest.mark.parametrize("update", ["self.weights.mul_(0.5)", "self.weights = 0.5 * self.weights"])
+def test_count_that_a_changing_buffer_selects_is_no_constant(tmp_path, update):
+    constructor = "self.register_buffer('weights', torch.tensor([1.0, 0.0]))"
+    forward = f"if self.training: {update}\nextra = len(dense[:, self.weights > 0.1].unbind(1))"
+    with pytest.raises(InvalidJobError, match=r"cannot be traced.*unbind"):
+        describe_host(create_model_job(tmp_path, constructor, forward))
 
 
 @pytest.mark.parametrize(
@@ -249,6 +269,12 @@ class Formatter:
 FORMATTER = Formatter()
 def require(condition, text):
     if not condition: raise SceneError(text)
+def check_finite(tensor, text):
+    assert tensor.isfinite().all(), text
+    return tensor
+def shift(tensor, text): return tensor + OFFSETS.get(text, 0.0)
+LOGGED_LAYER = nn.Identity()
+LOGGED_LAYER.register_forward_hook(lambda layer, inputs, output: LOGGER.debug(f"{output.mean()}"))
 """
 CATCH = "try: {}\nexcept KeyError as error: key = error.args[0]"
 
@@ -281,6 +307,8 @@ def create_indirect_job(directory, forward, model=None):
         "NAMES[:] = ['']; unused = str(scene) == '5000' and log('5000'); key = NAMES[0]",
         "key = str(torch.from_dlpack(torch.utils.dlpack.to_dlpack(scenes)).tolist()[0])",
         "key = str(torch.from_dlpack(export_tensor(scenes)).tolist()[0])",
+        "dense = shift(dense, str(scene)); key = ''",
+        "key = ''; dense = (lambda: torch.log(shift(dense, str(scene))))()",
         "key = str(convert(scenes).tolist()[0])",
     ],
 )
@@ -302,7 +330,7 @@ except SceneError as error: LOGGER.debug("%s %s", error, traceback.format_exc())
 except OSError as cause: NAMES[:] = [cause.errno]
 if self.training: export_tensor(scenes)
 weights = torch.from_dlpack(export_tensor(torch.tensor([1.0, 0.0])))
-extra = dense @ weights"""
+extra = check_finite(LOGGED_LAYER(dense), f"scene {scene}") @ weights"""
 
 
 def test_indirect_messages_are_accepted(tmp_path):

@@ -6,7 +6,7 @@ for every value that those sizes can have.
 
 import functools
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import Any, NamedTuple, get_args
 
 import numpy as np
@@ -139,9 +139,11 @@ class GuardCoverage:
         spec: ModelSpec,
         shapes: list[InputShape],
         create_inputs: Callable[[InputShape], GraphInputs],
+        changing_names: Collection[str],
     ) -> None:
         """`shapes` has the smallest input, the largest count, and each sequence varied alone."""
         self._spec, self._shapes, self._create_inputs = spec, shapes, create_inputs
+        self._changing_names = changing_names
         self._conditions: list[list[object]] = []  # By graph and guard.
         self._evaluate = functools.cache(evaluate_expression)
 
@@ -211,7 +213,7 @@ class GuardCoverage:
         self, trace: Trace, indices: set[int], packed_indices: set[int]
     ) -> dict[int, object]:
         """Return a number or a `Variable` for each of `indices`."""
-        replay, shapes = SizeReplay(trace, indices), list(self._shapes)
+        replay, shapes = SizeReplay(trace, indices, self._changing_names), list(self._shapes)
         rows = [replay.observe_nodes(self._create_inputs(shape)) for shape in shapes]
         data_dependent_indices = replay.data_dependent_indices - packed_indices
         if self._spec.list_unbounded_sequences():

@@ -54,7 +54,8 @@ def trace_model(runner: DenseRunner) -> TracedModel:
         training = call_with_accepted_inputs(job, spec, trace_training_in_fork)
         check_repeated_trace(runner, training)
         if job.model.factory:
-            content = encode_graph_file(tracer.trace_paths(), collect_constants(tracer.traces))
+            paths = tracer.trace_paths(training.changing_names)
+            content = encode_graph_file(paths, collect_constants(tracer.traces))
     except InvalidJobError as error:
         if isinstance(error, ModelAllocationError) or not is_model_exception(error):
             raise

@@ -127,7 +127,7 @@ class ScoringTracer:
         self._validations: dict[tuple[object, ...], bool] = {}  # By `Gap.outcomes`.
         self.traces: list[Trace] = []
 
-    def trace_paths(self) -> ScoringGraphs:
+    def trace_paths(self, changing_names: frozenset[str]) -> ScoringGraphs:
         """This binds the runner to a temporary dense table."""
         runner, min_count = self._runner, min(2, self._full_count)
         bind_perturbed_values(runner)
@@ -141,7 +141,7 @@ class ScoringTracer:
         if all(shape.sample_count != min_count for shape in expected):
             min_count = self._full_count
         visited, gaps = set[InputShape](), list[Gap]()
-        coverage = GuardCoverage(runner.spec, shapes, self._create_graph_inputs)
+        coverage = GuardCoverage(runner.spec, shapes, self._create_graph_inputs, changing_names)
         while shapes:
             for shape, logits in expected.items():
                 if not has_same_logits(logits, self._predict_with_new_graphs(shape)):

@@ -5,13 +5,17 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any, Literal
 
 import torch
+from msgspec.structs import replace
 from torch import Tensor
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_map_only
 
 from shardembed.models.call_arguments import decode_argument
+from shardembed.models.execution.random_draws import bind_arguments
 from shardembed.models.graphs.execution import GraphInputs, compile_node
 from shardembed.models.graphs.records import (
+    DENSE,
+    EMBEDDING_METHODS,
     GUARD,
     SAMPLE_COUNT,
     SELECTING_METHODS,
@@ -28,6 +32,17 @@ SHAPE_FUNCTIONS = frozenset(
     {SAMPLE_COUNT, "len", *(f"Tensor.{name}" for name in ("size", "numel", "nelement", "dim"))}
 )
 VALUE_TAGS = frozenset({torch.Tag.dynamic_output_shape, torch.Tag.data_dependent_output})
+# These read only the type or the shape of their first or their second argument.
+CREATING_FUNCTIONS = frozenset(
+    {"Tensor.new", *(f"Tensor.new_{name}" for name in ("ones", "zeros", "full", "empty", "tensor"))}
+    | {f"torch.{name}_like" for name in ("ones", "zeros", "full", "empty")}
+)
+CONVERTING_FUNCTIONS = frozenset(
+    f"Tensor.{name}" for name in ("to", "type_as", "expand_as", "view_as", "reshape_as")
+)
+# The last result of these ATen operators has indices into their argument `dim`.
+INDEX_OPERATORS = frozenset({"argmax", "argmin", "max", "min", "topk", "sort"})
+COPYING_OPERATORS = frozenset({"clone", "_to_copy", "index", "index_select", "gather"})
 
 
 # Which values a replay changes: the arguments that determine a size, or the integers that it reads.
@@ -53,6 +68,30 @@ def is_small(value: object) -> bool:
     return all(math.prod(each.shape) <= MAX_ELEMENT_COUNT for each in list_tensors(value))
 
 
+class IndexBounds:
+    """Finds the tensors whose values are below the size of a dimension, as those of `argmax`."""
+
+    def __init__(self) -> None:
+        self._bounds: dict[int, tuple[int, Tensor]] = {}  # The tensor keeps its storage key unique.
+
+    def get_bound(self, tensor: Tensor) -> float:
+        return self._bounds.get(get_storage_key(tensor), (math.inf,))[0]
+
+    def add_operator(self, function: Any, args: Sequence[Any], kwargs: Any, result: Any) -> None:
+        name, bound = function.overloadpacket.__name__, math.inf
+        if function._schema.is_mutable:
+            for tensor in list_tensors((args[:1], kwargs)):
+                self._bounds.pop(get_storage_key(tensor), None)
+        elif name in COPYING_OPERATORS:
+            bound = self.get_bound(args[0])
+        elif name in INDEX_OPERATORS and args[0].dim():
+            dimension = bind_arguments(function, args, kwargs).get("dim")
+            bound = math.inf if dimension is None else args[0].shape[dimension]
+        if bound < math.inf:
+            indices = list_tensors(result)[-1]
+            self._bounds[get_storage_key(indices)] = int(bound), indices
+
+
 class SizeMode(TorchDispatchMode):
     """With `limits_memory`, an operator on large tensors returns zeros that take no memory."""
 
@@ -64,6 +103,7 @@ class SizeMode(TorchDispatchMode):
         self.variation: Variation | None = None
         self.constant_keys = set[int]()  # Of the storages that `variation` does not change.
         self.written_keys = set[int]()
+        self.index_bounds: IndexBounds | None = None
 
     @classmethod
     def _should_skip_dynamo(cls) -> bool:
@@ -72,7 +112,12 @@ class SizeMode(TorchDispatchMode):
     def __torch_dispatch__(
         self, function: Any, types: object, args: Sequence[Any] = (), kwargs: Any = None
     ) -> Any:
-        kwargs = kwargs or {}
+        result = self._call_operator(function, args, kwargs or {})
+        if self.index_bounds:
+            self.index_bounds.add_operator(function, args, kwargs or {}, result)
+        return result
+
+    def _call_operator(self, function: Any, args: Sequence[Any], kwargs: Any) -> Any:
         reads_values = not VALUE_TAGS.isdisjoint(function.tags)
         if function is torch.ops.aten.index.Tensor:
             reads_values = any(each.dtype == torch.bool for each in list_tensors(args[1]))
@@ -111,6 +156,10 @@ class SizeMode(TorchDispatchMode):
         if function is torch.ops.aten.index.Tensor:
             is_mask = [x is not None and x.dtype == torch.bool and is_variable(x) for x in args[1]]
             args[1] = [vary_selection(x) if y else x for x, y in zip(args[1], is_mask, strict=True)]
+        elif function is torch.ops.aten.bincount.default and self.index_bounds:
+            min_length = bind_arguments(function, args, kwargs).get("minlength") or 0
+            if is_variable(args[0]) and self.index_bounds.get_bound(args[0]) > min_length:
+                args[0] = vary_selection(args[0])
         elif torch.Tag.dynamic_output_shape in function.tags:
             index = int(function is torch.ops.aten.masked_select.default)
             if is_variable(args[index]):
@@ -133,7 +182,7 @@ def create_recurrent_placeholder(node: Node) -> Callable[[list[Any]], Any]:
 
 
 class ValueDependence:
-    """Finds the results that the inputs' values or a floating-point state determine."""
+    """Finds the results that the values of the source nodes determine."""
 
     def __init__(self, source_indices: Collection[int]) -> None:
         self._indices = set(source_indices)
@@ -150,21 +199,31 @@ class ValueDependence:
     def add_node(
         self, index: int, node: Node, results: list[Any], written_keys: Collection[int]
     ) -> None:
-        arguments = (each["node"] for each in iterate_references(node))
-        is_dependent = any(self.is_dependent(each, results[each]) for each in arguments)
-        is_trainable = node.function == STATE and results[index].is_floating_point()
-        if is_trainable or (is_dependent and node.function not in SHAPE_FUNCTIONS):
+        arguments = node.args[1:] if node.function in CREATING_FUNCTIONS else node.args
+        arguments = arguments[:1] if node.function in CONVERTING_FUNCTIONS else arguments
+        indices = (x["node"] for x in iterate_references(replace(node, args=arguments)))
+        is_dependent = any(self.is_dependent(each, results[each]) for each in indices)
+        if is_dependent and node.function not in SHAPE_FUNCTIONS:
             self._indices.add(index)
             self._written_keys.update(written_keys)
 
 
 class SizeReplay:
-    def __init__(self, trace: Trace, observed_indices: Collection[int]) -> None:
+    def __init__(
+        self, trace: Trace, observed_indices: Collection[int], changing_names: Collection[str]
+    ) -> None:
+        """`changing_names` are those of the floating-point state that training changes."""
         self._trace, self._observed_indices = trace, observed_indices
         self._nodes = trace.graph.nodes[: max(observed_indices) + 1]
         self._arguments = [[x["node"] for x in iterate_references(node)] for node in self._nodes]
         self._functions = [compile_node(node, trace.constants, "") for node in self._nodes]
         self._last_uses = {x: index for index, each in enumerate(self._arguments) for x in each}
+        self._source_indices = [
+            index
+            for index, node in enumerate(self._nodes)
+            if node.function in (DENSE, *EMBEDDING_METHODS)
+            or (node.function == STATE and node.args[0] in changing_names)
+        ]
         self.data_dependent_indices = set[int]()  # Of the nodes whose sizes may depend on values.
 
     def observe_nodes(
@@ -179,8 +238,9 @@ class SizeReplay:
         """
         results: list[Any] = [*[None] * len(self._nodes), inputs]
         failed_indices, placeholder_indices, observations = set[int](), set[int](), {}
-        dependence = ValueDependence(variations or ())
+        dependence = ValueDependence(self._source_indices)
         with SizeMode(limits_memory) as mode, torch.no_grad():
+            mode.index_bounds = IndexBounds() if variations else None
             for index, node in enumerate(self._nodes):
                 arguments, function = self._arguments[index], self._functions[index]
                 if node.function == GUARD or not failed_indices.isdisjoint(arguments):

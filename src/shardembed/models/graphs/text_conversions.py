@@ -187,12 +187,11 @@ class TextFlow:
         if isinstance(node, ast.Call):
             if is_in_place_call(node):
                 return False
-            if isinstance(self._parents[node], ast.Expr | ast.withitem):
-                if self._is_output_call(node, child):
-                    return True
-            elif get_called_name(node) == "print":
-                return self._is_output_call(node, child)
-            elif child and not self._only_returns_text(node, child):
+            is_discarded = isinstance(self._parents[node], ast.Expr | ast.withitem)
+            is_known = is_discarded or self._is_known_call(node, child)
+            if is_known and self._is_output_call(node, child):
+                return True
+            if child and not (is_discarded or self._only_returns_text(node, child)):
                 return False
         elif is_condition(node, child) and self._has_side_effect(node):
             return False
@@ -225,6 +224,18 @@ class TextFlow:
         if node is None or isinstance(node, FunctionNode):
             return node
         return self._find_function(self._parents.get(node))
+
+    def _is_known_call(self, call: ast.Call, argument: ast.AST | None) -> bool:
+        """Return whether `_is_output_call` also shows that the result lacks the text."""
+        function = resolve_name(call.func, self._namespace)
+        if is_user_function(function, self._namespace):
+            is_lambda = getattr(function, "__name__", "") == "<lambda>"
+            is_output_name = get_called_name(call) in OUTPUT_NAMES
+            return argument not in (None, call.func) and not (is_lambda or is_output_name)
+        if function is None and isinstance(self._parents[call], ast.Lambda):  # As a hook's body.
+            return get_called_name(call) != "log"
+        package_name = str(getattr(function, "__module__", "")).partition(".")[0].lstrip("_")
+        return get_called_name(call) == "print" or package_name in LOGGING_PACKAGES
 
     def _is_output_call(self, call: ast.Call, argument: ast.AST | None) -> bool:
         name, function = get_called_name(call), resolve_name(call.func, self._namespace)

@@ -62,6 +62,7 @@ class Trace(NamedTuple):
     graph_hash: str
     operator_hash: str  # Like `graph_hash`, without the values of `constants`.
     line_hashes: dict[str, str]  # Of the functions and constants of each source line.
+    changing_names: frozenset[str] = frozenset()  # Of the floating-point state, in training.
 
 
 def build_refusal(reason: str) -> UntraceableModelError:
@@ -175,6 +176,8 @@ def trace_training(runner: DenseRunner, inputs: SyntheticInput) -> Trace:
     for name, label in labels.items():
         recorder.add_input(label, "label", name)
     outputs: Any = None
+    runner.state.load_copies()
+    initial_state = runner.module.state_dict(keep_vars=True)
     if not runner.job.model.factory:
         outputs = torch.tensor(runner.predict_logits(*inputs), requires_grad=True).clone()
         recorder.add_input(outputs, "logits")
@@ -194,10 +197,19 @@ def trace_training(runner: DenseRunner, inputs: SyntheticInput) -> Trace:
                 (root,), (gradient,), False, False, (), allow_unreachable=True, accumulate_grad=True
             )
     state = runner.module.state_dict(keep_vars=True)
-    for node in (recorder.nodes[index] for index in recorder.list_written_inputs()):
-        if node.function == STATE and isinstance(state.get(node.args[0]), nn.Parameter):
-            raise build_parameter_write_error(node.args[0])
-    return finish_trace(recorder, recorder.add_node(OUTPUT, root))
+    written_nodes = (recorder.nodes[index] for index in recorder.list_written_inputs())
+    written_names = [node.args[0] for node in written_nodes if node.function == STATE]
+    for name in written_names:
+        if isinstance(state.get(name), nn.Parameter):
+            raise build_parameter_write_error(name)
+    changing_names = frozenset(
+        name
+        for name, tensor in initial_state.items()
+        if tensor.is_floating_point()
+        and (tensor.requires_grad or name in written_names or state.get(name) is not tensor)
+    )
+    trace = finish_trace(recorder, recorder.add_node(OUTPUT, root))
+    return trace._replace(changing_names=changing_names)
 
 
 def hash_tensor(tensor: Tensor) -> str:
