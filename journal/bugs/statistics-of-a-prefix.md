@@ -49,3 +49,18 @@ since that of 64 observations would hide the loss of all clicks. So a label that
 shortened night. Later ones also accept the rates of the nights before it.
 
 **Tests.** `test_feature_of_a_small_partition_withholds_no_intact_night` and the one after it.
+
+## A baseline of 0.5.0 was itself a prefix
+
+**Found by** an independent model-run test of the upgrade.
+
+**Symptom.** A job that ends early each night had all its nights withheld after the upgrade, if its input was ordered.
+
+**Cause.** An export with only a prefix passes on its own baseline. In 0.5.0 that was the prefix of the night before, which the gate
+now compared with an estimate of a whole input. A resumed run of 0.5.0 had the same baseline.
+
+**Fix.** A baseline of 0.5.0 that counts under 99% of its input's rows is dropped. The rest may be invalid rows, and shifts no share by over 1%.
+
+**Cost.** The first night after such an upgrade has no check of its labels and features.
+
+**Test.** `tests/compatibility/test_released_prefix_statistics.py`.

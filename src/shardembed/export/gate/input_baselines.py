@@ -1,5 +1,6 @@
 """Copies what a job is compared with from the statistics of its warm start."""
 
+import math
 from collections.abc import Iterable
 
 from msgspec.structs import replace
@@ -26,6 +27,8 @@ from shardembed.export_format.index import ExportIndex
 
 # A week of nights, whose median no single short or long job moves.
 MAX_PREVIOUS_INPUT_COUNT = 7
+# Counts of this fraction of an input's rows describe all of it. The others may be invalid.
+MIN_COUNTED_FRACTION = 0.99
 
 
 def compute_min_coverage(stored: InputStatistics, feature: FeatureStatistics) -> Proportion | None:
@@ -73,6 +76,19 @@ def add_label_baselines(
     return replace(label, baseline=known[0] if known else None, earlier_baselines=known[1:])
 
 
+def remove_prefix_baselines(statistics: InputStatistics) -> InputStatistics:
+    """Release 0.5.0 took the trained part of an input for the baseline of the next run."""
+    sizes = statistics.baseline_sizes[:1]
+    if not any(x.is_prefix(math.ceil(x.sample_count / MIN_COUNTED_FRACTION)) for x in sizes):
+        return statistics
+    return replace(
+        statistics,
+        labels=tuple(add_label_baselines(each, ()) for each in statistics.labels),
+        features=tuple(replace(each, baseline=None) for each in statistics.features),
+        baseline_sizes=(),
+    )
+
+
 def remove_default_coverages(job: Job, statistics: InputStatistics) -> InputStatistics:
     """Release 0.5.0 counted a default as a value, so those baselines are not comparable."""
     names = list_features_with_defaults(job)
@@ -101,6 +117,8 @@ def add_export_baselines(
     is_whole = size.sample_count == size.row_count or not size.is_prefix(
         index.progress.sample_count
     )
+    if not (stored.has_raw_null_counts or (size.sample_count and is_whole)):
+        stored = remove_prefix_baselines(stored)
     rates = {each.name: (each.baseline, *each.earlier_baselines) for each in stored.labels}
     baselines = list(map(inherit_feature_baseline, stored.features))
     sizes = stored.baseline_sizes

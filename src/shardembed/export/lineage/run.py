@@ -18,7 +18,11 @@ from shardembed.data.statistics.counts import EncodedCounts, add_host_counts, cr
 from shardembed.data.statistics.sample_sketches import compress_sample_sketch
 from shardembed.data.table_overlap import add_missing_pins
 from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
-from shardembed.export.gate.input_baselines import add_export_baselines, remove_default_coverages
+from shardembed.export.gate.input_baselines import (
+    add_export_baselines,
+    remove_default_coverages,
+    remove_prefix_baselines,
+)
 from shardembed.export.lineage.changed_columns import sketch_stored_columns
 from shardembed.export.lineage.renamed_run import check_renamed_run
 from shardembed.export.lineage.repeated_files import find_repeated_file, identify_files
@@ -391,7 +395,7 @@ def resume_run(
     check_renamed_run(job, commit.unpinned_job or job, stored)
     has_new_key = current.run_key != stored.run_key
     if (statistics := stored.input_statistics) and not statistics.has_raw_null_counts:
-        statistics = remove_default_coverages(job, statistics)
+        statistics = remove_default_coverages(job, remove_prefix_baselines(statistics))
     own_files = stored.own_files if is_keyed and not has_new_key else None
     provenance = replace(
         current,
