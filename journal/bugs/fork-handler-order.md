@@ -11,4 +11,13 @@ An audit hook runs before all handlers, but would slow the whole server.
 
 **Test.** `tests/export/test_forked_predictions.py`.
 
-**Notes.** A library that is first imported during the very call for which a fork waits still precedes it.
+## A library that the running call imported still came first
+
+**Cause.** Its handler was registered after the call had begun. `load_model` also imported its modules outside any call, so a child could inherit the lock of an unfinished import.
+
+**Fix.** `os.register_at_fork` is wrapped, so that each later handler first waits for the calls. This replaces the count of modules, and costs a call nothing.
+Registering ours again after each one would leave a window between the two. `load_model` counts as a call, with its imports.
+
+**Cost.** A fork waits for a running load, also for its download.
+
+**Test.** `test_fork_waits_before_a_later_library_takes_its_lock` and `test_fork_waits_for_the_imports_of_a_first_load`.

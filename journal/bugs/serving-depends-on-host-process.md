@@ -14,9 +14,25 @@ that lacks it, the child gets one thread. Always using one thread would slow dow
 With three or more threads, the child then often failed with "Invalid thread pool" (106 of 150 forks with eight). PyTorch replaces a second pool at its first
 use after a fork, and the new OpenMP threads raced for that. The forking thread now does it first, and none of 150 failed.
 
-**Not fixed.** The first version of the test let a request's thread exit during the fork. One of its first six children
-then spun in MKL's `mm_account_ptr_by_tid`. With the thread kept alive, none of 300 did. That cleanup runs outside any call
-of the loader, and needs no `ServingModel`.
+## A child spun in MKL after a thread's exit
+
+**Symptom.** A child that was forked as a request's thread exited spun in MKL's `mm_account_ptr_by_tid`.
+
+**Cause.** MKL frees a thread's buffers under a spin lock, after `Thread.join` has returned. The thread's OpenMP team exits later still.
+
+**Fix.** A thread that has used a model ends its team when its Python state is deleted, and records its native ID. A fork waits until those IDs have left `/proc`, and
+keeps further threads from exiting (`export/inference/thread_exits.py`). Four threads each computed a matrix product and were joined before each fork, on a loaded machine:
+
+| Option | Children that hung |
+|---|---|
+| None | 58 of 138 |
+| `MKL_DISABLE_FAST_MM=1`, set after the import of PyTorch | 68 of 112 |
+| Waiting for the threads' IDs alone | 18 of 953 |
+| Also ending their teams | 0 of 1,101, of which 409 without the join |
+
+**Cost.** A fork waits up to 2 s after the last call of a native thread that outlives its Python state. Threads that use PyTorch but no model are not covered.
+
+**Test.** `EXITING_THREADS` in `test_forked_worker_answers_and_updates`.
 
 ## A fork during `load_model(...).predict` blocked the child
 

@@ -68,10 +68,16 @@ def load_model(
     verify_checksums: bool = True,
 ) -> "ExportedModel":
     """Open an exported model in a directory or at a URL. See docs/export-format.md."""
-    from shardembed.config.error_redaction import redact_exceptions
-    from shardembed.export.inference import model
+    from shardembed.export.inference.fork_barrier import delay_forks
 
-    with redact_exceptions():
-        return model.load_model(
-            url, code_directory=code_directory, verify_checksums=verify_checksums
-        )
+    @delay_forks  # A child would wait forever for the lock of an unfinished import.
+    def import_and_load() -> "ExportedModel":
+        from shardembed.config.error_redaction import redact_exceptions
+        from shardembed.export.inference import model
+
+        with redact_exceptions():
+            return model.load_model(
+                url, code_directory=code_directory, verify_checksums=verify_checksums
+            )
+
+    return import_and_load()

@@ -7,6 +7,8 @@ import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 
+import pytest
+
 from shardembed import load_model
 from shardembed.config.loader import load_job
 from shardembed.export.inference import fork_barrier
@@ -52,18 +54,26 @@ def test_child_predicts_after_a_fork_during_a_call(tmp_path, monkeypatch):
     assert os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1]) == 0
 
 
-def test_fork_waits_before_a_later_library_takes_its_lock():
+@pytest.mark.parametrize("is_imported_in_call", [False, True])
+def test_fork_waits_before_a_later_library_takes_its_lock(is_imported_in_call):
     script = """
 import os, sys, threading, time
 from shardembed.export.inference import fork_barrier
 
 library_lock, is_inside = threading.Lock(), threading.Event()
 fork_barrier.delay_forks(int)()
-sys.modules["library"] = sys
-os.register_at_fork(before=library_lock.acquire, after_in_parent=library_lock.release)
+
+def import_library():
+    sys.modules["library"] = sys
+    os.register_at_fork(before=library_lock.acquire, after_in_parent=library_lock.release)
+
+if sys.argv[1] == "False":
+    import_library()
 
 @fork_barrier.delay_forks
 def use_library():
+    if sys.argv[1] == "True":
+        import_library()
     is_inside.set()
     while not fork_barrier.registry_lock.locked():
         time.sleep(0.001)
@@ -74,6 +84,34 @@ threading.Thread(target=use_library).start()
 is_inside.wait()
 os.fork()
 os._exit(0)
+"""
+    subprocess.run([sys.executable, "-c", script, str(is_imported_in_call)], check=True)
+
+
+def test_fork_waits_for_the_imports_of_a_first_load():
+    """A child would wait forever for the lock of a module that another thread was importing."""
+    script = """
+import os, sys, threading
+import shardembed
+
+is_importing, is_forked, is_resumed = (threading.Event() for _ in range(3))
+
+def block_import(frame, event, argument):
+    if frame.f_globals.get("__name__") == "shardembed.export.inference.model":
+        is_importing.set()
+        barrier = sys.modules.get("shardembed.export.inference.fork_barrier")
+        while not (is_forked.wait(0.001) or (barrier and barrier.registry_lock.locked())):
+            pass
+        is_resumed.set()
+        sys.exit()
+
+threading.setprofile(block_import)
+os.register_at_fork(after_in_parent=is_forked.set)
+threading.Thread(target=shardembed.load_model, args=("model",)).start()
+is_importing.wait()
+if (process_id := os.fork()) == 0:
+    os._exit(0 if is_resumed.is_set() else 1)
+os._exit(os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1]))
 """
     subprocess.run([sys.executable, "-c", script], check=True)
 

@@ -34,8 +34,7 @@ model, request = serving_model.ServingModel("serving"), {"item": np.arange(512)}
 expected = model.predict(request)
 check_worker()
 
-# Another thread is inside a request, or an update, when the fork begins. It does not exit
-# meanwhile, since MKL's cleanup of a thread is not fork-safe.
+# Another thread is inside a request, or an update, when the fork begins.
 executor = ThreadPoolExecutor(1)
 for name, method, argument in [
     ("run_program", model.predict, request), ("load_version", model.apply_update, "serving")
@@ -63,6 +62,35 @@ for _ in range(20):
         os._exit(0)
     assert os.waitpid(process_id, 0)[1] == 0
 """
+EXITING_THREADS = """
+import faulthandler, os, sys, threading
+import numpy as np, torch
+import shardembed
+from shardembed.export.serving.serving_model import ServingModel
+
+def predict_in_threads(model, thread_count):
+    barrier = threading.Barrier(thread_count)
+
+    def predict_and_exit():
+        model.predict({"item": np.arange(512)})
+        barrier.wait()
+
+    threads = [threading.Thread(target=predict_and_exit) for _ in range(thread_count)]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+
+torch.set_num_threads(2)
+for model in (ServingModel("serving"), shardembed.load_model("model")):
+    for _ in range(15):
+        predict_in_threads(model, 6)
+        if (process_id := os.fork()) == 0:
+            faulthandler.dump_traceback_later(60, exit=True)
+            predict_in_threads(model, 1)
+            os._exit(0)
+        assert os.waitpid(process_id, 0)[1] == 0
+"""
 
 
 def test_forked_worker_answers_and_updates(tmp_path):
@@ -72,6 +100,7 @@ def test_forked_worker_answers_and_updates(tmp_path):
     write_sharded_export(tmp_path / "model", job)
     write_serving_export(tmp_path / "model", tmp_path / "serving")
     subprocess.run([sys.executable, "-c", FORKING_SERVER], cwd=tmp_path, check=True)
+    subprocess.run([sys.executable, "-c", EXITING_THREADS], cwd=tmp_path, check=True)
 
 
 @pytest.mark.parametrize("execution", ["auto", "eager"])

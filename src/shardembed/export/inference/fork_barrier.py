@@ -6,20 +6,24 @@ Each thread has its own lock. A readers-writer lock made a small request 3% slow
 import contextlib
 import functools
 import os
-import sys
 import threading
 import weakref
 from collections.abc import Callable
-from typing import ParamSpec, TypeVar
+from typing import Any, ParamSpec, TypeVar
+
+from shardembed.export.inference.thread_exits import track_thread_exit
 
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
+
+NATIVE_REGISTER_AT_FORK = os.register_at_fork
 
 
 class ThreadState(threading.local):
     def __init__(self) -> None:
         self.call_lock, self.is_in_call = threading.Lock(), False
         self.is_forking = False
+        track_thread_exit()
         self.held_locks = contextlib.ExitStack()
         with registry_lock:
             call_locks.add(self.call_lock)
@@ -27,7 +31,6 @@ class ThreadState(threading.local):
 
 call_locks, registry_lock = weakref.WeakSet[threading.Lock](), threading.Lock()
 thread_state = ThreadState()
-registered_module_count = 0
 
 
 def delay_forks(function: Callable[Parameters, Result]) -> Callable[Parameters, Result]:
@@ -37,8 +40,6 @@ def delay_forks(function: Callable[Parameters, Result]) -> Callable[Parameters, 
     def call_function(*args: Parameters.args, **kwargs: Parameters.kwargs) -> Result:
         if thread_state.is_in_call:
             return function(*args, **kwargs)
-        if len(sys.modules) != registered_module_count:
-            register_first_handler()
         # Locks are unfair, so a loop of calls would starve a fork, which holds `registry_lock`.
         if registry_lock.locked():
             with registry_lock:
@@ -63,14 +64,20 @@ def wait_for_calls() -> None:
             thread_state.held_locks.enter_context(lock)
 
 
-def register_first_handler() -> None:
-    """Wait before the handlers of all imported modules, since the latest registered one runs first.
+def register_later_handlers(**handlers: Any) -> None:
+    """Replaces `os.register_at_fork`, whose latest handler runs first, to wait before that one.
 
-    Those of `logging` and `concurrent.futures` take locks that a running call may need.
+    Those of `logging` and `concurrent.futures` take locks that a running call may need, and that
+    call itself may import them.
     """
-    global registered_module_count
-    registered_module_count = len(sys.modules)
-    os.register_at_fork(before=wait_for_calls)
+    if callable(handler := handlers.get("before")):
+
+        def run_after_calls() -> None:
+            wait_for_calls()
+            handler()
+
+        handlers["before"] = run_after_calls
+    NATIVE_REGISTER_AT_FORK(**handlers)
 
 
 def reset_locks() -> None:
@@ -80,5 +87,8 @@ def reset_locks() -> None:
 
 
 os.register_at_fork(
-    after_in_parent=lambda: thread_state.held_locks.close(), after_in_child=reset_locks
+    before=wait_for_calls,
+    after_in_parent=lambda: thread_state.held_locks.close(),
+    after_in_child=reset_locks,
 )
+os.register_at_fork = register_later_handlers

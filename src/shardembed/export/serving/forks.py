@@ -1,17 +1,14 @@
 """Lets the workers of a pre-forking server use the models that their parent has loaded."""
 
 import contextlib
-import ctypes
-import functools
 import os
 import threading
 import weakref
 
 import torch
 
+from shardembed.export.inference.thread_exits import find_openmp_pause
 from shardembed.export.serving.shared_lock import SharedLock
-
-OMP_PAUSE_SOFT = 1
 
 
 class ModelLocks:
@@ -53,9 +50,7 @@ os.register_at_fork(
 )
 # A child would wait forever for the OpenMP threads of its parent. OpenMP 5 can end them, and starts
 # new ones on demand. Some PyTorch wheels have an earlier OpenMP.
-if pause_openmp := getattr(ctypes.CDLL(None), "omp_pause_resource_all", None):
-    os.register_at_fork(
-        before=functools.partial(pause_openmp, OMP_PAUSE_SOFT), after_in_child=restart_thread_pool
-    )
+if pause_openmp := find_openmp_pause():
+    os.register_at_fork(before=pause_openmp, after_in_child=restart_thread_pool)
 else:
     os.register_at_fork(after_in_child=lambda: torch.set_num_threads(1))

@@ -19,6 +19,7 @@ from torch import Tensor
 from shardembed.data.batch import SampleBatch, slice_batch
 from shardembed.errors import ALLOCATION_ERROR_TEXTS, InvalidInputError
 from shardembed.export.inference.requests import RequestDecoder, compute_predictions
+from shardembed.export.inference.thread_exits import track_thread_exit
 from shardembed.export.inference.torch_defaults import use_training_defaults
 from shardembed.export.serving.forks import ModelLocks
 from shardembed.export.serving.index import (
@@ -42,6 +43,7 @@ LOAD_LOCK = vars(torch.export).setdefault("serving_load_lock", threading.Lock())
 
 class ThreadState(threading.local):
     def __init__(self, index: ServingIndex) -> None:
+        track_thread_exit()
         self.decoder = RequestDecoder(index.job)
         self.row_buffer, self.vector_buffer = ReusableBuffer(), ReusableBuffer()
         self.pooling_buffer = ReusableBuffer()
