@@ -150,6 +150,7 @@ Each note has the problem, the options with their measurements, and what failed.
 - [torchrec-baseline](torchrec-baseline.md): Tuning TorchRec so that the comparison is fair.
 - [full-size-time-table](full-size-time-table.md): Where the time goes with 4 billion rows on 64 hosts, in 0.5.0.
 - [whole-night](whole-night.md): A night from the warm start to the export on 16 machines, with a fault in each phase.
+- [final-check](final-check.md): The last recoveries at full size, and the checks of release 0.5.1.
 - [faults-on-many-machines](faults-on-many-machines.md): A paused coordinator, a partition and the loss of a third on 500 machines.
 - [full-size-speed](full-size-speed.md): The same in 0.5.1, each change's gain, and what stands in the way.
 - [scaling](scaling.md): What failed on 16 to 1,000 machines, with its [data](scaling.csv) and [plot](scaling.svg).

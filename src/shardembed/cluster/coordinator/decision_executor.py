@@ -61,6 +61,7 @@ class DecisionExecutor:
                 return
             case decisions.Preload(agent_ids):
                 assert state.monitor
+                state.prepared_ids = frozenset(agent_ids)
                 try:
                     state.monitor.advance_preload(agent_ids)
                 except UndersizedHostsError as error:

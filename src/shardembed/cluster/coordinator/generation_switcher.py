@@ -44,6 +44,7 @@ class GenerationSwitcher:
         self._term.replicator.cancel_fence()
         state.generation_count += 1
         state.preloading_ids.clear()
+        state.prepared_ids = frozenset()
         for agent_id in set(previous.driver.agent_ids if previous else ()) - member_ids:
             registry.count_failure(agent_id, tolerated_failure_count=1)
         state.available_ids = frozenset(beat.member.agent_id for beat in connected)

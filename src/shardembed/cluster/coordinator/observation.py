@@ -249,6 +249,8 @@ class Observation:
     # The same after any number of attempts, if it is storage that keeps them from committing.
     uncommitted_ids: tuple[str, ...] = ()
     holder_ids: tuple[str, ...] = ()  # The same, whatever keeps them from committing.
+    # The members of the latest `Preload` decision, until the next generation begins.
+    prepared_ids: frozenset[str] = frozenset()
     retry_state: RetryState | None = None
     input_error: InputErrorView | None = None
     is_stop_requested: bool = False

@@ -105,6 +105,7 @@ class CoordinatorState:
     confirmed_state: GenerationState | None = None  # The latest that has a confirmed manifest.
     # The agents that were asked to preload since the latest generation began.
     preloading_ids: set[str] = field(default_factory=set)
+    prepared_ids: frozenset[str] = frozenset()  # See `Observation.prepared_ids`.
     fence_name: str = ""  # The latest `GenerationState.fence_name`.
     run_locations: RunLocations | None = None  # Likewise.
     # Each agent ID with its ID of `commit.url`, as seen between generations.
@@ -217,6 +218,7 @@ class CoordinatorState:
             live_ids=self._list_live_ids(),
             uncommitted_ids=self._list_uncommitted_ids(),
             holder_ids=self._list_members_with_steps(),
+            prepared_ids=self.prepared_ids,
             probe=self.probe_result,
             broken_links=self.registry.broken_links,
             proposed_head=self.proposed_head,

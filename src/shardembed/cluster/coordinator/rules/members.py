@@ -257,6 +257,8 @@ def select_members(
             agent.is_replaceable,
             agent.agent_id not in running_ids,
             not agent.is_commit_member,
+            # A preload shows a spare's steal time, which an idle spare hides.
+            agent.agent_id not in observation.prepared_ids,
             max(agent.cpu_slowdown, agent.start_slowdown),
             not agent.has_trained,
         ),

@@ -1,0 +1,37 @@
+# The final check of 0.5.1
+
+## The question for many machines
+
+The heartbeat relays [changed](../bugs/heartbeat-tree-collapse.md) after the last run on separate machines, and every job of 64 or more hosts uses them.
+The recovery times at full size precede that change and the speed work. One machine cannot hold 64 hosts with their shares. With 4 billion rows on 64 hosts and default timeouts:
+
+1. Does training continue when the coordinator is paused, and when it wakes up?
+2. Do the four recoveries still meet their targets, without a healthy host being declared lost?
+3. Do the commits have the reference's digests?
+
+## Full size, on slow machines
+
+The source was that of `2de4a9c4`, and the job that of [the earlier recoveries](restore-at-scale.md#results), with 2 spares. The machines were EPYCs of family 25.
+A third of them had over 20% steal time under load, and the calibration measured links of 76 MB/s. The plan had relocation. Each fault occurred once, in one job. The run took 78 core-hours.
+
+| Fault | Target, s | Earlier run, s | **This run, s** | Its phases |
+|---|---|---|---|---|
+| The coordinator, a member, is paused for 35 s | | | **47** | Election 4, wait for the silent member 15.5, plan 1.4, restore 13. It then woke up, and going back to it took 13 |
+| One member destroyed during a commit | 25 | 18 | **50** | Detect 9, probe and plan 4, restore 12 / 23 / 31 (half, 90%, last), engine and step 5 |
+| 21 contiguous members, with the coordinator, cut off and destroyed | 60 | 57 | **97** | Election 4, wait 11.5, plan 2, a generation that waited for a destroyed host 4, restore 45 / 58 / 71, step 2 |
+
+1. Training did not continue during the pause, because a job of 64 hosts has no dedicated coordinator. A successor was elected in 4 s, and none resigned.
+2. **Both measured recoveries missed their targets.** No healthy host was declared lost. The power loss and the dropped packets were not repeated.
+3. The job finished on 44 hosts. Steps 120 and 160 have the digests of all earlier jobs at this size, 0.5.0's included. The reference was not run again; it covers the first 80 steps of those jobs.
+   Each of the 160 steps has one training loss in all replays.
+
+**What stands in the way.**
+
+- **Slow hosts.** A host's restore time correlates with its steal time (0.82 and 0.76). After the single loss, the 10 hosts with under 2% took 7 s (median), and the 20 with over 20% took 19 s.
+  After the third, they took 37 and 57 s. Both spares had about 50% steal time, since the slowest hosts become the spares.
+- **A rollback reads all of a host's segments.** The rows that changed since the commit are scattered over all chunks, so the median survivor of the single loss read 1.8 GB from its disk to restore 12 steps' rows.
+  That grows with the commits until a compaction. The slowest survivors used only one to two of their eight cores.
+- The commit that restores the tolerance took another 46 s after the third.
+
+The machines and the plan both differ from the earlier run's, and the old source did not run on these machines. So this run neither shows nor excludes a regression.
+It showed one defect: [the spare that had preloaded was not chosen](../bugs/preloading-spare-not-chosen.md).
