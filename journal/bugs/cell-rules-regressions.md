@@ -23,3 +23,9 @@ takes 0.68, 2.15 and 144 to 151 ms instead of 0.63, 2.02 and 140 ms (CPU time, t
 
 **Tests.** `tests/data/test_cell_values.py`, `test_table_selection.py` and `test_kept_table_columns.py`.
 `tests/compatibility/test_released_cell_rules.py` compares scores, resumes and warm starts, also with an adopted generation, with those of 0.5.0.
+
+## Checked: a loader of 0.5.0 ignores `cell_rules`
+
+Both loaders scored 1,050 requests on two serving exports of this release, one with a sequence group and defaults and one with a cross of scalars. The cells were
+nulls, NaN, texts, scalars and lists. The old loader refused 141 more requests. It had another score for 14, in which every list of the group was empty and one was NaN.
+That is its own bug with NaN histories, for exports of any release, and the changelog has it with the step to restart servers. It refuses a cross of lists by its format.

@@ -28,8 +28,11 @@ source file, is refused in evaluation mode. A logger is recognized by the name o
 - The replay that looks for counts which depend on values also varied constant masks and repeat counts, and refused correct models. It now varies only
   arguments that the inputs or a floating-point state determine.
 
-**Open.** The guard of a size's text hides a later branch on the sample count, so that model has fewer graphs than in 0.5.0, and another hash.
+**Resumes.** The guard of a size's text hides a later branch on the sample count, so that model has fewer graphs than in 0.5.0, and another hash.
 So has a model that assigns to the `.data` of one slice and reads a disjoint one: slices that are disjoint in one trace may overlap at other sizes.
+Their commits were refused. Such a model is now also traced by the rules of 0.5.0, and a resume of that release's commit accepts either result
+(`tests/compatibility/test_released_graphs.py`, which replaces a comparison of the two hashes). That doubles its scoring traces at each launch, and its run key still changes.
+Keeping the old hash was rejected: the corrected export of a wrong graph would count as the same model.
 
 **Test.** `tests/models/test_value_escapes.py`.
 

@@ -336,25 +336,3 @@ extra = check_finite(LOGGED_LAYER(dense), f"scene {scene}") @ weights"""
 def test_indirect_messages_are_accepted(tmp_path):
     run_reference(create_indirect_job(tmp_path, INDIRECT_MESSAGES), tmp_path / "model")
     np.testing.assert_allclose(predict_logits(tmp_path, [2.0, -1.0]), [2, -1], atol=1e-5)
-
-
-BRANCH = "extra = dense[:, 0].squeeze()\nif len(dense) == 1: extra = extra.view(1)"
-SLICES = "code, rest = dense[:, :1], dense[:, 1:]\n{}\nextra = (code + rest)[:, 0]"
-
-
-@pytest.mark.xfail(strict=True, reason="README.md", raises=AssertionError)
-@pytest.mark.parametrize(
-    "forwards",
-    [
-        (f"self.last_shape = str(dense.shape)\n{BRANCH}", BRANCH),
-        (
-            SLICES.format("code.data = code.sign()"),
-            SLICES.format("value = code.sign(); code.detach().copy_(value)"),
-        ),
-    ],
-    ids=["text", "data"],
-)
-def test_harmless_text_or_assignment_keeps_the_hash(tmp_path, forwards):
-    """Release 0.5.0 gave both of `forwards` one hash."""
-    jobs = (create_job(tmp_path / str(index), each) for index, each in enumerate(forwards))
-    assert len({describe_host(job)[0].graphs.scoring_hash for job in jobs}) == 1

@@ -260,6 +260,8 @@ class ModelDescription(Struct, frozen=True):
     # A hash of the nodes of each source line, with which an error locates a difference of graphs.
     line_hashes: dict[str, str] = {}
     requires_full_micro_batches: bool = False  # See `ModelSpec`.
+    # What a commit of release 0.5.0 has instead of `layout.graphs`, if that may differ.
+    previous_graphs: TracedGraphs | None = None
 
 
 def has_same_logits(

@@ -19,7 +19,7 @@ from shardembed.errors import InvalidJobError
 from shardembed.export.gate.baseline import Baseline
 from shardembed.export_format.directory import ExportDirectory
 from shardembed.export_format.index import InvalidExportError
-from shardembed.models.layout import GRAPH_KEY, DenseLayout
+from shardembed.models.layout import GRAPH_KEY, DenseLayout, TracedGraphs
 from shardembed.models.user_modules.external_inputs import (
     describe_inputs,
     find_changed_inputs,
@@ -143,6 +143,16 @@ def migrate_baseline(baseline: Baseline, stored_job: Job, eval_listing: Listing)
     return baseline
 
 
+def select_comparable_layout(stored: TracedGraphs | None, prepared: PreparedJob) -> DenseLayout:
+    """Return the job's layout, with the graphs of release 0.5.0 if only those match `stored`."""
+    layout = prepared.dense_layout
+    if stored and stored.further_constants is None and layout.graphs:
+        previous = prepared.workers.pool.describe_model().previous_graphs
+        if previous and stored.is_equivalent(previous) and not stored.is_equivalent(layout.graphs):
+            return replace(layout, graphs=previous)
+    return layout
+
+
 def check_commit(
     manifest: Manifest, cluster_state: ClusterState, job: Job, prepared: PreparedJob
 ) -> None:
@@ -158,12 +168,14 @@ def check_commit(
             program_fingerprint=None,
         )
     stored_graphs, graphs = manifest.dense_layout.graphs, prepared.dense_layout.graphs
-    if stored_graphs and graphs and stored_graphs.has_narrower_hashes(graphs):
+    layout = select_comparable_layout(stored_graphs, prepared)
+    has_narrower_hashes = stored_graphs and graphs and stored_graphs.has_narrower_hashes(graphs)
+    if has_narrower_hashes or layout is not prepared.dense_layout:
         stored = replace(stored, constant_hashes={})  # `check_same_constants` compares them.
     check_resumable(stored, prepared.identity)
     if enables_portable:
         check_same_definition(manifest.dense_layout, prepared.dense_layout)
-    check_same_constants(manifest.dense_layout, prepared.dense_layout, not enables_portable)
+    check_same_constants(manifest.dense_layout, layout, not enables_portable)
     check_recorded_constants(manifest, job, prepared.workers.pool)
     check_same_warm_start(manifest.job, cluster_state.warm_start_id, job)
     check_step_count(manifest, job, prepared.step_count)

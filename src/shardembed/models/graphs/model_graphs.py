@@ -31,7 +31,9 @@ from shardembed.system.forks import call_in_fork
 
 class TracedModel(NamedTuple):
     graphs: TracedGraphs
-    line_hashes: dict[str, str]  # See `ModelDescription`.
+    # See `ModelDescription`.
+    line_hashes: dict[str, str]
+    previous_graphs: TracedGraphs | None
 
 
 def describe_tensors(tensors: Iterable[Tensor]) -> tuple[ArrayConstant, ...]:
@@ -49,13 +51,15 @@ def trace_model(runner: DenseRunner) -> TracedModel:
     # Each fork would otherwise load these kernels and this table.
     create_arguments(spec, create_synthetic_input(spec, 1, key=0))[1].get_padded()
     list_function_names()
-    tracer, content = ScoringTracer(runner), b""
+    tracer, content, previous_graphs = ScoringTracer(runner), b"", None
     try:
         training = call_with_accepted_inputs(job, spec, trace_training_in_fork)
         check_repeated_trace(runner, training)
         if job.model.factory:
             paths = tracer.trace_paths(training.changing_names)
             content = encode_graph_file(paths, collect_constants(tracer.traces))
+        if any(trace.needs_current_rules for trace in tracer.traces):
+            previous_graphs = trace_previous_graphs(runner, training)
     except InvalidJobError as error:
         if isinstance(error, ModelAllocationError) or not is_model_exception(error):
             raise
@@ -65,7 +69,14 @@ def trace_model(runner: DenseRunner) -> TracedModel:
     finally:
         runner.bind_values(bound_values)
     traces = [training, *tracer.traces]
-    graphs = TracedGraphs(
+    lines = dict.fromkeys(line for trace in traces for line in trace.line_hashes)
+    line_hashes = {x: hash_nodes([trace.line_hashes.get(x) for trace in traces])[:8] for x in lines}
+    return TracedModel(describe_graphs(training, tracer, content), line_hashes, previous_graphs)
+
+
+def describe_graphs(training: Trace, tracer: ScoringTracer, content: bytes = b"") -> TracedGraphs:
+    traces = [training, *tracer.traces]
+    return TracedGraphs(
         scoring_hash=hash_nodes([trace.graph_hash for trace in tracer.traces]),
         training_hash=training.graph_hash,
         operator_hash=hash_nodes([trace.operator_hash for trace in traces]),
@@ -73,9 +84,16 @@ def trace_model(runner: DenseRunner) -> TracedModel:
         content=content,
         further_constants=describe_tensors(x for each in traces for x in each.further_constants),
     )
-    lines = dict.fromkeys(line for trace in traces for line in trace.line_hashes)
-    line_hashes = {x: hash_nodes([trace.line_hashes.get(x) for trace in traces])[:8] for x in lines}
-    return TracedModel(graphs, line_hashes)
+
+
+def trace_previous_graphs(runner: DenseRunner, training: Trace) -> TracedGraphs | None:
+    """Return None if the fixed inputs show that the graph of release 0.5.0 is wrong."""
+    tracer = ScoringTracer(runner, uses_previous_rules=True)
+    try:
+        tracer.trace_paths(training.changing_names)
+    except InvalidJobError:
+        return None
+    return describe_graphs(training, tracer)
 
 
 def trace_new_import(runner: DenseRunner) -> Trace:

@@ -156,7 +156,11 @@ class GraphRecorder(TorchFunctionMode):
     """It never interrupts the user's code: `refusal` has the first reason against the graph."""
 
     def __init__(
-        self, is_stored: bool, negated_guard_number: int = 0, rebinds_data: bool = False
+        self,
+        is_stored: bool,
+        negated_guard_number: int = 0,
+        rebinds_data: bool = False,
+        ignores_texts: bool = False,
     ) -> None:
         """A graph that is only hashed may have any function and argument.
 
@@ -165,7 +169,7 @@ class GraphRecorder(TorchFunctionMode):
         """
         super().__init__()
         self._is_stored, self._negated_guard_number = is_stored, negated_guard_number
-        self._rebinds_data = rebinds_data
+        self._rebinds_data, self._ignores_texts = rebinds_data, ignores_texts
         self.assignments = CopiedAssignments()
         self._replaced_tensors: list[Tensor] = []  # They keep their storage keys unique.
         self.text_guard_indices: set[int] = set()
@@ -282,7 +286,7 @@ class GraphRecorder(TorchFunctionMode):
         """Training runs the code, so it needs no guard. `expected` is None for a tensor."""
         is_scoring = self._is_stored or self.guard_count < self._negated_guard_number
         dependence = self._dependences[index]
-        if not (is_scoring and dependence) or is_building_message():
+        if self._ignores_texts or not (is_scoring and dependence) or is_building_message():
             return
         if expected is None or dependence == Dependence.VALUES:
             self.refuse_graph(TEXT_REASON, find_converting_frame(sys._getframe()))

@@ -118,7 +118,9 @@ def bind_perturbed_values(runner: DenseRunner) -> None:
 class ScoringTracer:
     """Runs no code of the user in this process."""
 
-    def __init__(self, runner: DenseRunner) -> None:
+    def __init__(self, runner: DenseRunner, uses_previous_rules: bool = False) -> None:
+        """Release 0.5.0 ignored texts, and recorded each `tensor.data = value` as a copy."""
+        self._uses_previous_rules = uses_previous_rules
         self._runner, self._full_count = runner, runner.job.training.micro_batch_size
         self._state = runner.module.state_dict(keep_vars=True)
         self._functions: list[GraphFunction] = []
@@ -185,7 +187,8 @@ class ScoringTracer:
                 raise build_refusal(f"with {values}, the graph has other outputs than the code")
 
     def _add_graph(self, shape: InputShape) -> None:
-        arguments = (self._runner, create_input(self._runner.spec, shape))
+        inputs = create_input(self._runner.spec, shape)
+        arguments = (self._runner, inputs, self._uses_previous_rules)
         trace = call_in_fork(trace_scoring, *arguments) or call_in_fork(
             trace_scoring, *arguments, True
         )
@@ -198,7 +201,7 @@ class ScoringTracer:
         if gap.outcomes not in self._validations and isinstance(gap.outcomes[-1], bool):
             inputs = create_input(self._runner.spec, self._traced_shapes[gap.graph_index])
             self._validations[gap.outcomes] = call_in_fork(
-                is_validation, self._runner, inputs, len(gap.outcomes)
+                is_validation, self._runner, inputs, len(gap.outcomes), self._uses_previous_rules
             )
         return self._validations.get(gap.outcomes, False)
 

@@ -63,6 +63,7 @@ class Trace(NamedTuple):
     operator_hash: str  # Like `graph_hash`, without the values of `constants`.
     line_hashes: dict[str, str]  # Of the functions and constants of each source line.
     changing_names: frozenset[str] = frozenset()  # Of the floating-point state, in training.
+    needs_current_rules: bool = False  # Whether release 0.5.0 recorded this pass differently.
 
 
 def build_refusal(reason: str) -> UntraceableModelError:
@@ -140,9 +141,13 @@ def record_scoring(runner: DenseRunner, inputs: SyntheticInput, recorder: GraphR
         return runner.module(*arguments)
 
 
-def is_validation(runner: DenseRunner, inputs: SyntheticInput, guard_number: int) -> bool:
+def is_validation(
+    runner: DenseRunner, inputs: SyntheticInput, guard_number: int, uses_previous_rules: bool
+) -> bool:
     """Return whether the code raises an exception of its own at the guard's other outcome."""
-    recorder = GraphRecorder(is_stored=False, negated_guard_number=guard_number)
+    recorder = GraphRecorder(
+        is_stored=False, negated_guard_number=guard_number, ignores_texts=uses_previous_rules
+    )
     try:
         with contextlib.redirect_stdout(None):
             record_scoring(runner, inputs, recorder)
@@ -152,10 +157,15 @@ def is_validation(runner: DenseRunner, inputs: SyntheticInput, guard_number: int
 
 
 def trace_scoring(
-    runner: DenseRunner, inputs: SyntheticInput, rebinds_data: bool = False
+    runner: DenseRunner,
+    inputs: SyntheticInput,
+    uses_previous_rules: bool,
+    rebinds_data: bool = False,
 ) -> Trace | None:
     """Return None if the pass needs `rebinds_data`."""
-    recorder = GraphRecorder(is_stored=True, rebinds_data=rebinds_data)
+    recorder = GraphRecorder(
+        is_stored=True, rebinds_data=rebinds_data, ignores_texts=uses_previous_rules
+    )
     layers = runner.module.modules()
     replace_capsule_function([*iterate_user_namespaces(runner.module), *map(vars, layers)])
     outputs = record_scoring(runner, inputs, recorder)
@@ -166,7 +176,10 @@ def trace_scoring(
             if isinstance(value, int | float | str | None) or list_tensors(value)
         }
     output_index = recorder.add_node(OUTPUT, outputs)
-    return finish_trace(recorder, output_index) if recorder.assignments.is_exact else None
+    if not (recorder.assignments.is_exact or uses_previous_rules):
+        return None
+    needs_current_rules = rebinds_data or bool(recorder.text_guard_indices)
+    return finish_trace(recorder, output_index)._replace(needs_current_rules=needs_current_rules)
 
 
 def trace_training(runner: DenseRunner, inputs: SyntheticInput) -> Trace:

@@ -117,6 +117,7 @@ def run_checks(runner: DenseRunner, wait_for_trace: Callable[[], TraceOutcome]) 
         mixes_samples,
         traced.line_hashes if traced else {},
         runner.spec.requires_full_micro_batches,
+        traced.previous_graphs if traced else None,
     )
 
 
