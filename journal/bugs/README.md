@@ -117,7 +117,7 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [A hand-over after the export was logged as a fault](fault-logged-after-the-export.md)
 - [`torch.set_flush_denormal` corrupted moved rows](flushed-subnormals.md)
 - [A frozen night expired the keys of a dynamic table](frozen-steps-expire-keys.md)
-- [A frozen night shifts the sweeps of a dynamic table (open)](frozen-steps-shift-sweeps.md)
+- [A frozen night shifted the sweeps of a dynamic table](frozen-steps-shift-sweeps.md)
 - [Leaving hosts waited for an agent that reached no receiver](hand-over-driver-without-receiver.md)
 - [Leaving hosts handed over only under one coordinator, or under none](hand-over-needs-one-coordinator.md)
 - [A head was published after the notice of its members had ended](head-published-after-the-notice.md)

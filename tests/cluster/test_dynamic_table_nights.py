@@ -53,6 +53,20 @@ def test_warm_starts_with_other_capacities_and_hosts_equal_the_reference(tmp_pat
             check_export(harness, harness.output_directory)
 
 
+def test_frozen_night_does_not_change_which_keys_expire(tmp_path):
+    tables = list_tables(ttl_steps=9, num_embeddings=2560)
+    frozen_tables = [*tables[:-1], tables[-1] | {"frozen": True}]
+    for night, night_tables in enumerate([tables, frozen_tables]):
+        with open_night(tmp_path, night, night_tables) as harness:
+            run_reference(load_job(harness.job_path), harness.output_directory)
+    with open_night(tmp_path, 2, tables) as harness:
+        harness.check_result(harness.start_train(2))
+    job = load_job(harness.job_path, [f"warm_start.path={tmp_path / '0' / 'model'}"])
+    run_reference(job, tmp_path / "expected")
+    model, expected = load_model(harness.output_directory), load_model(tmp_path / "expected")
+    assert model.list_keys("item").tolist() == expected.list_keys("item").tolist()
+
+
 def test_status_summary_and_report_show_a_table_that_is_too_small(tmp_path):
     with open_night(tmp_path, 0, list_tables()) as harness:
 

@@ -207,18 +207,19 @@ def test_frozen_table_keeps_its_keys(tmp_path):
     assert np.array_equal(*(model.read_rows("item", KEYS) for model in models))
 
 
+@pytest.mark.parametrize("step_counts", [(21, 21), (3, 7)])
 @pytest.mark.parametrize("settings", [{}, {"num_embeddings": 1280}, {"ttl_steps": 6}])
-def test_frozen_steps_do_not_age_keys(tmp_path, settings):
-    """Two jobs freeze `item` and train `user`. Their 42 steps keep the phase of the sweeps."""
+def test_frozen_steps_do_not_age_keys(tmp_path, settings, step_counts):
+    """Two jobs freeze `item` and train `user`. Only 42 steps are a multiple of the sweep period."""
     first_job = create_keyed_job(tmp_path, draw_keyed_samples(12), list_tables(ttl_steps=7))
     run_reference(first_job, tmp_path / "model")
     samples, tables = draw_keyed_samples(8, seed=1), list_tables(ttl_steps=7, lr=0.0)
     tables[ITEM_INDEX] |= settings
     run_reference(create_next_job(tmp_path, samples, tables), tmp_path / "expected")
-    for seed in 2, 3:
+    for seed, step_count in enumerate(step_counts, 2):
         frozen_tables = list_tables(ttl_steps=7)
         frozen_tables[ITEM_INDEX]["frozen"] = True
-        job = create_next_job(tmp_path, draw_keyed_samples(21, seed), frozen_tables)
+        job = create_next_job(tmp_path, draw_keyed_samples(step_count, seed), frozen_tables)
         run_reference(job, tmp_path / "model")
     run_reference(create_next_job(tmp_path, samples, tables), tmp_path / "model")
     model, expected = load_model(tmp_path / "model"), load_model(tmp_path / "expected")
@@ -226,10 +227,7 @@ def test_frozen_steps_do_not_age_keys(tmp_path, settings):
     assert np.array_equal(model.read_rows("item", KEYS), expected.read_rows("item", KEYS))
 
 
-SHIFTED_SWEEPS = pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md")
-
-
-@pytest.mark.parametrize("frozen_step_count", [7, pytest.param(1, marks=SHIFTED_SWEEPS)])
+@pytest.mark.parametrize("frozen_step_count", [7, 1])
 def test_unused_keys_expire_within_one_sweep_period(tmp_path, frozen_step_count):
     settings = {"ttl_steps": 7, "num_embeddings": 20480}
     nights = [draw_keyed_samples(1), draw_keyed_samples(11, seed=1)]

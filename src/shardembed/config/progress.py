@@ -26,6 +26,8 @@ class TrainingProgress(Struct, frozen=True):
     exponent_limits: tuple[int, ...] = ()
     # The steps of all ancestors. The clock of a dynamic table is `clock_offset + step`.
     clock_offset: int = 0
+    # Per table, those of these steps in which it was frozen and not swept. Empty if all are 0.
+    frozen_step_counts: tuple[int, ...] = ()
 
 
 def migrate_progress(record: dict[str, Any]) -> None:

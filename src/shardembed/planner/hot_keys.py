@@ -31,14 +31,14 @@ from shardembed.numerics.key_directory.resolution import resolve_step
 ArraysByTable = dict[int, NDArray[np.int64]]
 
 
-def load_warm_start_buckets(job: Job, rows: NDArray[np.int64], words: Buckets) -> int:
-    """Load `rows` of the key table into `words`, and return the clock."""
+def load_warm_start_buckets(job: Job, rows: NDArray[np.int64], words: Buckets) -> KeyTransfer:
+    """Load `rows` of the key table into `words`, and return the transfer with its clocks."""
     assert job.warm_start
     index, layouts = read_warm_start_index(job), build_table_layouts(job, 0)
     readers = create_table_readers(ExportDirectory(job.warm_start.path), index.tables, index.parts)
     transfer = KeyTransfer(job, layouts, index, {each.layout.name: each for each in readers})
     transfer.load_selected_buckets(rows, words)
-    return transfer.clock_offset
+    return transfer
 
 
 def predict_rows(
@@ -55,9 +55,11 @@ def predict_rows(
     is_used = create_bucket_flags(layout.row_count)
     is_used[rows] = True
     try:
-        clock_offset = load_warm_start_buckets(job, rows, words) if job.warm_start else 0
+        transfer = load_warm_start_buckets(job, rows, words) if job.warm_start else None
     except ShardembedError:  # A resumed job does not need its warm start, and a new one reports it.
         return {index: np.full(len(keys), NO_ROW) for index, keys in hot_keys.items()}
+    clock_offset = transfer.clock_offset if transfer else 0
+    frozen_counts = (transfer and transfer.frozen_step_counts) or (0,) * len(job.tables)
     first_features = np.searchsorted(
         [f.table_index for f in job.features], range(len(job.tables) + 1)
     )
@@ -68,5 +70,7 @@ def predict_rows(
             keys = batch.ids[bounds[index] : bounds[index + 1]]
             keys = keys[np.isin(select_buckets(keys, len(ranges[index])), each)]
             flags = is_used[ranges[index].start : ranges[index].stop]
-            resolve_step(buckets[index], job.tables[index], keys, clock, flags)
+            resolve_step(
+                buckets[index], job.tables[index], keys, clock, flags, frozen_counts[index]
+            )
     return {index: find_rows(buckets[index], keys) for index, keys in hot_keys.items()}

@@ -33,7 +33,7 @@ class KeyDirectories:
         self._table_flags = {index: self._is_used[rows] for index, rows in ranges.items()}
 
     def resolve_step(
-        self, batch: SampleBatch, clock: int
+        self, batch: SampleBatch, clock: int, frozen_step_counts: tuple[int, ...]
     ) -> tuple[SampleBatch, dict[int, NDArray[np.int64]]]:
         """Return `batch` with rows for keys, and the rows to reset after its update, by table."""
         reset_rows = {}
@@ -42,7 +42,10 @@ class KeyDirectories:
             buckets, table = self.buckets[table_index], self._job.tables[table_index]
             is_used = self._table_flags[table_index]
             is_used[select_buckets(keys, len(buckets))] = True
-            rows, reset_rows[table_index] = resolve_step(buckets, table, keys, clock, is_used)
+            count = frozen_step_counts[table_index] if frozen_step_counts else 0
+            rows, reset_rows[table_index] = resolve_step(
+                buckets, table, keys, clock, is_used, count
+            )
             return rows
 
         return self._replace_keys(batch, resolve_keys), reset_rows

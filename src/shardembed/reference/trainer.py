@@ -166,7 +166,9 @@ class ReferenceTrainer:
         reset_rows: dict[int, NDArray[np.int64]] = {}
         if self.directories:
             clock = self.progress.clock_offset + self.progress.step + 1
-            batch, reset_rows = self.directories.resolve_step(batch, clock)
+            batch, reset_rows = self.directories.resolve_step(
+                batch, clock, self.progress.frozen_step_counts
+            )
         lookups = self._find_rows(batch)
         loss_sum = self._compute_gradients(batch, lookups)
         progress = advance_progress(self.progress, batch.sample_count, loss_sum)
@@ -263,6 +265,7 @@ class ReferenceTrainer:
         self.progress = TrainingProgress(
             adam_step_offsets=warm_start.adam_step_offsets,
             clock_offset=warm_start.key_transfer.clock_offset,
+            frozen_step_counts=warm_start.key_transfer.frozen_step_counts,
         )
 
     def _find_rows(self, batch: SampleBatch) -> Lookups:

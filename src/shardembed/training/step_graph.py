@@ -60,8 +60,9 @@ class StepGraph:
         if graph.routing.host_count >= MIN_HOST_COUNT:
             shares = locations.avoided_shares if locations else None
             balancer = LoadBalancer(graph, job, count_assembly_steps(graph.routing), shares)
+        clocks = (progress.clock_offset, progress.frozen_step_counts)
         self.index = index = IndexNodes(
-            graph, job, builder, SAMPLE_QUEUE, locations, True, balancer, progress.clock_offset
+            graph, job, builder, SAMPLE_QUEUE, locations, True, balancer, *clocks
         )
         # Its rows may be read by the next step.
         self._ended = graph.add_join("step_ended")

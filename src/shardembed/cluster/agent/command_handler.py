@@ -457,6 +457,7 @@ class CommandHandler:
             report,
             warm_start.adam_step_offsets,
             clock_offset=warm_start.key_transfer.clock_offset,
+            frozen_step_counts=warm_start.key_transfer.frozen_step_counts,
         )
 
     def _score_warm_start(self, export_id: str) -> ShareResult:

@@ -242,6 +242,7 @@ class RestoreResult(Struct, frozen=True):
     adam_step_offsets: tuple[int, ...] = ()
     commit_history: CommitHistory = CommitHistory()
     clock_offset: int = 0
+    frozen_step_counts: tuple[int, ...] = ()
 
 
 class Train(Struct, frozen=True, tag=True):

@@ -36,7 +36,9 @@ class KeyRoutes(NamedTuple):
     has_counts: bool  # Whether a query has the number of its key's occurrences.
 
 
-def build_key_routes(job: Job, routing: Routing) -> KeyRoutes:
+def build_key_routes(
+    job: Job, routing: Routing, frozen_step_counts: tuple[int, ...] = ()
+) -> KeyRoutes:
     ranges, tables, segment_tables = list_bucket_ranges(job), [], list[int]()
     for position, (index, buckets) in enumerate(ranges.items()):
         bit_count = ((len(buckets) - 1) * len(ranges) // MIN_SEGMENT_COUNT).bit_length()
@@ -53,9 +55,12 @@ def build_key_routes(job: Job, routing: Routing) -> KeyRoutes:
     hosts = [host for table in routing.plan.tables for host in table.hosts]
     if routing.slots:
         hosts += [item.host_index for item in routing.slots.ranges if item.is_pool]
+    counts = frozen_step_counts or (0,) * len(job.tables)
     return KeyRoutes(
         np.array(tables, DYNAMIC_TABLE),
-        np.array([build_key_rules(job.tables[index]) for index in ranges], KEY_RULES),
+        np.array(
+            [build_key_rules(job.tables[index], counts[index]) for index in ranges], KEY_RULES
+        ),
         np.array(segment_tables, np.int64),
         len(job.tables),
         np.array(hosts, np.int64),

@@ -99,6 +99,19 @@ def match_tables(job: Job, index: ExportIndex) -> tuple[list[TableMatch], dict[i
     return continued, changed
 
 
+def count_frozen_steps(job: Job, index: ExportIndex) -> tuple[int, ...]:
+    """Return `TrainingProgress.frozen_step_counts` of a job that starts from `index`."""
+    progress, tables = index.progress, index.job.tables
+    stored_counts = progress.frozen_step_counts or (0,) * len(tables)
+    counts_by_name = {
+        table.name: count + progress.step * table.frozen
+        for table, count in zip(tables, stored_counts, strict=True)
+        if table.dynamic
+    }
+    counts = tuple(counts_by_name.get(table.name, 0) for table in job.tables)
+    return counts if any(counts) else ()
+
+
 def compute_rebuild_bytes(job: Job, index: ExportIndex) -> int:
     """Return the memory that each host needs beside its shards to load the keys of `index`."""
     if not (matches := match_tables(job, index)[1].values()):
@@ -140,6 +153,7 @@ class KeyTransfer:
         self._stored_step_count = index.progress.step
         step_count = index.progress.clock_offset + index.progress.step
         self.clock_offset = step_count if self._continued or self._changed else 0
+        self.frozen_step_counts = count_frozen_steps(job, index)
 
     def is_rebuilt(self, table_index: int) -> bool:
         return table_index in self._changed

@@ -62,16 +62,19 @@ MAX_SWEEP_PERIOD = 1024
 # Bounds the time of an insertion sort.
 MAX_BIN_KEY_COUNT = 256
 
-KEY_RULES = define_record("bucket_count", "admission_threshold", "evicts_keys", "ttl_steps")
+KEY_RULES = define_record(
+    "bucket_count", "admission_threshold", "evicts_keys", "ttl_steps", "frozen_step_count"
+)
 
 
-def build_key_rules(table: TableConfig) -> tuple[float, ...]:
+def build_key_rules(table: TableConfig, frozen_step_count: int = 0) -> tuple[float, ...]:
     return build_record(
         KEY_RULES,
         bucket_count=table.row_count // WAY_COUNT,
         admission_threshold=table.admission_threshold,
         evicts_keys=table.eviction_policy == "lru",
         ttl_steps=table.ttl_steps,
+        frozen_step_count=frozen_step_count,
     )
 
 
@@ -279,7 +282,8 @@ def sort_misses(lookups: Lookups) -> NDArray[np.int64]:
 def list_swept_buckets(rules: Any, clock: int, start: int, stop: int) -> NDArray[np.int64]:
     """Return the table's buckets in `[start, stop)` whose keys can expire at `clock`."""
     period = max(1, min(rules.ttl_steps, MAX_SWEEP_PERIOD))
-    return np.arange(start + (clock - start) % period, stop if rules.ttl_steps else 0, period)
+    first = start + (clock - rules.frozen_step_count - start) % period
+    return np.arange(first, stop if rules.ttl_steps else 0, period)
 
 
 @kernel
@@ -337,6 +341,7 @@ def resolve_step(
     keys: NDArray[np.int64],
     clock: int,
     is_used: NDArray[np.bool_] | None = None,
+    frozen_step_count: int = 0,
 ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
     """Process a global batch in all `buckets` of `table`. `clock` is 1 in the first step.
 
@@ -345,7 +350,10 @@ def resolve_step(
     """
     if table.frozen:
         return find_rows(buckets, keys), np.empty(0, np.int64)
-    rules, writer = np.array([build_key_rules(table)], KEY_RULES)[0], Writer(clock)
+    rules, writer = (
+        np.array([build_key_rules(table, frozen_step_count)], KEY_RULES)[0],
+        Writer(clock),
+    )
     lookups, swept = TableLookups(buckets, keys), list_swept_buckets(rules, clock, 0, len(buckets))
     swept = swept if is_used is None else swept[is_used[swept]]
     evicted_rows = resolve_keys(writer, rules, lookups.addresses)

@@ -35,7 +35,7 @@ class IndexNodes:
     """`indexed` sets all four arguments. `locations` is given if the plan relocates rows.
 
     `assembled` has the samples that the plan gives this host, and `batch` those that it trains on.
-    Training gives the `clock_offset` of its dynamic tables.
+    Training gives the `clock_offset` and the `frozen_step_counts` of its dynamic tables.
     """
 
     def __init__(
@@ -48,6 +48,7 @@ class IndexNodes:
         is_training: bool,
         balancer: LoadBalancer | None = None,
         clock_offset: int | None = None,
+        frozen_step_counts: tuple[int, ...] = (),
     ) -> None:
         routing = self._routing = graph.routing
         self._builder, self._is_training, self._codec = builder, is_training, SampleCodec(job)
@@ -74,7 +75,7 @@ class IndexNodes:
             self.batch = self._passing.received
         keys = None
         if routing.plan.has_key_table:
-            keys = KeyNodes(graph, job, self.input, self.batch, clock_offset)
+            keys = KeyNodes(graph, job, self.input, self.batch, clock_offset, frozen_step_counts)
             self.batch = keys.batch
         if locations:
             freed = keys.freed if keys else None

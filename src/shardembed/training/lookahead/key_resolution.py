@@ -49,11 +49,13 @@ class KeyNodes:
         step_input: Node[StepInput],
         samples: Node[SampleBatch],
         clock_offset: int | None,
+        frozen_step_counts: tuple[int, ...],
     ) -> None:
         self._job, self._input, self._samples = job, step_input, samples
         self._routing, self._clock_offset = graph.routing, clock_offset
         assert graph.routing.store.keys
-        self._store, self.routes = graph.routing.store.keys, build_key_routes(job, graph.routing)
+        self._store = graph.routing.store.keys
+        self.routes = build_key_routes(job, graph.routing, frozen_step_counts)
         self._managed = manager.list_managed_buckets(graph.routing, clock_offset is not None)
         self.frees_rows = clock_offset is not None and any(
             table.dynamic

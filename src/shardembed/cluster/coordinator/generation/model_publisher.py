@@ -233,7 +233,9 @@ class ModelPublisher:
                 "job."
             )
         return TrainingProgress(
-            adam_step_offsets=results[0].adam_step_offsets, clock_offset=results[0].clock_offset
+            adam_step_offsets=results[0].adam_step_offsets,
+            clock_offset=results[0].clock_offset,
+            frozen_step_counts=results[0].frozen_step_counts,
         )
 
     def get_reserved_bytes(self) -> int:
