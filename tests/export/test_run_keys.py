@@ -341,6 +341,26 @@ def test_rollback_after_the_last_step_does_not_withhold_a_cold_start(nights):
     assert offer_result(nights, index).is_publishable
 
 
+@pytest.mark.parametrize(
+    ("name", "override", "expected_status"),
+    [
+        ("first", "training.max_steps=1000", 3),
+        (None, "training.max_steps=1000", 3),
+        ("first", "training.run_name=second", 0),
+    ],
+)
+def test_finished_cold_start_replaces_a_later_night_only_under_a_new_name(
+    nights, name, override, expected_status
+):
+    job_path = nights.write_job(sample_count=256, warm_start=None, training={"run_name": name})
+    job = ResumableJob(load_job(job_path), output := nights.output_directory)
+    job.commit_steps()
+    assert job.resume_job(load_job(job_path), output) == 0
+    later_digest = nights.run_night(sample_count=256)["model_digest"]
+    assert job.resume_job(load_job(job_path, [override]), output) == expected_status
+    assert (nights.read_published_digest() == later_digest) == bool(expected_status)
+
+
 def test_first_name_does_not_publish_a_withdrawn_intermediate_commit(nights):
     job_path = nights.write_job(training=DEADLINE)
     job = ResumableJob(load_job(job_path), nights.output_directory)

@@ -397,11 +397,13 @@ def resume_run(
     if (statistics := stored.input_statistics) and not statistics.has_raw_null_counts:
         statistics = remove_default_coverages(job, remove_prefix_baselines(statistics))
     own_files = stored.own_files if is_keyed and not has_new_key else None
+    # A finished result is no newer for its new key, unless a new name declares a new run.
+    is_renamed = current.run_name not in (None, stored.run_name)
     provenance = replace(
         current,
         start_time=stored.start_time,
         ancestors=stored.ancestors,
-        end_reason=None if has_new_key or not commit.end_reason else stored.end_reason,
+        end_reason=None if is_renamed or not commit.end_reason else stored.end_reason,
         output=None if commit.is_copy else stored.output,
         has_oldest_warm_start=stored.has_oldest_warm_start,
         own_files=own_files or identify_files(job, inputs.listing) if inputs.step_count else None,
