@@ -168,6 +168,7 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [A directory of another user ended `inspect`, `verify` and `export` with a traceback](denied-directory-traceback.md)
 - [`> '9999-12-31'` on a month partition of Iceberg ended the job](last-date-overflows-partition.md)
 - [A retry with a much smaller or larger input trained twice](retry-with-other-size.md)
+- [The rerun of a finished cold start replaced later nights](finished-run-with-new-key.md)
 - [A renamed job was refused at a recovery](renamed-run-refused-at-recovery.md)
 - [A rollback did not withhold a model](rollback-missed-by-a-publication.md)
 - [The reader tried every subset of stripes](search-for-corrupt-stripes.md)

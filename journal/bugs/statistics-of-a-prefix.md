@@ -44,11 +44,15 @@ as far as that error allows, so the next complete night still finds the loss of 
 
 The variance between the ranges would be exact for a feature that is evenly rare, but is 0 if all ranges miss the partition.
 
-**Cost.** A shortened night no longer finds the loss of a feature that under 16% of the samples have. Labels keep the error of independent rows,
-since that of 64 observations would hide the loss of all clicks. So a label that is positive only in one small partition can still withhold a
-shortened night. Later ones also accept the rates of the nights before it.
+**Cost.** A shortened night no longer finds the loss of a feature that under 16% of the samples have.
 
-**Tests.** `test_feature_of_a_small_partition_withholds_no_intact_night` and the one after it.
+**Labels.** The same test then showed it for a label that is positive in only one partition. The error of 64 observations would hide the loss
+of all clicks, so a changed rate is instead verified on all rows, if they have at most 2^28 cells. Only a night that would be withheld pays for that read.
+Reading only the labels would cover larger inputs. That attempt failed, because the decoder requires a sparse feature.
+
+**Open.** A larger input is still judged by its ranges. Later nights also accept the rates of the nights before it.
+
+**Tests.** `test_feature_of_a_small_partition_withholds_no_intact_night` and the two after it. One case is an expected failure.
 
 ## A baseline of 0.5.0 was itself a prefix
 

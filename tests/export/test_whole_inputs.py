@@ -14,6 +14,7 @@ from tests.support.nights import JobSequence
 
 ROW_COUNT = 24_000
 PREFIX = {"max_steps": 20}
+UNCOUNTED_LABELS = pytest.mark.xfail(raises=QualityGateError, strict=True, reason="README.md")
 
 
 @pytest.fixture(params=["all rows", "ranges"])
@@ -62,6 +63,24 @@ def test_feature_of_a_small_partition_withholds_no_intact_night(
         nights.run_night({"price": select_partition}, sample_count=ROW_COUNT, training=training)
         statistics = read_index(nights.output_directory).provenance.input_statistics
         assert statistics.features[1].non_null_count == (estimated_count if training else 100)
+
+
+@pytest.mark.parametrize("nights", ["ranges"], indirect=True)
+@pytest.mark.parametrize(
+    ("first_row", "max_cell_count"),
+    [(0, 10**6), (187, 10**6), pytest.param(0, 1000, marks=UNCOUNTED_LABELS)],
+)
+def test_label_of_a_small_partition_withholds_no_intact_night(
+    nights, monkeypatch, first_row, max_cell_count
+):
+    def select_partition(values):
+        return (np.arange(len(values)) - first_row) // 100 == 0
+
+    monkeypatch.setattr(estimate, "MAX_LABEL_CELL_COUNT", max_cell_count)
+    for training in {}, PREFIX:
+        nights.run_night({"label": select_partition}, sample_count=ROW_COUNT, training=training)
+    statistics = read_index(nights.output_directory).provenance.input_statistics
+    assert statistics.labels[0].compute_rate().value == 100 / ROW_COUNT
 
 
 @pytest.mark.parametrize("nights", ["ranges"], indirect=True)

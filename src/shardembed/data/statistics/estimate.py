@@ -14,7 +14,13 @@ from shardembed.data.listing import Listing
 from shardembed.data.reading.extents import Extents, InputReader, build_extents
 from shardembed.data.reading.invalid_rows import read_valid_batches
 from shardembed.data.statistics.counter import SampleCounter
-from shardembed.data.statistics.counts import CountLayout, CountTotals, SampleCounts
+from shardembed.data.statistics.counts import (
+    CountLayout,
+    CountTotals,
+    SampleCounts,
+    add_significands,
+)
+from shardembed.data.statistics.kernels import EXPONENT_COUNT, SUMS_PER_LABEL, sum_labels
 from shardembed.data.statistics.records import InputStatistics
 from shardembed.system.linux import get_core_count
 from shardembed.system.threads import map_in_threads
@@ -24,6 +30,7 @@ MAX_RANGE_ROW_COUNT = 8192
 MAX_RANGE_CELL_COUNT = 2**19
 # A range is reached only by decoding its extent, so large extents supply several ranges each.
 MAX_DECODED_CELL_COUNT, MIN_STRATUM_COUNT = 2**28, 16
+MAX_LABEL_CELL_COUNT = 2**28  # Of all columns, which `count_all_labels` decodes.
 MAX_THREAD_COUNT = 4
 GOLDEN_RATIO = (1 + 5**0.5) / 2
 
@@ -105,3 +112,33 @@ def estimate_input(
     size = replace(estimate.size, sketched_count=sketched_count)
     sketch, subset = trained.sample_sketch, trained.sample_subset
     return replace(estimate, size=size, sample_sketch=sketch, sample_subset=subset)
+
+
+def count_all_labels(
+    job: Job, listing: Listing, estimate: InputStatistics, on_progress: Callable[[], None]
+) -> InputStatistics:
+    """Return `estimate` with the labels of all rows of `listing`, unless they are too many."""
+    if listing.sample_count * len(job.get_column_names()) > MAX_LABEL_CELL_COUNT:
+        return estimate
+    job = replace(job, data=replace(job.data, max_invalid_rows=listing.sample_count))
+    extents, lock = build_extents(listing), threading.Lock()
+    totals = np.zeros((len(estimate.labels), SUMS_PER_LABEL, EXPONENT_COUNT), np.int64)
+
+    def count_extent(index: int) -> None:
+        file_index, start, row_count = (int(column[index]) for column in extents)
+        reader, sums = InputReader.create_for_listing(job, listing), np.zeros_like(totals)
+        reader.decoder.defers_hashing, reader.on_progress = True, on_progress
+        for batch in read_valid_batches(
+            reader, listing.files[file_index], start, start + row_count
+        ):
+            sum_labels(batch.labels, batch.sample_weights, sums)
+        with lock:
+            np.add(totals, sums, out=totals)
+
+    indices = list(range(len(extents.row_counts)))
+    map_in_threads(count_extent, indices, min(MAX_THREAD_COUNT, get_core_count()))
+    labels = tuple(
+        replace(label, sums=tuple(add_significands("0", each) for each in sums))
+        for label, sums in zip(estimate.labels, totals, strict=True)
+    )
+    return replace(estimate, labels=labels)
