@@ -59,12 +59,15 @@ def is_outage(error: BaseException) -> bool:
     )
 
 
+def find_process_error_number(error: BaseException) -> int | None:
+    """Return the first of PROCESS_ERROR_NUMBERS among `error` and its causes."""
+    numbers = (cause.errno for cause in iterate_causes(error) if isinstance(cause, OSError))
+    return next((number for number in numbers if number in PROCESS_ERROR_NUMBERS), None)
+
+
 def is_process_error(error: BaseException) -> bool:
     """Return whether the cause of a failed file access is the process, and no file or disk."""
-    return any(
-        isinstance(cause, OSError) and cause.errno in PROCESS_ERROR_NUMBERS
-        for cause in iterate_causes(error)
-    )
+    return find_process_error_number(error) is not None
 
 
 def is_transient_error(error: BaseException) -> bool:

@@ -4,28 +4,34 @@ import contextlib
 import errno
 import os
 import resource
+import socket
+import threading
 
 import pytest
 from msgspec.structs import replace
 
+from shardembed.checkpoint import reader
 from shardembed.checkpoint.directory import CommitDirectory
-from shardembed.checkpoint.errors import CommitUnavailableError
+from shardembed.checkpoint.errors import CommitUnavailableError, CommitWriteError
 from shardembed.checkpoint.files import publish_payload
-from shardembed.checkpoint.inspection import verify_commit
+from shardembed.checkpoint.inspection import locate_head, verify_commit
 from shardembed.checkpoint.reader import open_commit
 from shardembed.checkpoint.redundancy import maintenance
 from shardembed.checkpoint.redundancy.piece_copier import CopyRequest, PieceCopy
-from shardembed.errors import PeerError, RecoverableError
+from shardembed.errors import InvalidInputError, PeerError, RecoverableError
 from shardembed.export_format.directory import ExportDirectory
 from shardembed.export_format.inspection import has_model
-from tests.support.checkpoints import inject_faults
+from shardembed.outages import get_exit_status
+from shardembed.transport.rpc import RpcClient
+from tests.checkpoint.test_redundancy import check_two_host_tolerance, fail_disk
+from tests.support.checkpoints import JOB_ID, CheckpointCluster, inject_faults
 
 ERROR_NUMBERS = [errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.EINTR, errno.EAGAIN]
 
 
 def fail_reads(error_number, suffix=""):
     def raise_error(name, path=None, **context):
-        if name == "commit.read" and path.name.endswith(suffix):
+        if name == "commit.read" and str(path).endswith(suffix):
             raise OSError(error_number, os.strerror(error_number))
 
     return inject_faults(raise_error)
@@ -123,3 +129,103 @@ def test_unread_export_does_not_count_as_absent(tmp_path, monkeypatch):
     monkeypatch.setattr(ExportDirectory, "read_index", raise_error)
     with pytest.raises(OSError, match="Cannot allocate memory"):
         has_model(tmp_path, "digest")
+
+
+@pytest.mark.parametrize("error_number", [errno.EMFILE, errno.ENFILE])
+def test_location_with_an_unread_head_is_not_skipped(cluster, error_number):
+    """The skipped location has another run, with as many commits."""
+    with CheckpointCluster(cluster.directory, seed=1) as other:
+        other.begin_generation([9])
+        other.train()
+    cluster.begin_generation([0])
+    cluster.train()
+    (head_path,) = cluster.list_files("*head*", 9)
+    with (
+        fail_reads(error_number, str(head_path)),
+        pytest.raises(InvalidInputError, match="cannot read a head") as error,
+        open_commit([str(cluster.directory)]),
+    ):
+        pass
+    assert get_exit_status(error.value) == 75
+
+
+@pytest.mark.parametrize("operation", ["check_single_run", "locate_head", "pin"])
+def test_reader_draws_no_conclusion_from_a_failed_call(cluster, checkpointers, operation):
+    with open_commit([str(cluster.directory)]) as commit:
+        stores, names = list(commit.stores.values()), cluster.list_files()
+        point, function = {
+            "check_single_run": ("read", lambda: reader.check_single_run(stores, commit.head)),
+            "locate_head": ("read", lambda: locate_head(commit)),
+            "pin": ("create", lambda: reader.CommitPin(stores, 0).close()),
+        }[operation]
+        with (
+            fail_disk(1, f"commit.{point}", errno.EMFILE),
+            pytest.raises((OSError, InvalidInputError), match="injected"),
+        ):
+            function()
+        assert cluster.list_files() == names
+
+
+def test_unlisted_location_is_not_replaced_by_its_subdirectory(tmp_path, monkeypatch):
+    def raise_error(*arguments):
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    (tmp_path / "other-job" / "commits").mkdir(parents=True)
+    monkeypatch.setattr(CommitDirectory, "list_files", raise_error)
+    with pytest.raises(OSError, match="Too many open files"):
+        reader.find_stores(tmp_path)
+
+
+def test_pin_outlasts_a_failed_renewal(tmp_path, monkeypatch):
+    attempts = threading.Semaphore(0)
+
+    def fail_renewal(name, **context):
+        if name == "commit.create" and threading.current_thread().name == "commit-pin":
+            attempts.release()
+            raise OSError(errno.EMFILE, "injected")
+
+    monkeypatch.setattr(reader, "PIN_SECONDS", 0.03)
+    publish_payload(directory := CommitDirectory(tmp_path), "piece", b"rows")
+    with inject_faults(fail_renewal), contextlib.closing(reader.CommitPin([directory], 0)):
+        assert attempts.acquire(timeout=60) and attempts.acquire(timeout=60)
+        assert len(list(tmp_path.glob("pin-*"))) == 1
+
+
+def list_piece_addresses(cluster, host_index):
+    return [piece.address for piece in cluster.host_commits[host_index].segment.file.pieces]
+
+
+@pytest.mark.parametrize(("error_number", "is_excluded"), [(errno.EMFILE, 0), (errno.EIO, 1)])
+def test_failed_stripe_excludes_only_a_failed_disk(cluster, error_number, is_excluded):
+    cluster.begin_generation(range(4))
+    address = cluster.members[2].server.address
+    with fail_disk(2, "commit.create", error_number, "*-h0-*"):
+        cluster.train()
+    assert address not in list_piece_addresses(cluster, 0)
+    check_two_host_tolerance(cluster, range(4))
+    cluster.train()
+    assert (address not in list_piece_addresses(cluster, 0)) == is_excluded
+
+
+@pytest.mark.parametrize("pattern", ["*-h0-*.full", "*-h0-*"])
+def test_failed_commit_excludes_no_disk(cluster, pattern):
+    """The full copy has failed, or so many stripes that no disk is left for them."""
+    cluster.begin_generation(range(4))
+    with contextlib.ExitStack() as stack, pytest.raises(CommitWriteError, match="injected"):
+        for number in [0] if pattern.endswith("full") else [1, 2]:
+            stack.enter_context(fail_disk(number, "commit.create", errno.EMFILE, pattern))
+        cluster.train()
+    cluster.begin_generation(range(4))
+    cluster.train()
+    addresses = list_piece_addresses(cluster, 0)
+    assert len(addresses) == 4 and addresses[0] == cluster.members[0].server.address
+
+
+def test_failed_creation_of_a_socket_is_no_broken_link(checkpointers, monkeypatch):
+    def raise_error(*arguments):
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    locations = checkpointers[0].locations
+    with contextlib.closing(RpcClient(JOB_ID, None)) as locations.router:
+        monkeypatch.setattr(socket, "create_connection", raise_error)
+        assert not locations.is_link_broken(checkpointers[1].locations.address)

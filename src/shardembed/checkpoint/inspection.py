@@ -59,7 +59,7 @@ from shardembed.export_format.provenance import decode_provenance
 from shardembed.export_format.rows import RowSource
 from shardembed.models.layout import DenseLayout
 from shardembed.numerics.digest import format_digest
-from shardembed.outages import is_outage, is_process_error
+from shardembed.outages import is_outage, is_process_error, suppress_file_errors
 from shardembed.redundancy.groups import Domains, get_cluster_loss_count
 from shardembed.redundancy.policy import LossTolerance, measure_tolerance
 from shardembed.storage.plan import Shard
@@ -131,7 +131,7 @@ def locate_head(commit: StoredCommit) -> StoredFile:
     """Return the head as a file with a copy in each location at which it is intact."""
     name, addresses = get_head_name(commit.head), []
     for address, sizes in commit.listings.items():
-        with contextlib.suppress(OSError):
+        with suppress_file_errors(OSError):
             if name in sizes and read_heads(commit.stores[address], {name: sizes[name]}, None):
                 addresses.append(address)
     return StoredFile(0, 0, 0, (Piece(name, "").move_to(addresses),))

@@ -38,6 +38,7 @@ from shardembed.checkpoint.redundancy.tolerance import describe_missing_pieces, 
 from shardembed.config.tables import TableLayout, build_table_layouts
 from shardembed.errors import InvalidInputError
 from shardembed.export_format.provenance import decode_provenance
+from shardembed.outages import is_process_error, suppress_file_errors
 from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME, IDENTITY_FILE_NAME
 from shardembed.system.compression import decompress_bytes
 
@@ -78,7 +79,7 @@ def find_stores(location: str | os.PathLike[str]) -> list[ManagedFileStore]:
     store = open_store(os.fspath(location))
     if not isinstance(store, CommitDirectory):
         return [store]
-    with contextlib.suppress(OSError):
+    with suppress_file_errors(OSError):
         if select_job_files(store.list_files(), None):  # Its subdirectories are of other jobs.
             return [store]
     # A `commits` directory beside the hosts of `train` must not hide their later commit.
@@ -122,6 +123,8 @@ def find_head(stores: Sequence[ManagedFileStore], job_id: str | None) -> CommitH
         try:
             heads += list_heads(store, job_tag)
         except InvalidInputError as error:
+            if is_process_error(error):
+                raise
             errors.append(error)
     if errors and not heads:  # Otherwise `find_latest_commit` detects a later head by its name.
         raise errors[0]
@@ -156,14 +159,18 @@ class CommitPin:
             try:
                 if store.list_files():
                     pins.append((store, create_pin(store, self._sequence)))
-            except OSError:  # A read-only location can still be read.
-                self.unpinned_stores.append(store)
+            except OSError as error:
+                if is_process_error(error):
+                    delete_pins(pins)
+                    raise
+                self.unpinned_stores.append(store)  # A read-only location can still be read.
         return pins
 
     def _renew_pins(self) -> None:
         while not self._is_closed.wait(PIN_SECONDS / 3):
-            old_pins, self._pins = self._pins, self._create_pins()
-            delete_pins(old_pins)
+            with contextlib.suppress(OSError):  # The old pins last until the next attempt.
+                old_pins, self._pins = self._pins, self._create_pins()
+                delete_pins(old_pins)
 
 
 def delete_pins(pins: Sequence[tuple[ManagedFileStore, str]]) -> None:
@@ -234,7 +241,7 @@ def is_other_run(stores: Sequence[ManagedFileStore], other: CommitHead, head: Co
     """Like `is_conflicting`. Without a `run_id`, the manifests may have the start of each run."""
     start_times = set()
     for each in () if (other.run_id and head.run_id) or other == head else (other, head):
-        with contextlib.suppress(CommitUnavailableError):
+        with suppress_file_errors(CommitUnavailableError):
             if provenance := decode_provenance(StoredCommit(stores, each).manifest.cluster_state):
                 start_times.add(provenance.start_time)
     has_order = is_ordered(other, head) or is_ordered(head, other)
@@ -245,7 +252,7 @@ def check_single_run(stores: Sequence[ManagedFileStore], head: CommitHead) -> No
     """Raise InvalidInputError if a store has the commit of a run that `head` does not continue."""
     heads = {}
     for store in stores:
-        with contextlib.suppress(InvalidInputError):
+        with suppress_file_errors(InvalidInputError):
             heads[store.location] = find_head([store], head.job_id)
     if any(is_other_run(stores, other, head) for other in set(heads.values()) if other):
         steps = ", ".join(f"step {each.step} in {name}" for name, each in heads.items() if each)

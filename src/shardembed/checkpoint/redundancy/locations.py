@@ -2,9 +2,10 @@
 
 import contextlib
 import copy
+import math
 import socket
 import time
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
 from shardembed.checkpoint.directory import CommitDirectory
@@ -16,6 +17,7 @@ from shardembed.checkpoint.redundancy.remote import (
     RemoteDirectory,
 )
 from shardembed.errors import PeerError
+from shardembed.outages import is_process_error
 from shardembed.redundancy.groups import MIN_LOSS_COUNT, RedundancyGroup
 from shardembed.redundancy.slow_receivers import Slowdowns, select_slow_receivers
 from shardembed.transport.rpc import Caller
@@ -91,7 +93,9 @@ class Locations:
         try:
             socket.create_connection(parse_address(address), PING_TIMEOUT_SECONDS).close()
             directory.send_request(FileRequest("ping", ""), build_ping_payload())
-        except (OSError, PeerError):
+        except OSError as error:
+            return is_process_error(error)  # A process without a socket has not tested the link.
+        except PeerError:
             return False
         return True
 
@@ -120,15 +124,19 @@ class Locations:
         is_striped: bool,
         copy_address: str | None = None,
         slowdowns: Slowdowns | None = None,
+        failed_addresses: Collection[str] = (),
     ) -> PiecePlacement:
-        """Place the full copy, at `copy_address` if it is already written, and the stripes."""
+        """Place the full copy, at `copy_address` if it is already written, and the stripes.
+
+        `failed_addresses` have failed a write of this file, and are the last resort.
+        """
         candidates = group.addresses
         required_count = 1 if self.shared_store else group.loss_count + 1
         oldest_time = time.monotonic() - EXCLUSION_SECONDS
         failure_times = {
             address: max(oldest_time, self._failure_times.get(address, oldest_time))
             for address in candidates
-        }
+        } | dict.fromkeys(failed_addresses, math.inf)
         ordered = sorted(candidates, key=lambda item: (item != copy_address, failure_times[item]))
         usable_count = sum(
             address == copy_address or failure_times[address] == oldest_time for address in ordered

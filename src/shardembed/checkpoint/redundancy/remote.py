@@ -1,6 +1,7 @@
 """Commit files on other hosts: the RPC methods of a storage host, and their client."""
 
 import contextlib
+import os
 import threading
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
@@ -15,7 +16,7 @@ from shardembed.checkpoint.format.names import parse_file_name
 from shardembed.checkpoint.format.records import Count
 from shardembed.checkpoint.redundancy.stripes import MAX_TRANSFER_BYTES
 from shardembed.errors import PeerError
-from shardembed.outages import is_process_error
+from shardembed.outages import find_process_error_number
 from shardembed.system.threads import start_thread
 from shardembed.transport.methods import (
     call_bulk_method,
@@ -45,6 +46,7 @@ class DiskResult(Struct, frozen=True):
     """The reply of every checkpoint method. An error of the disk is no failure of the call."""
 
     error_message: str | None = None
+    process_error_number: int | None = None  # Set if a write failed, but not because of the disk.
 
 
 class IncomingFile:
@@ -127,12 +129,13 @@ class FileService:
             else:
                 self._write_file(request, name.generation, payload)
         except (OSError, CorruptFileError) as error:
-            if request.operation in ("read", "verify") and is_process_error(error):
+            error_number = find_process_error_number(error)
+            if request.operation in ("read", "verify") and error_number:
                 with self._lock:
                     self._verifications.pop(request.name, None)
                 # The caller takes a `DiskResult` as evidence that the piece is corrupt.
                 raise PeerError(f"cannot read {request.name}: {error}") from error
-            return DiskResult(str(error) or repr(error)), b""
+            return DiskResult(str(error) or repr(error), error_number), b""
         self._report_activity()
         return DiskResult(), content
 
@@ -218,7 +221,9 @@ class RemoteDirectory:
             self._client, self._address, FILE_METHOD, request, payload, DiskResult, timeout
         )
         if result.error_message:
-            raise OSError(f"{self._address}: {result.error_message}")
+            number = result.process_error_number
+            cause = OSError(number, os.strerror(number)) if number else None
+            raise OSError(f"{self._address}: {result.error_message}") from cause
         return content
 
 

@@ -30,6 +30,7 @@ from shardembed.checkpoint.redundancy.piece_sender import (
 from shardembed.checkpoint.redundancy.stripe_sender import StripeSender
 from shardembed.checkpoint.redundancy.stripes import MAX_TRANSFER_BYTES
 from shardembed.checkpoint.redundancy.suspension import CommitSuspension
+from shardembed.outages import is_process_error
 from shardembed.redundancy.groups import RedundancyGroup
 from shardembed.redundancy.slow_receivers import Slowdowns
 from shardembed.system.cancellation import Cancellation
@@ -128,7 +129,7 @@ class RedundantWriter:
         failure: DiskError | None = None
         while True:
             placement = self._locations.choose_placement(
-                self._group, self._is_striped, self._copy.address, self._slowdowns
+                self._group, self._is_striped, self._copy.address, self._slowdowns, failed_addresses
             )
             if failure and failed_addresses.intersection(placement.addresses):
                 raise CommitWriteError(
@@ -138,7 +139,8 @@ class RedundantWriter:
                 stripes = self._write_stripes(placement)
             except DiskError as error:
                 self.byte_queue.close()
-                self._locations.exclude_disk(error.address)
+                if not is_process_error(error):  # Otherwise only this file avoids the disk.
+                    self._locations.exclude_disk(error.address)
                 if error.address == self._copy.address:
                     raise CommitWriteError(str(error), error.address) from error
                 failed_addresses.add(error.address)
