@@ -177,6 +177,34 @@ def test_signal_to_one_host_commits_and_the_others_continue(harness, etcd):
     assert finish_job(harness, agents)["recovery_count"] == 0
 
 
+@pytest.mark.parametrize(
+    "is_coordinator",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md")
+        ),
+    ],
+)
+def test_host_that_is_lost_during_a_join_counts_as_a_recovery(harness, etcd, is_coordinator):
+    options = {"command": "Restore", "is_repeated": True, "after_rule": "join"}
+    harness.faults.add_rule("restore", "cluster.command", "block", **options)
+    agents = start_slow_job(harness, etcd, 2)
+    harness.faults.mark_fired("join")
+    harness.start_agent("c", etcd, 2)
+    harness.wait_for_fault("restore")
+    (name,) = (name for name in "ab" if (name == harness.get_coordinator_name()) == is_coordinator)
+    agents[name].kill()
+    harness.faults.release("restore")
+    generation = harness.wait_for_event("training_started", host="c")["generation"]
+
+    def fetch_later_status():
+        status = fetch_job_status(etcd)
+        return status if status.generation >= generation else None
+
+    assert wait_until(fetch_later_status, "the next generation's status").recovery_count == 1
+
+
 def test_restart_after_stop_does_not_need_min_hosts(harness, etcd):
     agents = start_slow_job(harness, etcd, 4)
     run_control_command(harness, etcd, "stop")

@@ -62,6 +62,13 @@ class GenerationSwitcher:
         )
         omitted_ids |= state.withheld_ids
         spares = (beat for beat in connected if beat.member.agent_id not in omitted_ids)
+        is_after_fault = not isinstance(decision, Adoption) and (
+            is_recovery(previous.state if previous else None, connected)
+            or self._has_planned_change_lost_host(previous)
+        )
+        is_after_stop = previous is not None and (
+            previous.state.is_stopped_at_commit or previous.driver.request.is_planned_change
+        )
         request = GenerationRequest(
             members=members,
             # A piece is read from the first agent that has it.
@@ -69,8 +76,7 @@ class GenerationSwitcher:
             min_number=1
             + max(beat.generation.number if beat.generation else 0 for beat in members),
             is_restart=decision.is_restart,
-            is_recovery=not isinstance(decision, Adoption)
-            and is_recovery(previous.state if previous else None, connected),
+            is_recovery=is_after_fault,
             is_full_restore=state.history.needs_full_restore,
             requires_commit=state.history.is_storage_blocked,
             pause_reason=state.pause_reason,
@@ -78,6 +84,7 @@ class GenerationSwitcher:
             and self._host.member.agent_id not in member_ids,
             required_host_count=policy.required_host_count,
             is_repair_urgent=has_failed and any(beat.is_leaving for beat in connected),
+            is_planned_change=is_after_stop and not is_after_fault,
             key=state.generation_count,
         )
         driver: GenerationDriver = (
@@ -98,6 +105,15 @@ class GenerationSwitcher:
         task = state.monitor.task
         task.add_done_callback(lambda _: self._term.events.put(GenerationEnded(driver, task)))
         state.waiting_for, state.probe = "", None
+
+    def _has_planned_change_lost_host(self, previous: GenerationMonitor | None) -> bool:
+        """Return whether a host that had trained was lost before `previous` resumed training."""
+        if previous is None or previous.state.is_stopped_at_commit:
+            return False
+        request = previous.driver.request
+        trained_ids = {beat.member.agent_id for beat in request.members if beat.generation}
+        absent = self._state.registry.get_heartbeats(trained_ids - self._state.available_ids)
+        return request.is_planned_change and not all(beat.is_leaving for beat in absent)
 
     def pause_generation(self, decision: decisions.Pause) -> None:
         state, registry = self._state, self._state.registry

@@ -48,6 +48,8 @@ class GenerationRequest:
     required_host_count: int = 1
     # Set after a failed decommission, when leaving hosts may still have the only copies of files.
     is_repair_urgent: bool = False
+    # Training has stopped for a change of members or plan, and no fault has been counted since.
+    is_planned_change: bool = False
     key: int = 0  # See `GenerationStatus`.
 
     @property

@@ -73,9 +73,12 @@ class GenerationState(Struct, frozen=True, kw_only=True):
     totals: tuple[HostTotals, ...] = ()
 
     @property
+    def is_stopped_at_commit(self) -> bool:
+        return self.phase == "training" and self.progress is not None
+
+    @property
     def has_unfinished_work(self) -> bool:
-        is_stopped = self.phase == "training" and self.progress is not None
-        return self.phase not in ("planning", "restoring") and not is_stopped
+        return self.phase not in ("planning", "restoring") and not self.is_stopped_at_commit
 
     @property
     def is_repairing(self) -> bool:
