@@ -118,6 +118,7 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [`torch.set_flush_denormal` corrupted moved rows](flushed-subnormals.md)
 - [A frozen night expired the keys of a dynamic table](frozen-steps-expire-keys.md)
 - [A frozen night shifted the sweeps of a dynamic table](frozen-steps-shift-sweeps.md)
+- [A leaving disk of another run hands over nothing (open)](leaving-disk-of-another-run.md)
 - [Leaving hosts waited for an agent that reached no receiver](hand-over-driver-without-receiver.md)
 - [Leaving hosts handed over only under one coordinator, or under none](hand-over-needs-one-coordinator.md)
 - [A head was published after the notice of its members had ended](head-published-after-the-notice.md)
@@ -203,6 +204,7 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [A fork could deadlock the parent server](fork-handler-order.md)
 - [Allocations that grew with the input had no limit](unbounded-allocations.md)
 - [The members could not give a commit its tolerance, although other agents could](unsafe-choice-of-members.md)
+- [`recovery_count` omitted a host that was lost during a planned change](uncounted-loss-during-a-change.md)
 - [An unsynced log line decided whether a commit was deleted](unsynced-report-log.md)
 - [A setting or a file name counted as protection](unverified-protection.md)
 - [Connections that nothing watched](unwatched-connections.md)

@@ -21,6 +21,23 @@ from the hand-over's sources until its next retry. Three real agents whose limit
 
 Adding the numbers to `is_outage` was rejected: a lock that another process holds is `EAGAIN`, and a failed allocation is `ENOMEM`, so both would have got the exit status of an outage.
 
-**Not changed.** A failed write still excludes its disk from new pieces for 10 minutes. `checkpoint/reader.py` still skips a location whose head it cannot read, and detects a later head by its name.
-
 **Tests.** `tests/checkpoint/test_process_errors.py`, and `test_lack_of_descriptors_deletes_no_snapshot`. Two tests in `test_verified_pieces.py` used `ENOMEM` for a failing disk, and now use `EIO`.
+`tests/system/test_transient_errors.py` covers nine readers of input, exports and earlier jobs. All nine fail if `is_transient_error` recognizes only outages.
+
+## Writers, and readers without an agent
+
+**Found by** a review of the first fix, which had left these unchanged. Each was reproduced with an injected `EMFILE`.
+
+| Symptom | Fix |
+|---|---|
+| A location whose head could not be opened was skipped, so locations of two runs passed the check for a single run, and `inspect` omitted an intact head | The error is raised |
+| A location that could not be listed was searched for state directories, which may be another job's | Likewise |
+| A pin that could not be created counted as a read-only location. A failed renewal deleted the previous pin | The error is raised, and a renewal keeps the previous pin |
+| A disk got no piece for 10 minutes after its agent, or the writer's, had failed to open one file | Only that file avoids the disk. A peer's reply now has the error number |
+| A writer that could not create a socket for its probe took the link for broken, with the same exclusion | That probe shows nothing |
+
+Failing the commit was rejected for a peer's error: the other disks can take the stripe at once, while a new generation replays steps.
+
+**Cost.** While a peer lacks descriptors, each file starts its stripes twice. The commit path without faults is unchanged.
+
+**Not changed.** If a whole commit fails on a host, the coordinator still prefers a spare for 30 s, whatever the error. A host whose shortage lasts must be replaced too.

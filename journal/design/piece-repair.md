@@ -122,6 +122,9 @@ At 2 GB per host the first commit now follows after 13 to 15 s with a spare, aga
 | Repair every degraded file during training | Where most rows change, the commit rewrites them anyway |
 | Take the commit's snapshot when the repair ends | The next commit follows after 5 steps, so it gains about 3 s. It would also allow local snapshots during a long repair, which remains open |
 
+No small change allows those local snapshots. `RowTracker` has one unconfirmed snapshot, which it identifies as the previous row version, and the waiting commit is that one.
+A second would also be based on the head that the commit is about to replace, and `is_commit_running` would need a third state in the hosts' agreement on each step.
+
 A failure of these copies now ends the generation before the first commit, even if that commit would have retired the segment.
 
 ## A broken link

@@ -99,6 +99,7 @@ These cost time, not results, and were left unchanged.
 
 - **A fault repeats the whole warm start or export.** The survivors' loaded rows and verified parts belong to a generation. On one machine, a coordinator that was killed just
   after the swap also caused a second export. Keeping parts would need attempts that outlive their generation, in the protocol that protects the published model.
+  `test_complete_parts_of_an_export_are_not_written_again` is the expected failure.
 - **With other settings of a dynamic table, each host reads all its keys,** so that time and memory grow with the model, not with a host's share. The plan reserves the memory.
 - **A cold start is planned for the rows that it changes, and a warm start for all rows.** A first night can therefore fit disks that its second is refused on, although
   night 2 used at most 4.1 GiB of a disk.

@@ -153,6 +153,17 @@ def test_crash_before_the_export_index_is_published(harness):
     harness.start_command("verify", harness.output_directory).wait_for_exit()
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md")
+def test_complete_parts_of_an_export_are_not_written_again(harness):
+    harness.write_job(4)
+    harness.faults.add_rule("crash", "export.rename", "kill", file_name="*index.pending")
+    harness.faults.add_rule(
+        "rewrite", "export.write", "delay", file_name="*.safetensors", after_rule="crash"
+    )
+    harness.start_train(2).wait_for_exit()
+    assert harness.faults.has_fired("crash") and not harness.faults.has_fired("rewrite")
+
+
 def test_two_lost_disks_are_survived_and_three_are_reported(harness):
     harness.write_job(16)
     harness.start_train(4, "--set", "training.max_steps=6").wait_for_exit()
