@@ -11,7 +11,9 @@ import msgspec
 import psutil
 import pytest
 
+from shardembed.checkpoint.errors import CommitWriteError
 from shardembed.checkpoint.object_store import open_store
+from shardembed.checkpoint.redundancy.locations import Locations
 from shardembed.cluster.agent.host_checks import (
     check_listed_file,
     create_file_check,
@@ -36,6 +38,7 @@ from shardembed.errors import InvalidInputError, InvalidJobError, PeerError, Sha
 from shardembed.faults import fault_handlers
 from tests.cluster.test_decisions import IDS, POLICY, observe
 from tests.cluster.test_member_choice import build_heartbeat, build_member
+from tests.support.checkpoints import CheckpointCluster, build_job, inject_faults
 from tests.support.control_network import InMemoryNetwork
 from tests.support.jobs import create_job
 from tests.support.scripted_s3 import start_scripted_s3
@@ -51,11 +54,12 @@ INPUT_FAILURE = Failure(
 )
 
 
-def build_storage_checks(job, shared_store=None):
+def build_storage_checks(job, shared_store=None, locations=None):
+    locations = locations or Locations("a", None, shared_store, None)
     host = SimpleNamespace(
         job=job,
         member=build_member("a"),
-        checkpointer=SimpleNamespace(locations=SimpleNamespace(shared_store=shared_store)),
+        checkpointer=SimpleNamespace(locations=locations),
         settings=SimpleNamespace(output=None),
     )
     prepared = SimpleNamespace(
@@ -205,6 +209,26 @@ def test_storage_check_fails_if_commit_url_cannot_be_written(tmp_path, fault):
     finally:
         if fail_creation in fault_handlers:
             fault_handlers.remove(fail_creation)
+
+
+def test_storage_check_fails_if_only_large_uploads_fail(tmp_path):
+    def fail_large_upload(point, path=None, **_):
+        if point == "commit.fsync" and path.parent == url and path.stat().st_size > 2**16:
+            raise OSError(errno.EIO, "502 Bad Gateway")
+
+    url = tmp_path / "url"
+    with CheckpointCluster(tmp_path, build_job(((1000, 64),), url=str(url))) as cluster:
+        cluster.begin_generation([0])
+        locations = cluster.members[0].checkpointer.locations
+        checks = build_storage_checks(create_job(tmp_path / "job"), locations=locations)
+        with inject_faults(fail_large_upload):
+            with pytest.raises(CommitWriteError, match="502"):
+                cluster.train(fraction=1.0)
+            assert [count_failed_checks(checks) for _ in range(2)] == [1, 1]
+        assert count_failed_checks(checks) == 0
+        with inject_faults(fail_large_upload):  # After a success, the probes are small again.
+            assert count_failed_checks(checks) == 0
+    assert not list(url.glob("probe-*"))
 
 
 @pytest.mark.parametrize("bucket_index", [0, 1])

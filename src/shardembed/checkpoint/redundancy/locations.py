@@ -50,6 +50,8 @@ class Locations:
         self.client = client
         # For the coordinator's calls, and for reads whose direct link is broken.
         self.router = client
+        # The size of the largest unfinished write to `shared_store`, until a probe of it succeeds.
+        self.failed_upload_bytes = 0
         self._failure_times: dict[str, float] = {}
         self._write_times: dict[tuple[object, str], float] = {}  # The starts of running waits.
 

@@ -71,6 +71,7 @@ class RedundantWriter:
         self._suspension, self._pacer, self._slowdowns = suspension, pacer, slowdowns
         # The coordinator writes these, and may have no direct link to a member.
         is_routed = name.label in (MANIFEST_LABEL, LISTING_LABEL)
+        self._host_locations = locations
         self._locations = locations.route_calls() if is_routed else locations
         self._group = group
         self._is_striped = is_striped
@@ -116,6 +117,10 @@ class RedundantWriter:
         self._checksum.add_done_callback(lambda _: self._cancellation.notify())
         try:
             file = self._write_redundancy()
+        except Exception:  # An upload that hangs ends with the generation's cancellation.
+            if (locations := self._host_locations).shared_store:
+                locations.failed_upload_bytes = max(locations.failed_upload_bytes, self._byte_count)
+            raise
         finally:
             if cache and cache.has_failed:
                 cache.discard()

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from shardembed.calibration.host import describe_host
 from shardembed.checkpoint.directory import CommitDirectory
 from shardembed.checkpoint.files import BLOCK_BYTES, ManagedFileStore
+from shardembed.checkpoint.redundancy.locations import Locations
 from shardembed.cluster.agent.output_checks import OutputChecks
 from shardembed.cluster.common.host import Host, PreparedJob
 from shardembed.cluster.common.location_checks import RunLocations, check_run_locations
@@ -44,6 +45,8 @@ MAX_PROBE_SECONDS = 0.5
 MAX_ERROR_LENGTH = 300
 # It exceeds a jumbo frame, since a wrong MTU drops only large packets.
 TRANSFER_BYTES = 16 << 10
+# The largest request of an S3 upload that needs no multipart upload, which a failure would leave.
+MAX_UPLOAD_PROBE_BYTES = (10 << 20) - 1
 MAX_CHECKED_PATTERN_COUNT = 8
 MAX_FILE_CHECK_COUNT = 8
 WARM_START_CHECK_NAME = "warm_start.path"
@@ -131,14 +134,23 @@ def create_file_check(job: Job, prepared: PreparedJob, file_key: FileKey) -> Cal
     return check_file
 
 
-def probe_store(store: ManagedFileStore, name: str) -> None:
+def probe_store(store: ManagedFileStore, name: str, byte_count: int = 0) -> None:
     """Write and read a file, as a commit does. Commits also succeed if deletions fail."""
-    store.publish_file(name, bytes(TRANSFER_BYTES))
+    store.publish_file(name, bytes(min(max(byte_count, TRANSFER_BYTES), MAX_UPLOAD_PROBE_BYTES)))
     try:
         store.read_range(name, 0, TRANSFER_BYTES)
     finally:
         with contextlib.suppress(OSError):
             store.delete_file(name)
+
+
+def check_commit_url(locations: Locations, probe_name: str) -> None:
+    """A proxy may refuse only large uploads, so a failed size is tried until it succeeds."""
+    assert locations.shared_store
+    byte_count = locations.failed_upload_bytes
+    probe_store(locations.shared_store, probe_name, byte_count)
+    if locations.failed_upload_bytes == byte_count:
+        locations.failed_upload_bytes = 0
 
 
 def probe_disk(state_directory: Path) -> None:
@@ -163,8 +175,9 @@ def list_storage_reads(host: Host, prepared: PreparedJob) -> dict[str, Callable[
     for listing in (prepared.listing, prepared.eval_listing):
         if listing.files:
             reads[f"data.{listing.source_key}"] = create_pattern_check(job, listing)
-    if store := host.checkpointer.locations.shared_store:
-        reads["commit.url"] = functools.partial(probe_store, store, f"probe-{host.member.disk_id}")
+    if (locations := host.checkpointer.locations).shared_store:
+        probe_name = f"probe-{host.member.disk_id}"
+        reads["commit.url"] = functools.partial(check_commit_url, locations, probe_name)
     return reads
 
 
