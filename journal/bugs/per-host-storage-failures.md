@@ -43,6 +43,27 @@ has that host, and must fail first.
 **Test.** `test_storage_check_fails_if_large_replies_are_lost` in `tests/cluster/test_degraded_members.py`. Its server
 returns an error in place of each large reply, so that no timeout has to pass.
 
+<a id="large-uploads-fail-on-one-host"></a>
+
+## A member whose large uploads to `commit.url` failed was chosen again (0.5.1)
+
+**Found by** an independent model-run test. One of four members got status 502 for each PUT above 64 KiB, as behind a proxy with a
+body limit. 14 generations had the same members, and nothing was committed in 160 s.
+
+**Cause.** The check of `commit.url` wrote 16 KiB, which succeeded.
+
+**Fix** (`check_commit_url`). A host remembers the size of its largest unfinished write to the URL. Its check uploads that much, up to
+just under 10 MiB, until it has succeeded once. In one run of the same test, a commit followed after 39 s and three failed generations.
+
+**Rejected.** A back-off for the host that reports the failure, as for a failed disk: it would blame one host for a common outage. A large
+probe on all hosts: a size limit above that of the job's files would then exclude hosts that can commit.
+
+**Cost.** One upload of up to 10 MiB per member after a storage failure, and one per check while it fails. None in a healthy job.
+
+**Not detected.** A host that fails only multipart uploads. Each failed probe of that kind could leave an incomplete upload.
+
+**Test.** `test_storage_check_fails_if_only_large_uploads_fail` in `tests/cluster/test_degraded_members.py`.
+
 <a id="leaving-host-without-url-stalls-job"></a>
 
 ## Leaving hosts that could not write to `commit.url` stalled the job for the progress timeout
