@@ -19,3 +19,16 @@ pass would not suffice: graphs and programs store the view as a constant, and a 
 **Cost.** Five passes in a concurrent fork at the launch, for a model with an untrained tensor.
 
 **Tests.** `tests/models/test_retained_values.py`.
+
+## A message in the first pass counted as a cache
+
+**Found by** an independent model-run test of resumes. No release has it.
+
+**Symptom.** A model that logged a running mean once was refused, also with `"eager"`.
+
+**Cause.** Any further read in the first pass counted, whether or not its result was kept.
+
+**Fix.** A finding is confirmed by five more passes, which omit each read whose result the source shows to reach only an output (`graphs/text_conversions.py`).
+Comparing the results for other values of the tensor was rejected: it would miss a cached `argmax` or threshold.
+
+**Tests.** `test_read_for_a_first_message_is_no_cache` and `test_printed_cache_is_refused`.

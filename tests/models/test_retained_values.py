@@ -83,6 +83,33 @@ def test_cache_of_a_changing_buffer_is_refused(tmp_path, condition):
         run_reference(create_model_job(tmp_path, BUFFER, forward))
 
 
+FIRST_PASS = "if self.cache is None:\n    self.cache = 1\n    {}\nif self.training: self.scale += 1"
+CACHED_PROPERTY = "@functools.cached_property\ndef inverse(self): return 1 / self.scale"
+
+
+def test_read_for_a_first_message_is_no_cache(tmp_path):
+    statements = (
+        "logging.warning('%.3f %s', self.scale.mean().item(), self.scale); print(self.scale); "
+        "largest = float(self.scale.max()); print(f'{largest} {self.scale[0]:.3f}')"
+    )
+    forward, model = FIRST_PASS.format(statements), {"execution": "eager"}
+    job = create_model_job(tmp_path, BUFFER, forward, "import logging", model=model)
+    assert not describe_model(DenseRunner(job)).layout.retained_hashes
+
+
+@pytest.mark.parametrize(
+    "forward",
+    [
+        FIRST_PASS.format("value = self.scale.sum().item(); print(value); self.cache = value"),
+        FIRST_PASS.format("print(self.inverse)") + "\nextra = dense @ self.inverse",
+    ],
+)
+def test_printed_cache_is_refused(tmp_path, forward):
+    job = create_model_job(tmp_path, BUFFER, forward, methods=CACHED_PROPERTY)
+    with pytest.raises(InvalidJobError, match="initial value of 'scale', but training changes it"):
+        describe_model(DenseRunner(job))
+
+
 def test_cache_of_a_trained_weight_between_steps_is_refused(tmp_path):
     forward = CACHE.format("self.head.weight[0, :2].detach() * 2")
     job = create_model_job(tmp_path, "self.cache = None", forward, methods=CLEARING_METHOD)

@@ -6,6 +6,7 @@ that has run the model on them, and graphs and programs store such a result as a
 
 import collections
 import contextlib
+import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
@@ -14,14 +15,16 @@ from shardembed.models.checks.determinism import create_synthetic_input
 from shardembed.models.checks.parameter_access import AccessRecorder, select_read_arguments
 from shardembed.models.checks.synthetic_lengths import call_with_accepted_inputs, is_model_exception
 from shardembed.models.execution.runner import DenseRunner
+from shardembed.models.graphs.text_conversions import is_result_only_printed
 from shardembed.models.layout import DenseTensor
 from shardembed.models.operator_log import list_tensors
 from shardembed.system.forks import call_in_fork, start_fork
 
 
 class ReadCounter(AccessRecorder):
-    def __init__(self, runner: DenseRunner) -> None:
+    def __init__(self, runner: DenseRunner, ignores_messages: bool) -> None:
         super().__init__(runner)
+        self._ignores_messages = ignores_messages
         pairs = zip(runner.state.tensors, runner.layout.tensors, strict=True)
         self._entries = {id(tensor): entry for tensor, entry in pairs}
         self.counts = collections.Counter[DenseTensor]()
@@ -38,17 +41,20 @@ class ReadCounter(AccessRecorder):
         arguments = select_read_arguments(name, args, kwargs or {}, result)
         if name in ("__getitem__", "__get__") and list_tensors(result):  # The view may be kept.
             arguments.append(args[0])
-        ids = set(map(id, list_tensors(arguments)))
-        self.counts.update(self._entries[each] for each in ids & self._entries.keys())
+        ids = set(map(id, list_tensors(arguments))) & self._entries.keys()
+        if ids and not (self._ignores_messages and is_result_only_printed(sys._getframe(1))):
+            self.counts.update(self._entries[each] for each in ids)
         return result
 
 
-def compare_first_passes(runner: DenseRunner, is_compiled: bool) -> set[str]:
+def compare_first_passes(
+    runner: DenseRunner, is_compiled: bool, ignores_messages: bool
+) -> set[str]:
     """A cache makes the first pass read a tensor more often than the later ones do."""
     inputs = create_synthetic_input(runner.spec, runner.spec.get_synthetic_sample_count(), key=0)
     counts, names = [], set[str]()
     for is_training in (True, True, False, True, False):
-        with contextlib.redirect_stdout(None), ReadCounter(runner) as counter:
+        with contextlib.redirect_stdout(None), ReadCounter(runner, ignores_messages) as counter:
             if is_training:
                 runner.train_micro_batch(*inputs, 0, 0)
             else:
@@ -69,10 +75,14 @@ def compare_first_passes(runner: DenseRunner, is_compiled: bool) -> set[str]:
 
 def hash_retained_values(runner: DenseRunner, is_compiled: bool) -> dict[str, str]:
     """Return `DenseLayout.retained_hashes`. Call it in a fork."""
+
+    def find_retained_names() -> set[str]:
+        """Following the source of each read is slow, so it only confirms a finding."""
+        names = call_in_fork(compare_first_passes, runner, is_compiled, False)
+        return names and names & call_in_fork(compare_first_passes, runner, is_compiled, True)
+
     try:
-        names = call_with_accepted_inputs(
-            runner.job, runner.spec, lambda: call_in_fork(compare_first_passes, runner, is_compiled)
-        )
+        names = call_with_accepted_inputs(runner.job, runner.spec, find_retained_names)
     except (InvalidJobError, SystemExit) as error:
         if not is_model_exception(error):
             raise

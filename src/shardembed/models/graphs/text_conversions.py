@@ -433,8 +433,8 @@ class TextFlow:
             frame = frame.f_back
         if not (frame and function and frame.f_code.co_name == function.name):
             return False
-        caller = find_converting_frame(frame.f_back)
-        return bool(caller and not is_library_frame(caller) and is_output_frame(caller))
+        is_cached = any("cache" in ast.unparse(each) for each in function.decorator_list)
+        return not is_cached and is_result_only_printed(frame.f_back)
 
 
 def find_converting_frame(frame: FrameType | None) -> FrameType | None:
@@ -490,10 +490,21 @@ def is_formatted_operand(parents: Parents, node: ast.AST | None) -> bool:
     return False
 
 
+def is_logging() -> bool:
+    """Return whether a logger is running, with any formatter."""
+    namespaces = (frame.f_globals for frame, _ in traceback.walk_stack(None))
+    return not LOGGING_PACKAGES.isdisjoint(map(get_package_name, namespaces))
+
+
+def is_result_only_printed(caller: FrameType | None) -> bool:
+    """Return whether the result of the call that `caller` makes reaches only outputs."""
+    frame = find_converting_frame(caller)
+    return is_logging() or bool(frame and not is_library_frame(frame) and is_output_frame(frame))
+
+
 def is_building_message() -> bool:
     """Return whether the current conversion is for a message, as all of PyTorch's own are."""
-    modules = (each.f_globals.get("__name__", "") for each, _ in traceback.walk_stack(None))
-    if any(each.partition(".")[0] in LOGGING_PACKAGES for each in modules):  # In any formatter.
+    if is_logging():
         return True
     frame = find_converting_frame(sys._getframe())
     return not frame or is_library_frame(frame) or is_output_frame(frame)
