@@ -21,6 +21,10 @@ A record of 0.5.0 lacks these inputs. `InputDetails.indirect_names` lists them, 
 process opened a file. Tracing system calls needs a second process, since the caller may hold the GIL. Recording every string that names a file
 would refuse a model that only names its log. None of these was built.
 
+A prototype with fanotify told this process's `fopen` from that of a child, without privileges. It missed a file in a subdirectory, since such a listener marks one directory
+at a time, and the path may be anywhere. Its events name no thread, so a server's other threads would add inputs. On a host whose kernel or container lacks fanotify, a load would
+miss a recorded input and refuse a valid export. It was not adopted.
+
 **Cost.** These files are hashed at each construction. A model with such inputs has another run key than in 0.5.0.
 
 ## An unchanged file was refused

@@ -28,7 +28,7 @@ pass would not suffice: graphs and programs store the view as a constant, and a 
 
 **Cause.** Any further read in the first pass counted, whether or not its result was kept.
 
-**Fix.** A finding is confirmed by five more passes, which omit each read whose result the source shows to reach only an output (`graphs/text_conversions.py`).
+**Fix.** A finding is confirmed by five more passes, which omit each read whose result the source shows to reach only an output (`models/text_conversions.py`).
 Comparing the results for other values of the tensor was rejected: it would miss a cached `argmax` or threshold.
 
 **Tests.** `test_read_for_a_first_message_is_no_cache` and `test_printed_cache_is_refused`.

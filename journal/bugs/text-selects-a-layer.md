@@ -9,7 +9,7 @@ tower, a compiled program trained only that one, and the serving export of an ea
 text such as `"u0"`. No comparison saw it, because the dense values of the fixed inputs were in (0, 1).
 
 **Fix.** One rule serves the three tracers: the source must show that the text reaches only an output or an exception
-(`models/graphs/text_conversions.py`). Otherwise the text of a value is refused, and that of a size is a guard. Pickling a traced
+(`models/text_conversions.py`). Otherwise the text of a value is refused, and that of a size is a guard. Pickling a traced
 number and `nbytes` are recorded too. The scoring graph is also compared with the code on null elements and five ranges of dense values.
 
 Options that were rejected without being built: a subclass of `str` loses its marker in any concatenation. A second trace with another text takes the

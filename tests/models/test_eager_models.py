@@ -181,3 +181,23 @@ def test_export_keeps_url_parameters_that_are_no_credentials(tmp_path):
         assert np.isfinite(predict_rows(tmp_path / name)).all()
         identities.append(identify_export(read_index(tmp_path / name / "model")))
     assert identities[0] != identities[1]
+
+
+def train_with_url_parameter(directory, name):
+    constructor = "self.scale = {'v1': 1}.get(kwargs['url'].rpartition('=')[2], 2)"
+    model = EAGER | {"kwargs": {"url": f"file:///vocabulary?{name}=v1"}}
+    options = {"model": model, "job_options": {"training": {"max_steps": 0}}}
+    job = create_model_job(directory, constructor, "extra = self.scale", **options)
+    run_reference(job, directory / "model")
+
+
+def test_load_names_the_url_parameter_that_the_export_lacks(tmp_path):
+    train_with_url_parameter(tmp_path, "key")
+    with pytest.raises(InvalidJobError, match=r"other outputs.*URL parameter 'key'.*own argument"):
+        predict_rows(tmp_path)
+
+
+@pytest.mark.xfail(raises=InvalidJobError, strict=True, reason="README.md")
+def test_export_loads_with_an_ambiguous_url_parameter(tmp_path):
+    train_with_url_parameter(tmp_path, "cache_key")
+    assert np.isfinite(predict_rows(tmp_path)).all()

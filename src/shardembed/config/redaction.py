@@ -113,6 +113,12 @@ def redact_exported_job(job: Job) -> Job:
     return redact_job(job, remove_private_value)
 
 
+def list_redacted_parameters(job: Job) -> list[str]:
+    """Return the names of the URL parameters whose values `model.kwargs` has lost."""
+    text = msgspec.json.encode(job.model.kwargs).decode()
+    return list(dict.fromkeys(re.findall(r"[?&]([\w-]+)=REDACTED", text)))
+
+
 def redact_committed_job(job: Job) -> Job:
     """Keep the URL parameters of `model.kwargs` that a resume compares, or their hashes."""
     return redact_job(job, redact_argument_parameter)

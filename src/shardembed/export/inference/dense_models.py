@@ -1,5 +1,7 @@
 """Builds the dense model of an export, from its graph or from the code of its factory."""
 
+import contextlib
+from collections.abc import Iterator
 from functools import partial
 from typing import NamedTuple
 
@@ -11,7 +13,8 @@ from numpy.typing import NDArray
 from shardembed.compatibility.model_constants import check_constants, restore_constants
 from shardembed.compatibility.raw_labels import find_raw_labels
 from shardembed.config.job import Job
-from shardembed.errors import InvalidJobError
+from shardembed.config.redaction import list_redacted_parameters
+from shardembed.errors import InvalidJobError, ModelAllocationError
 from shardembed.models.checks.mixing import should_interleave_predictions
 from shardembed.models.checks.probes import check_probe_logits
 from shardembed.models.checks.synthetic_lengths import call_with_accepted_lengths
@@ -51,6 +54,21 @@ def build_graph_model(job: Job, layout: DenseLayout, values: NDArray[np.float32]
     runner = DenseRunner(remove_loss(job), module=GraphModule(layout.graph_content, state))
     runner.enter_serving_mode(is_seeded=False)
     return DenseModel(runner, layout.raw_labels, layout.graphs.interleaves_predictions)
+
+
+@contextlib.contextmanager
+def explain_redacted_arguments(job: Job) -> Iterator[None]:
+    try:
+        yield
+    except InvalidJobError as error:
+        if isinstance(error, ModelAllocationError) or not (names := list_redacted_parameters(job)):
+            raise
+        raise InvalidJobError(
+            f"{error} The factory has received REDACTED for the URL parameter "
+            f"{', '.join(map(repr, names))} in model.kwargs, because an export stores nothing that "
+            "may be a credential. Read a credential from the environment, and pass any other value "
+            "as its own argument, in a job with warm_start.path and training.max_steps = 0."
+        ) from error.__cause__
 
 
 def build_eager_model(

@@ -280,11 +280,15 @@ class ExportedModel:
             return build_graph_model(self.job, self._dense_layout, self._dense_values)
 
     def _create_eager_model(self) -> "DenseModel":
-        from shardembed.export.inference.dense_models import build_eager_model
+        from shardembed.export.inference.dense_models import (
+            build_eager_model,
+            explain_redacted_arguments,
+        )
         from shardembed.models.user_modules.input_recording import record_inputs
 
         imports = self._imports
         with (
+            explain_redacted_arguments(self.job),
             record_inputs(self.job, imports_again=False),
             imports.activate_modules() if imports else contextlib.nullcontext(),
             isolate_torch_state(),

@@ -15,9 +15,9 @@ from shardembed.models.checks.determinism import create_synthetic_input
 from shardembed.models.checks.parameter_access import AccessRecorder, select_read_arguments
 from shardembed.models.checks.synthetic_lengths import call_with_accepted_inputs, is_model_exception
 from shardembed.models.execution.runner import DenseRunner
-from shardembed.models.graphs.text_conversions import is_result_only_printed
 from shardembed.models.layout import DenseTensor
 from shardembed.models.operator_log import list_tensors
+from shardembed.models.text_conversions import is_result_only_printed
 from shardembed.system.forks import call_in_fork, start_fork
 
 

@@ -39,16 +39,16 @@ from shardembed.models.graphs.records import (
     Node,
     iterate_references,
 )
-from shardembed.models.graphs.text_conversions import (
+from shardembed.models.graphs.traced_numbers import TracedFloat, TracedInteger, TracedNumber
+from shardembed.models.graphs.written_constants import AccessLog
+from shardembed.models.operator_log import OperatorLog, get_storage_key, list_tensors
+from shardembed.models.text_conversions import (
     TEXT_NAMES,
     TEXT_REASON,
     find_converting_frame,
     is_building_message,
     is_standard_library,
 )
-from shardembed.models.graphs.traced_numbers import TracedFloat, TracedInteger, TracedNumber
-from shardembed.models.graphs.written_constants import AccessLog
-from shardembed.models.operator_log import OperatorLog, get_storage_key, list_tensors
 from shardembed.models.user_modules.user_code import LIBRARY_DIRECTORIES
 
 UNKNOWN_LOCATION = "outside the model's own code"

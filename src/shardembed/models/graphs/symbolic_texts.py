@@ -11,7 +11,7 @@ from torch import Tensor
 from torch._subclasses import FakeTensor
 
 from shardembed.models.graphs.recorder import describe_location
-from shardembed.models.graphs.text_conversions import (
+from shardembed.models.text_conversions import (
     TEXT_NAMES,
     TEXT_REASON,
     find_converting_frame,

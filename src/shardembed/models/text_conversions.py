@@ -33,7 +33,8 @@ OUTPUT_NAMES = frozenset(
 LOGGING_PACKAGES = frozenset({"logging", "loguru", "structlog", "warnings"})
 # The files of the methods that pass a conversion on.
 FORWARDING_PREFIXES = (
-    f"{Path(__file__).parent}/",
+    __file__,
+    f"{Path(__file__).parent}/graphs/",
     torch.overrides.__file__,
     torch._tensor.__file__,
 )
