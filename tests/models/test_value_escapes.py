@@ -325,6 +325,7 @@ LOGGER.debug(f"{scene}" if LOGGER.isEnabledFor(10) else "", OFFSETS.get(str(scen
 fields = {"scene": str(scene)}
 LOGGER.debug(" ".join(f"{name}={text.rjust(8)}" for name, text in fields.items()))
 require(True, f"scene {scene}")
+print(Path("scenes").joinpath(str(scene)))
 try: require(False, f"scene {scene}")
 except SceneError as error: LOGGER.debug("%s %s", error, traceback.format_exc())
 except OSError as cause: NAMES[:] = [cause.errno]

@@ -46,7 +46,7 @@ CREATING_NAMES = frozenset({"str", "repr", "format", "join", "list", "dict"})
 # The methods that change no object, and the functions of libraries that do.
 READING_METHOD_NAMES = frozenset(
     {*dir(str), *dir(torch.Tensor), "get", "items", "keys", "copy", "dumps", "pformat"}
-    | {"substitute", "safe_substitute", "with_traceback"}
+    | {"substitute", "safe_substitute", "with_traceback", "_asdict", "joinpath", "strftime"}
 ) - {"add", "put", "sort", "backward", "register_hook", "__setattr__", "__setitem__"}
 WRITING_FUNCTION_NAMES = frozenset(
     {"setattr", "delattr", "setitem", "delitem", "exec", "eval", "next", "heappush", "insort"}
