@@ -16,3 +16,11 @@ Withholding every warm start with a new output was rejected: a job that fine-tun
 **Test.** `test_resume_replaces_the_model_of_another_output_only_like_a_new_run`, and `tests/export/test_scheduler_model.py`.
 
 **Cost.** Such a resume reads the index of `warm_start.path`.
+
+## With an absent warm start, it still did
+
+**Found by** an independent model-run test of this fix.
+
+**Cause.** A `warm_start.path` without an index, such as a missing mount, counted as unchanged. The run has loaded an export there, so it now counts as unknown.
+
+**Test.** `test_resume_replaces_no_model_of_another_output_if_its_warm_start_is_absent`.

@@ -371,6 +371,16 @@ def test_first_name_does_not_publish_a_withdrawn_intermediate_commit(nights):
     assert job.resume_job(named_job, nights.output_directory) == 3
 
 
+def test_resume_replaces_no_model_of_another_output_if_its_warm_start_is_absent(nights):
+    settings, output = load_job(nights.write_job(training=DEADLINE)), nights.directory / "other"
+    job = ResumableJob(settings, nights.output_directory)
+    job.commit_steps(30)
+    expected = run_reference(load_job(nights.write_job(sample_count=256)), output)["model_digest"]
+    nights.output_directory.rename(nights.directory / "unmounted")
+    assert job.resume_job(settings, output) == 3
+    assert read_index(output).model_digest == expected
+
+
 @pytest.mark.parametrize("has_later_night", [False, True])
 def test_resume_replaces_the_model_of_another_output_only_like_a_new_run(nights, has_later_night):
     settings, output = load_job(nights.write_job(training=DEADLINE)), nights.directory / "other"

@@ -322,7 +322,7 @@ def is_warm_start_current(job: Job, provenance: Provenance) -> bool:
 
     def compare_index() -> bool:
         if (index := read_published_index(warm_start.path)) is None:
-            return True
+            return False  # The run has loaded an export there, so the location is absent.
         if index.provenance and index.provenance.start_time == provenance.start_time:
             return True
         return index.model_digest in [each.model_digest for each in provenance.ancestors[:1]]
