@@ -10,5 +10,14 @@
 [The design](../design/publication.md#rewritten-files) has the costs.
 
 **Open.** The limit is now a ratio of about 500, or more than a year to a day. No record of a fixed size has none.
+Larger subsets were tried on an input of a million distinct samples, with 10 parts of it at each ratio:
+
+| Subset | Bytes in every manifest | Found at a ratio of 500 | 2,000 | 8,000 |
+|---|---|---|---|---|
+| 2^14 samples (kept) | 131 KB | 10 | 0 | 0 |
+| 2^16 | 522 KB | 10 | 9 | 0 |
+| 2^18 | 2.1 MB | 10 | 10 | 10 |
+
+The limit grows only in proportion to every manifest and lineage file, and `training.run_name` has none.
 
 **Tests.** `test_repeated_part_of_a_200_times_larger_input_is_found` and the three after it in `tests/export/test_repeated_samples.py`.

@@ -229,3 +229,12 @@ def test_export_without_statistics_is_no_baseline(tmp_path):
     assert nights.run_night({"item": make_null})["model_digest"] == nights.read_published_digest()
     with pytest.raises(QualityGateError, match="rate of label 'label'"):
         nights.run_night({"label": lose_half})
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md")
+def test_shuffled_session_ids_pass_after_a_first_run(tmp_path):
+    history = InputHistory(tmp_path)
+    for day in range(2):
+        night = draw_night(day)
+        sessions = np.random.default_rng(day).permutation(night["session"])
+        assert history.judge_night(night | {"session": sessions}) is None
