@@ -40,6 +40,18 @@ def test_dictionary_encoded_cells_are_read_in_small_batches(tmp_path, monkeypatc
     assert 2**18 < max(batch.nbytes for batch in batches) < 1.1 * 2**20
 
 
+def test_large_row_group_is_streamed_if_memory_is_low(tmp_path, monkeypatch):
+    monkeypatch.setattr(parquet, "read_available_memory", lambda: 2**26)
+    ids = np.random.default_rng(0).integers(0, 2**62, 2**23)  # 64 MiB.
+    table = pa.table({"item": pa.LargeListArray.from_arrays(np.arange(0, len(ids) + 1, 256), ids)})
+    pq.write_table(table, path := tmp_path / "items.parquet", use_dictionary=False)
+    initial_bytes = pa.total_allocated_bytes()
+    for rows in parquet.ParquetSource(str(path)).read_rows([0], 0, len(table), False):
+        assert pa.total_allocated_bytes() - initial_bytes < 2**25
+        assert pa.Table.from_batches([rows.batch]) == table.slice(rows.first_row, len(rows.batch))
+    assert rows.first_row + len(rows.batch) == len(table)
+
+
 def write_uneven_lists(path, **options):
     """Write 1.2 million values in 40 consecutive rows of 20,000. Return each row's count."""
     lengths = np.random.default_rng(0).integers(0, 4, 20_000)

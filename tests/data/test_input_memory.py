@@ -1,6 +1,8 @@
 """The samples that an agent holds beyond their planned size count toward its host's budget."""
 
 import contextlib
+import gc
+import threading
 
 import numpy as np
 import pyarrow as pa
@@ -12,6 +14,8 @@ from shardembed.data.loading import sample_loader
 from shardembed.data.loading.input_memory import InputMemory
 from shardembed.data.loading.sample_loader import SampleLoader
 from shardembed.errors import WorkerError
+from shardembed.planner.statistics import collect_statistics
+from shardembed.system import arrow_memory
 from shardembed.system.arena import Arena
 from shardembed.training.samples import SampleBuffer
 from tests.support.jobs import create_job
@@ -104,3 +108,59 @@ def test_uniform_rows_draw_nothing_from_the_budget(tmp_path, monkeypatch, row_gr
         for step in range(8192 // BATCH_SIZE):
             assert len(loader.read_messages(step)[0]) > MIB
     assert not budget.is_exceeded
+
+
+@pytest.fixture
+def disable_garbage_collection():
+    """A full collection is rare in an agent, since Arrow's buffers do not count toward it."""
+    gc.collect()
+    gc.disable()
+    yield
+    gc.enable()
+
+
+@pytest.mark.usefixtures("disable_garbage_collection")
+@pytest.mark.parametrize("method_name", ["record_activity", "encode_run"])
+def test_loader_that_is_closed_within_a_batch_retains_no_samples(
+    tmp_path, monkeypatch, method_name
+):
+    job, method = create_uniform_job(tmp_path, 2048), getattr(SampleLoader, method_name)
+
+    def close_and_call(loader, *arguments):
+        loader.close()
+        method(loader, *arguments)
+
+    monkeypatch.setattr(SampleLoader, method_name, close_and_call)
+    listing, initial_bytes = list_dataset(job, "train"), pa.total_allocated_bytes()
+    loader = SampleLoader(job, listing, "train", 0, 1, 0)
+    loader.threads[0].join()
+    assert pa.total_allocated_bytes() - initial_bytes < MIB / 2
+
+
+@pytest.mark.usefixtures("disable_garbage_collection")
+def test_error_of_a_loader_retains_no_samples(tmp_path):
+    job, budget = create_uniform_job(tmp_path, 2048, data={"shuffle": True}), Arena().budget
+    budget.set_limit(1)
+    listing, initial_bytes = list_dataset(job, "train"), pa.total_allocated_bytes()
+    loader = SampleLoader(job, listing, "train", 0, 1, 0, memory=InputMemory(budget, MIB))
+    with pytest.raises(WorkerError, match="out of memory"), contextlib.closing(loader):
+        loader.read_messages(0)
+    assert pa.total_allocated_bytes() - initial_bytes < MIB / 2
+
+
+@pytest.mark.parametrize("available_bytes", [200 * MIB, 2**34])
+def test_pages_of_large_batches_are_released_only_if_memory_is_low(
+    tmp_path, monkeypatch, available_bytes
+):
+    job, threads = create_uniform_job(tmp_path, 2048), []
+    monkeypatch.setattr(arrow_memory, "read_available_memory", lambda: available_bytes)
+    monkeypatch.setattr(
+        arrow_memory, "release_arrow_memory", lambda: threads.append(threading.current_thread())
+    )
+    listing, is_low = list_dataset(job, "train"), available_bytes < 2**30
+    collect_statistics(job, listing)
+    assert (threading.current_thread() in threads) == is_low
+    with contextlib.closing(SampleLoader(job, listing, "train", 0, 1, 0)) as loader:
+        for step in range(8192 // BATCH_SIZE):
+            loader.read_messages(step)
+    assert (loader.threads[0] in threads) == is_low

@@ -1,5 +1,7 @@
 """The planned memory follows what a host allocates for the model, replicas and metrics."""
 
+import bisect
+
 import pytest
 from msgspec.structs import replace
 
@@ -7,6 +9,7 @@ from shardembed.config.job import ModelConfig
 from shardembed.config.tables import build_table_layouts
 from shardembed.planner.cost.memory import compute_max_heap_bytes, compute_process_bytes
 from shardembed.planner.feasibility import InfeasiblePlanError
+from shardembed.planner.snapshot_buffer import create_fitting_plan
 from tests.support.planning import (
     DENSE_ROW_COUNT,
     SMALL_TABLES,
@@ -54,6 +57,25 @@ def test_samples_of_an_intermediate_evaluation_are_planned():
     assert with_evaluation.input_bytes == pytest.approx(2 * without.input_bytes)
     assert with_evaluation.private_bytes - without.private_bytes >= 32 * 2**20
     assert with_evaluation.buffer_bytes - without.buffer_bytes >= 80 * without.lookup_count
+
+
+def test_intermediate_evaluations_do_not_make_the_planner_refuse_a_job():
+    job, statistics = build_job(SMALL_TABLES), draw_statistics(SMALL_TABLES)
+    job = replace(job, data=replace(job.data, eval="unused"))
+    evaluating = replace(job, evaluation=replace(job.evaluation, interval_steps=50))
+    layouts, cluster = build_table_layouts(job, DENSE_ROW_COUNT), build_cluster(2)
+
+    def is_accepted(job, memory_mib):
+        hosts = tuple(replace(host, memory_bytes=memory_mib * 2**20) for host in cluster.hosts)
+        try:
+            create_fitting_plan(job, layouts, statistics, replace(cluster, hosts=hosts))
+        except InfeasiblePlanError:
+            return False
+        return True
+
+    min_mib = bisect.bisect_left(range(2**12), True, key=lambda size: is_accepted(job, size))
+    assert is_accepted(evaluating, min_mib)
+    assert not is_accepted(evaluating, min_mib - 1)
 
 
 def test_heap_may_take_the_planned_buffers_and_the_unplanned_memory_but_not_the_shards():

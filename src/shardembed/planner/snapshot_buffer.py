@@ -13,6 +13,7 @@ from shardembed.config.job import Job
 from shardembed.config.tables import TableLayout
 from shardembed.planner.cluster import ClusterDescription
 from shardembed.planner.cost.access_profile import MAX_ALL_PAIRS_HOST_COUNT, AccessProfile
+from shardembed.planner.cost.memory import has_intermediate_evaluation
 from shardembed.planner.exchange_settings import build_cost_model
 from shardembed.planner.migration import merge_column_blocks
 from shardembed.planner.search import InfeasiblePlanError, PlanResult, create_plan, derive_plan
@@ -82,6 +83,8 @@ def search_buffer_limits(
     """Run `search` under `first_limit`, and under lower ones while the memory does not suffice.
 
     If memory may have restricted the result, it is compared with that of the lowest limit.
+    If nothing fits, the buffers of intermediate evaluations are left to the budget. An evaluation
+    that exceeds it is repeated after a recovery, when no training step is open.
     """
     limits, best = list_buffer_limits(profile.job, first_limit), None
     if profile.host_count > MAX_ALL_PAIRS_HOST_COUNT:  # Each search takes seconds.
@@ -93,9 +96,13 @@ def search_buffer_limits(
         try:
             result = set_buffer_limit(search(limit_buffer(profile.job, limit)), limit)
         except InfeasiblePlanError as error:
-            if best is None and (error.resource != "memory" or limit == limits[-1]):
+            if best or (error.resource == "memory" and limit != limits[-1]):
+                continue
+            if error.resource != "memory" or not has_intermediate_evaluation(profile.job):
                 raise
-            continue
+            evaluation = replace(profile.job.evaluation, interval_steps=None)
+            profile = dataclasses.replace(profile, job=replace(profile.job, evaluation=evaluation))
+            return search_buffer_limits(profile, search, first_limit)
         if best is None or (
             predict_seconds(profile, result)
             < (1 - MIN_BUFFER_GAIN) * predict_seconds(profile, best)

@@ -21,6 +21,7 @@ from shardembed.data.reading.sampling import MAX_PART_COUNT, read_bounded_runs
 from shardembed.data.reading.schedule import StepSchedule
 from shardembed.numerics.key_directory.buckets import NO_ROW
 from shardembed.planner.hot_keys import ArraysByTable, predict_rows
+from shardembed.system.arrow_memory import release_arrow_memory_if_low
 
 SAMPLE_COUNT = 2**14
 # Fewer samples are read if they are so large that SAMPLE_COUNT of them exceed this size on disk.
@@ -101,6 +102,7 @@ def collect_statistics(
         batch = concatenate_batches(
             read_step_batches(job, listing, start_step, batch.sample_count) or [batch]
         )
+    release_arrow_memory_if_low()
     step_count = -(-sample_count // job.training.batch_size)
     predict = functools.partial(predict_rows, job, listing, step_count)
     extent_sample_counts = build_extents(listing).row_counts

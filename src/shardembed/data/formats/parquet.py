@@ -35,6 +35,10 @@ UNSCANNED_MEMORY_DIVISOR = 4 * AVAILABLE_MEMORY_DIVISOR
 FIRST_STRING_BATCH_ROW_COUNT = 64
 # Larger reads are streamed through one buffer per column, so that memory does not grow with them.
 MAX_PREBUFFERED_BYTES = 128 << 20
+# With little free memory, the limit falls like that of a batch, but not below this size.
+MIN_PREBUFFERED_BYTES = 16 << 20
+# The stream buffers of all columns together, relative to that limit.
+STREAM_BUFFER_DIVISOR = 4
 MIN_STREAM_BUFFER_BYTES = 64 << 10
 # A loader cannot buffer several such extents, so Arrow decodes their columns in parallel instead.
 MIN_THREADED_ROW_COUNT = 65536
@@ -182,10 +186,9 @@ class ParquetSource(ColumnarSource):
         max_size = batch_size = min(stop - row, count_batch_rows(row_bytes))
         if self.has_strings(leaves):
             batch_size = min(max_size, FIRST_STRING_BATCH_ROW_COUNT)
-        is_streamed = byte_count > MAX_PREBUFFERED_BYTES
-        buffer_bytes = max(MIN_STREAM_BUFFER_BYTES, MAX_BATCH_BYTES // 2 // max(1, len(leaves)))
-        with self.open_chunks(leaves, () if is_streamed else groups) as file:
-            reader = self.create_arrow_reader(file, buffer_bytes if is_streamed else 0)
+        buffer_bytes = compute_stream_buffer_bytes(byte_count, len(leaves))
+        with self.open_chunks(leaves, () if buffer_bytes else groups) as file:
+            reader = self.create_arrow_reader(file, buffer_bytes)
             uses_threads &= row_count >= MIN_THREADED_ROW_COUNT
             scanned_leaves = self.select_scanned_leaves(leaves, groups)
             scanner = ListScanner(file, self.metadata, groups, scanned_leaves)
@@ -225,6 +228,16 @@ class ParquetSource(ColumnarSource):
 def get_batch_bytes() -> int:
     available_bytes = read_available_memory() // AVAILABLE_MEMORY_DIVISOR
     return min(MAX_BATCH_BYTES, max(MIN_BATCH_BYTES, available_bytes))
+
+
+def compute_stream_buffer_bytes(read_bytes: int, leaf_count: int) -> int:
+    """Return the buffer size per column, or 0 if a read of `read_bytes` is buffered completely."""
+    max_bytes = MIN_PREBUFFERED_BYTES
+    if read_bytes > max_bytes:
+        max_bytes = max(max_bytes, MAX_PREBUFFERED_BYTES * get_batch_bytes() // MAX_BATCH_BYTES)
+    if read_bytes <= min(max_bytes, MAX_PREBUFFERED_BYTES):
+        return 0
+    return max(MIN_STREAM_BUFFER_BYTES, max_bytes // STREAM_BUFFER_DIVISOR // max(1, leaf_count))
 
 
 def count_batch_rows(row_bytes: float) -> int:

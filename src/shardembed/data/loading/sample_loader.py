@@ -6,6 +6,7 @@ import heapq
 import itertools
 import threading
 import time
+import traceback
 import weakref
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -42,6 +43,7 @@ from shardembed.data.statistics.counter import SampleCounter
 from shardembed.data.statistics.counts import SampleCounts
 from shardembed.errors import AbortedError
 from shardembed.faults import reach_fault_point
+from shardembed.system.arrow_memory import release_arrow_memory_if_low
 from shardembed.system.worker_priority import set_worker_niceness
 
 # One thread decodes Parquet for about this many workers. See journal/design/parquet-decoding.md.
@@ -53,6 +55,8 @@ MAX_LOOKAHEAD_STEPS = 256
 # A thread cannot pause within a batch, whose size the reader limits by the free memory. The ranges
 # of its latest batch therefore belong to the reader's memory, up to those of the largest row group.
 MAX_ENCODED_BATCH_BYTES = 160 << 20
+# After a smaller batch, reading the free memory would cost more than its pages are worth.
+MIN_RELEASED_BATCH_BYTES = 512 << 10
 # A decoded shuffle buffer exists as its parts, their concatenation and its permutation.
 SHUFFLE_COPY_COUNT = 3
 # It grows by one per step. Otherwise all hosts would delay the first step's reads with later ones.
@@ -313,16 +317,23 @@ class SampleLoader:
         state = self.states[thread_index]
         try:
             for step in self.decode_extents(thread_index):
+                if state.batch_bytes + state.shuffled_bytes >= MIN_RELEASED_BATCH_BYTES:
+                    release_arrow_memory_if_low()
                 with self.condition:
                     state.first_incomplete_step, state.shuffled_bytes = step, 0
                     self.condition.notify_all()
                     self.condition.wait_for(lambda: self.is_closed or self.may_decode(state))
                     if self.is_closed:
-                        return
+                        break
             error = None
         except Exception as caught_error:
             error = caught_error
+            traceback.clear_frames(error.__traceback__)  # They refer to the batch and its reader.
         with self.condition:
+            # The loader is in a reference cycle, so it outlives its generation.
+            if self.is_closed:
+                state.sample_ranges.clear()
+                return
             state.error = error
             if error is None:
                 state.first_incomplete_step = self.schedule.step_count

@@ -11,6 +11,7 @@ from shardembed.data.batch import SampleBatch, concatenate_batches
 from shardembed.data.listing import Listing
 from shardembed.data.reading.extents import InputReader, build_extents
 from shardembed.data.reading.invalid_rows import read_valid_batches
+from shardembed.system.arrow_memory import release_arrow_memory_if_low
 from shardembed.system.linux import get_core_count
 from shardembed.system.threads import map_in_threads
 
@@ -87,6 +88,7 @@ def read_runs(job: Job, listing: Listing, sample_count: int) -> list[SampledRun]
     readers = defaultdict[int, InputReader](lambda: InputReader.create_for_listing(job, listing))
 
     def read_range(bounds: list[int]) -> SampledRun:
+        release_arrow_memory_if_low()
         reader, row_total = readers[threading.get_ident()], bounds[1] - bounds[0]
         # A run may exceed its share, since the lengths of bags vary over the input.
         max_count = MAX_VALUE_COUNT * min(1, MAX_SHARE_FACTOR * row_total / sample_count)
