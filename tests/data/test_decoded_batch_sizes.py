@@ -9,7 +9,7 @@ import pytest
 from shardembed.data.batch import concatenate_batches
 from shardembed.data.decoding import transforms
 from shardembed.data.decoding.decode import SampleDecoder
-from shardembed.data.formats import list_lengths, parquet
+from shardembed.data.formats import list_lengths, orc_list_lengths, parquet
 from shardembed.data.formats.orc import OrcSource
 from shardembed.data.input_files.input_storage import create_handle
 from shardembed.data.listing import list_dataset
@@ -91,13 +91,50 @@ def test_consecutive_long_lists_are_read_in_small_batches(
     assert len(batches) < 40
 
 
-@pytest.mark.xfail(strict=True, reason="README.md")
 def test_consecutive_long_orc_lists_are_read_in_small_batches(tmp_path, monkeypatch):
     monkeypatch.setattr(parquet, "read_available_memory", lambda: 0)
     write_uneven_lists(path := tmp_path / "items.parquet")
     pyarrow.orc.write_table(pq.read_table(path, columns=["item"]), path := tmp_path / "items.orc")
     batches = OrcSource(create_handle(str(path))).read_rows([0], 0, 20_000, False)
     assert max(rows.batch.nbytes for rows in batches) < 2 * parquet.MIN_BATCH_BYTES
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        *({"compression": name} for name in ("uncompressed", "zlib", "snappy", "lz4", "zstd")),
+        {"file_version": "0.11"},
+        {"stripe_size": 1024, "batch_size": 617},
+        {"dictionary_key_size_threshold": 1.0},
+    ],
+    ids=str,
+)
+def test_uneven_orc_lists_of_any_type_are_read_in_small_batches(tmp_path, monkeypatch, options):
+    monkeypatch.setattr(parquet, "read_available_memory", lambda: 0)
+    monkeypatch.setattr(orc_list_lengths, "read_available_memory", lambda: 0)
+    monkeypatch.setattr(parquet, "MIN_BATCH_BYTES", 2**16)
+    lengths = np.random.default_rng(0).integers(0, 3, 2000)
+    lengths[1234:1274] = 500
+    offsets, is_null = np.append(0, np.cumsum(lengths)), pa.array(lengths == 0)
+    ids = pa.array(values := np.arange(offsets[-1]) % 100, mask=values == 7)
+    events = pa.StructArray.from_arrays([ids, ids.cast("string")], ["id", "name"])
+    lists = pa.ListArray.from_arrays(offsets, events, mask=is_null)
+    columns = {
+        "events": lists,
+        "user": pa.StructArray.from_arrays([lists], ["events"], mask=is_null),
+        "nested": pa.ListArray.from_arrays(np.arange(len(lists) + 1), lists),
+        "map": pa.MapArray.from_arrays(offsets, values, ids),
+    }
+    # They make the stripe's footer compressible.
+    table = pa.table(columns | {f"unused_{index}": [index] * len(lists) for index in range(30)})
+    pyarrow.orc.write_table(table, path := tmp_path / "items.orc", **options)
+    source = OrcSource(create_handle(str(path)))
+    for index, name in enumerate(columns):
+        rows = source.read_rows([2 * index, 2 * index + 1], 700, 1900, False)
+        batches = [each.batch for each in rows]
+        assert pa.Table.from_batches(batches)[name].equals(table[name][700:1900])
+        assert max(batch.nbytes for batch in batches) < 2 * parquet.MIN_BATCH_BYTES
+        assert len(batches) < 20
 
 
 def test_scanner_counts_the_values_of_each_row(tmp_path):

@@ -1,7 +1,7 @@
 """Listing and reading ORC files."""
 
 import itertools
-from collections.abc import Iterator
+from collections.abc import Collection, Iterable, Iterator
 
 import pyarrow as pa
 import pyarrow.orc
@@ -11,13 +11,24 @@ from shardembed.data.decoding.columns import get_element_type
 from shardembed.data.decoding.decode import RawRows
 from shardembed.data.decoding.nested import list_leaf_paths, list_prefixes, select_leaves
 from shardembed.data.formats.columnar import ColumnarSource
+from shardembed.data.formats.orc_list_lengths import (
+    count_scan_rows,
+    limit_batch_size,
+    scan_row_bytes,
+)
 from shardembed.data.formats.orc_tail import ExtendedFile, OrcTail
-from shardembed.data.formats.parquet import count_batch_rows
+from shardembed.data.formats.parquet import (
+    count_batch_rows,
+    get_batch_bytes,
+    select_scanned_columns,
+)
 from shardembed.data.input_files.handles import ByteRange, InputHandle
 from shardembed.errors import InvalidInputError
 
 # The columns with which Hive wraps the rows of a transactional table.
 TRANSACTION_COLUMN_NAMES = {"operation", "originalTransaction", "rowId", "row"}
+# A batch whose row count follows from the mean row may be this much larger than expected.
+MAX_BATCH_FACTOR = 1.5
 
 
 def has_timestamps(data_type: pa.DataType) -> bool:
@@ -36,6 +47,25 @@ def iterate_parts(name: str, data_type: pa.DataType) -> Iterator[tuple[str, pa.D
             yield from iterate_parts(f"{name}.{field.name}", field.type)
     else:
         yield name, data_type
+
+
+def merge_batches(
+    batches: Iterable[pa.RecordBatch], max_row_count: int, max_bytes: int
+) -> Iterator[pa.RecordBatch]:
+    """Concatenate consecutive batches within both limits."""
+    parts: list[pa.RecordBatch] = []
+    row_count = byte_count = 0
+    for batch in batches:
+        batch_bytes = batch.get_total_buffer_size()
+        if parts and (
+            row_count + len(batch) > max_row_count or byte_count + batch_bytes > max_bytes
+        ):
+            yield pa.concat_batches(parts)
+            parts, row_count, byte_count = [], 0, 0
+        parts.append(batch)
+        row_count, byte_count = row_count + len(batch), byte_count + batch_bytes
+    if parts:
+        yield pa.concat_batches(parts)
 
 
 class OrcSource(ColumnarSource):
@@ -75,9 +105,20 @@ class OrcSource(ColumnarSource):
         batch_size = count_batch_rows(sum(size for name, size in sizes if name in prefixes))
         with self.handle.open_file() as file:
             reader = pyarrow.orc.ORCFile(self._hide_unused_timestamps(file, set(names)))
+
+            def read_stripe(stripe: int) -> Iterator[pa.RecordBatch]:
+                row_count = stop - self.group_starts[stripe]
+                size = self._limit_batch_size(file, stripe, prefixes, row_count, batch_size)
+                # Arrow cannot change the size of its batches within a stripe.
+                batches = reader.iter_batches(size, [stripe], names)
+                if size == batch_size:
+                    return iter(batches)
+                parts = itertools.islice(batches, -(-row_count // size))
+                return merge_batches(parts, batch_size, get_batch_bytes())
+
             stripes = self.find_groups(start, stop)
             row = self.group_starts[stripes.start]
-            for batch in reader.iter_batches(batch_size, stripes, names):
+            for batch in itertools.chain.from_iterable(map(read_stripe, stripes)):
                 self.handle.on_progress()
                 first_row, row = row, row + batch.num_rows
                 if row > start:
@@ -85,6 +126,28 @@ class OrcSource(ColumnarSource):
                     yield RawRows(batch, self.url, max(first_row, start))
                 if row >= stop:
                     return
+
+    def _limit_batch_size(
+        self, file: pa.NativeFile, stripe: int, names: Collection[str], row_count: int, size: int
+    ) -> int:
+        """Reduce `size` if the first `row_count` rows of `stripe` have long lists in `names`."""
+        tail, column_names = self._tail, self._schema.names
+        byte_counts = {
+            index: tail.column_row_bytes[index] * self.group_starts[-1]
+            for index in tail.list_value_bytes
+            if column_names[index] in names
+        }
+        if not (indices := select_scanned_columns(byte_counts)):
+            return size
+        value_bytes = {column_names[index]: tail.list_value_bytes[index] for index in indices}
+        scan_size = count_scan_rows(size, sum(byte_counts.values()))
+        row_count += -row_count % size  # The last batch is decoded completely.
+        row_bytes = scan_row_bytes(
+            file, tail, stripe, value_bytes, row_count, scan_size, self.handle.on_progress
+        )
+        if row_bytes is None:
+            return size
+        return limit_batch_size(row_bytes, size, MAX_BATCH_FACTOR * get_batch_bytes())
 
     def _hide_unused_timestamps(self, file: pa.NativeFile, names: set[str]) -> pa.NativeFile:
         """A column of `names` that gives only its struct's nulls must not fail on its values."""

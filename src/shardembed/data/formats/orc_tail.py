@@ -6,6 +6,8 @@ from typing import Any
 import pyarrow as pa
 from google.protobuf import descriptor_pb2, message_factory, text_format
 
+from shardembed.data.formats.orc_compression import decode_chunks, encode_chunks
+
 # The used fields of orc_proto.proto. A message retains the others when it is encoded again.
 SCHEMA = """
 name: "shardembed/orc.proto"
@@ -23,7 +25,15 @@ message_type { name: "Footer"
   field { name: "row_count" number: 6 type: TYPE_UINT64 }
   field { name: "statistics" number: 7 label: LABEL_REPEATED type_name: "Statistics" } }
 message_type { name: "Stripe"
+  field { name: "offset" number: 1 type: TYPE_UINT64 }
+  field { name: "index_length" number: 2 type: TYPE_UINT64 }
+  field { name: "data_length" number: 3 type: TYPE_UINT64 }
+  field { name: "footer_length" number: 4 type: TYPE_UINT64 }
   field { name: "row_count" number: 5 type: TYPE_UINT64 } }
+message_type { name: "StripeFooter"
+  field { name: "encodings" number: 2 label: LABEL_REPEATED type_name: "Encoding" } }
+message_type { name: "Encoding"
+  field { name: "kind" number: 1 type: TYPE_UINT32 } }
 message_type { name: "Type"
   field { name: "kind" number: 1 type: TYPE_UINT32 }
   field { name: "subtypes" number: 2 label: LABEL_REPEATED type: TYPE_UINT32 } }
@@ -36,10 +46,21 @@ message_type { name: "StringStatistics"
 message_type { name: "BinaryStatistics"
   field { name: "byte_count" number: 1 type: TYPE_SINT64 } }
 """
-FileTail: Any = message_factory.GetMessages(
+MESSAGES: Any = message_factory.GetMessages(
     [text_format.Parse(SCHEMA, descriptor_pb2.FileDescriptorProto())]
-)["FileTail"]
-LONG_KIND, TIMESTAMP_KINDS = 4, (9, 18)
+)
+FileTail, StripeFooter = MESSAGES["FileTail"], MESSAGES["StripeFooter"]
+LONG_KIND, STRUCT_KIND, TIMESTAMP_KINDS = 4, 12, (9, 18)
+LIST_KINDS = (10, 11)  # With maps.
+DIRECT_ENCODING = 0
+
+
+def encode_tail(tail: Any) -> bytes:
+    postscript = tail.postscript
+    footer = tail.footer.SerializeToString()
+    footer = encode_chunks(footer, postscript.compression, postscript.block_size)
+    postscript.footer_length, postscript.metadata_length = len(footer), 0
+    return bytes(footer + postscript.SerializeToString() + bytes([postscript.ByteSize()]))
 
 
 class OrcTail:
@@ -55,10 +76,16 @@ class OrcTail:
         ]
         # The types are numbered in preorder, so those of a top-level column are a range.
         starts = list(footer.types[0].subtypes)
+        ranges = list(map(slice, starts, [*starts[1:], None]))
         self.column_row_bytes = [  # The mean size of a decoded cell.
-            sum(byte_counts[start:stop]) / max(1, footer.row_count)
-            for start, stop in zip(starts, [*starts[1:], None], strict=False)
+            sum(byte_counts[each]) / max(1, footer.row_count) for each in ranges
         ]
+        value_counts = [each.value_count for each in footer.statistics]
+        self.list_value_bytes = {  # The mean size of a value, by index of a column with lists.
+            index: sum(byte_counts[each]) / max(1, sum(value_counts[each]))
+            for index, each in enumerate(ranges)
+            if any(column.kind in LIST_KINDS for column in footer.types[each])
+        }
 
     def encode_with_integer_leaves(self, leaves: set[int]) -> bytes:
         """Return a tail in which the timestamps of `leaves` are integers with the same nulls.
@@ -69,13 +96,28 @@ class OrcTail:
         leaf_types = [each for each in tail.footer.types if not each.subtypes]
         for leaf in leaves:
             leaf_types[leaf].kind = LONG_KIND
-        footer, postscript = tail.footer.SerializeToString(), tail.postscript
-        if postscript.compression:  # The lowest bit of a chunk's header marks it as uncompressed.
-            size = postscript.block_size
-            chunks = (footer[start : start + size] for start in range(0, len(footer), size))
-            footer = b"".join((2 * len(x) + 1).to_bytes(3, "little") + x for x in chunks)
-        postscript.footer_length, postscript.metadata_length = len(footer), 0
-        return footer + postscript.SerializeToString() + bytes([postscript.ByteSize()])
+        return encode_tail(tail)
+
+    def encode_without_values(self, file: pa.NativeFile, stripe_index: int) -> bytes:
+        """Return a suffix that reduces `file` to one stripe, whose leaves are empty structs.
+
+        Arrow then decodes only nulls and the lengths of lists.
+        """
+        tail = FileTail.FromString(self._content)
+        del tail.footer.stripes[stripe_index + 1 :], tail.footer.stripes[:stripe_index]
+        stripe = tail.footer.stripes[0]
+        tail.footer.row_count = stripe.row_count
+        codec = tail.postscript.compression, tail.postscript.block_size
+        data_start = stripe.offset + stripe.index_length
+        content = file.read_at(stripe.footer_length, data_start + stripe.data_length)
+        footer = StripeFooter.FromString(decode_chunks(content, *codec))
+        for column, encoding in zip(tail.footer.types, footer.encodings, strict=True):
+            if not column.subtypes:
+                column.Clear()
+                column.kind, encoding.kind = STRUCT_KIND, DIRECT_ENCODING
+        content = encode_chunks(footer.SerializeToString(), *codec)
+        stripe.data_length, stripe.footer_length = file.size() - data_start, len(content)
+        return content + encode_tail(tail)
 
 
 class ExtendedFile(io.RawIOBase):

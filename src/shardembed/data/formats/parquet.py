@@ -2,7 +2,7 @@
 
 import collections
 import itertools
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -160,20 +160,13 @@ class ParquetSource(ColumnarSource):
         return any("BYTE_ARRAY" in self.parquet_schema.column(x).physical_type for x in leaves)
 
     def select_scanned_leaves(self, leaves: list[int], groups: range) -> list[int]:
-        """Return the largest list columns, so that the host has memory for all other lists."""
         metadata = list(map(self.metadata.row_group, groups))
-        counts = {
-            leaf: sum(group.column(leaf).num_values for group in metadata)
+        byte_counts = {
+            leaf: VALUE_BYTES * sum(group.column(leaf).num_values for group in metadata)
             for leaf in leaves
             if self.parquet_schema.column(leaf).max_repetition_level
         }
-        if VALUE_BYTES * sum(counts.values()) <= MIN_BATCH_BYTES:
-            return []
-        max_bytes = max(get_batch_bytes(), read_available_memory() // UNSCANNED_MEMORY_DIVISOR)
-        max_count = max_bytes // VALUE_BYTES
-        ordered = sorted(counts, key=counts.__getitem__)
-        sums = itertools.accumulate(counts[leaf] for leaf in ordered)
-        return [leaf for leaf, total in zip(ordered, sums, strict=True) if total > max_count]
+        return select_scanned_columns(byte_counts)
 
     def iterate_batches(
         self, leaves: list[int], start: int, stop: int, uses_threads: bool
@@ -228,6 +221,16 @@ class ParquetSource(ColumnarSource):
 def get_batch_bytes() -> int:
     available_bytes = read_available_memory() // AVAILABLE_MEMORY_DIVISOR
     return min(MAX_BATCH_BYTES, max(MIN_BATCH_BYTES, available_bytes))
+
+
+def select_scanned_columns(byte_counts: Mapping[int, float]) -> list[int]:
+    """Return the largest list columns, so that the host has memory for all other lists."""
+    if sum(byte_counts.values()) <= MIN_BATCH_BYTES:
+        return []
+    max_bytes = max(get_batch_bytes(), read_available_memory() // UNSCANNED_MEMORY_DIVISOR)
+    ordered = sorted(byte_counts, key=byte_counts.__getitem__)
+    sums = itertools.accumulate(byte_counts[column] for column in ordered)
+    return [column for column, total in zip(ordered, sums, strict=True) if total > max_bytes]
 
 
 def compute_stream_buffer_bytes(read_bytes: int, leaf_count: int) -> int:
