@@ -38,6 +38,36 @@ Arrow for 38 million values with Zstandard (three runs on a busy machine), and f
 
 **Cost.** Intermediate evaluations add 32 MiB per decoding thread and about 300 bytes per lookup of a step to the plan. An evaluation's copies of a step share the 160 MiB above.
 
+## Real cgroups
+
+**Found by** a model-run test of that fix, with two agents in a memory cgroup each. The jobs had 360 IDs per sample, row groups of 32,768 rows and intermediate evaluations. Sizes are MiB.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| With a plan of 1,136, an agent was killed under limits of 1,204 and 1,400. The README had this as a known issue | Each loader, and each thread of the planner's sample, buffered a column chunk of 94 whatever was free. The allocator kept about 190 more | The buffer follows the free memory, and free pages are released while that is below 1 GiB |
+| After that fix, an agent was killed after 13 recoveries under 1,035 | A loader that was closed within a batch kept its ranges, or an error whose traceback had the batch. It is in a reference cycle, and Arrow's buffers cause no garbage collection | Its thread drops both. In 16 generations of a loader alone, the process now stays at 90 instead of reaching 262 |
+| 0.5.0 finished under 1,110, and the planner now demanded 1,227 | The evaluation's indices were a hard limit | They are dropped if no plan fits with them |
+
+One run each after the fixes, without a kill. Each digest equals that of the job's other runs. The last two jobs have only one.
+
+| Job | Hosts | Limit | Peak | Recoveries |
+|---|---|---|---|---|
+| Dynamic table | 2 | 1,035, which is 3 above the least accepted; 1,110; 1,204 | 987; 1,017; 1,112 | 23; 5; 3 |
+| 26 tables of 128 columns | 2; 6, with a commit every 4 steps | 2,043; 1,344 | 1,872; 1,198 | 0 |
+| Static table, 5 workers per host | 2 | 1,209 | 1,072 | 3 |
+| Static table, shuffled | 3 | 1,320 | 1,206 | 4 |
+| The static table and the 26 others | 2 | 2,184 | 2,134 | 2 |
+
+All limits of the last four rows are 3 above the least accepted. The peaks omit the libraries' page cache, which another cgroup had loaded. The stripe buffers of more than 6 hosts were not measured.
+
+**Wrong guess:** that the plan was 300 too low for wide rows. The test's files were links to one file, so the planner's sample had each row several times.
+
+**Tests.** `tests/data/test_input_memory.py`, `test_large_row_group_is_streamed_if_memory_is_low` and `test_intermediate_evaluations_do_not_make_the_planner_refuse_a_job`.
+
+**Cost.** Near its limit, a job can have a recovery per evaluation, even with 200 MiB really free, where 0.5.0 had none. The plan has 175 for the dynamic table's buffers, which take about 230: hence the 23 recoveries.
+A plan review finds no better plan on such hosts, since it counts the evaluation's memory. With 500 MiB free, a loader of 47 million IDs took 2.1, 2.9 and 2.3 s of CPU time instead of 1.7, 1.5 and 1.9.
+With ample memory, it took 1.8, 1.8 and 1.2 s instead of 2.0, 1.5 and 2.1.
+
 ## The budget included the memory that tracks rows
 
 **Found by** a model-run review of the plan for 4 billion rows on 64 hosts.

@@ -20,7 +20,7 @@ from the host's budget.
 | Crosses of lists | 2^21 pairs per batch | Fewer rows |
 | The shuffle window | Planned | The job is refused |
 
-Not bounded: ORC rows that are much longer than the mean of their file; a single row; and dictionary-encoded strings
+Not bounded: ORC strings that are much longer than the mean of their file, and such lists with LZO compression; a single row; and dictionary-encoded strings
 that are much longer than those before them, for one batch. The undo log of dynamic tables' keys is planned for
 the usual step, but is not drawn from the budget.
 
@@ -48,7 +48,12 @@ A thread cannot pause within a batch. The encoded ranges of its latest batch, up
 batch: the free memory limits both, and the plan has a batch of 8,192 rows. Planning a whole row group was rejected, since a host with little free memory streams it.
 An intermediate evaluation has a second loader, whose 32 MiB per thread and four copies are planned too. Its batches are left to the margin.
 Its steps also have indices of their own, so the plan has those twice. On one host with dynamic tables, they raised the heap from 41 to 70 MiB, and from
-116 to 251 with four times the batch size. Several hosts were not measured, and the plan has no second copy of the replies.
+116 to 251 with four times the batch size. On two hosts, they raised it from 131 to 207 MiB for a planned 104 more, and from 208 to 360 with dynamic tables,
+whose buffers the plan has only once. The plan has no second copy of the replies either: with rows of 128 floats, the heap grew by 77 to 138 MiB for a planned 59.
+
+As a hard limit, these terms [refused jobs that 0.5.0 ran](../bugs/input-outside-the-budget.md#real-cgroups). They are now dropped if no plan fits with them.
+An evaluation that then exceeds the budget is a fault that loses no step, and fits after the recovery, when no training step is open. Adding the missing terms was
+rejected for the same reason as the hard limit: the model errs by more than they do, and the budget already covers them.
 
 Pre-images are the only buffer that a step can do without.
 
@@ -88,5 +93,20 @@ Nor does it say which rows have a row group's list values. With PyArrow's defaul
 | The page index | PyArrow does not write it by default, and a page of equal values has any number of them |
 | Count the repetition levels first | Chosen. It is exact, and lazy, so the planner's sample reads one page per column. The smallest columns are not scanned, nor any if the host has 64 times their decoded size free |
 
-ORC has the lengths in a stream of their own, but PyArrow neither exposes it nor changes the size of its batches during a read. Fixed small batches would
-cost as in the first row. That case remains open.
+A read is buffered completely only up to an eighth of the free memory, between 16 and 128 MiB. Below 1 GiB of free memory, Arrow's free pages are released after each large batch.
+
+## ORC batches
+
+ORC has the lengths in a stream of their own, but PyArrow neither exposes it nor changes the size of its batches within a stripe.
+
+| Option | Result |
+|---|---|
+| Fixed small batches | They would cost as in the first row above |
+| The statistics of the row index | Rejected on paper: they are per 10,000 rows |
+| Let Arrow read the lengths as an integer column | Rejected on paper: lengths are unsigned, and a signed reader decodes their deltas irreversibly |
+| A decoder of our own | Two run-length encodings, nulls and nesting |
+| Let Arrow read a view of the stripe whose leaves are empty structs | Chosen. It decodes only lengths and nulls, at a byte per element. The view needs a changed footer of the stripe, and thus its decompression, which PyArrow lacks for LZO |
+
+The stripe is then read in batches small enough for its longest rows, which are concatenated elsewhere. The columns to scan are chosen as for Parquet, but by the sums of the whole file.
+
+**Wrong guess:** that the view could keep the other stripes. Its stripe extends to the end of the file, so Arrow went on to read them.

@@ -115,7 +115,7 @@ These are single runs, and fixed costs dominate many small ones, so they would m
 | Ratio | Second look |
 |---|---|
 | Steps and commits, 13 | Other load differed. In another run of 1,000 commits, the agents' CPU time per commit was 159 to 191 ms in each hundred, with no trend |
-| Steps with 20,000 files, 14 | The large run shared its cores with `large_table`, and the CPU time of `train` grew 2.3 times. It was not repeated |
+| Steps with 20,000 files, 14 | The large run had ten times the steps, and shared its cores with `large_table`. On 2 hosts, the first 22 steps took 341 and 249 ms of CPU time each with 2,000 files, and 263 and 275 with 20,000. Over 200 steps they took 226 to 248 ms and 251 to 275, but only the first of the small job's ten epochs counts input statistics |
 | `evaluate` with 6,000 tables, 9 | The CPU time of `load_model` grew from 0.03 to 0.7 s, and that of `predict` from 0.05 to 1.0 s. Their profiles have only linear work, so cache misses and garbage collection are the likely cause. PyArrow's own read grew 17 times |
 
 ## Still superlinear, or unplanned

@@ -53,6 +53,7 @@ def run_plan(
     import msgspec
 
     from shardembed.cli.plan_rendering import render_plan
+    from shardembed.config.job import Job
     from shardembed.config.tables import build_table_layouts
     from shardembed.data.dense_vectors import load_expanded_job
     from shardembed.data.listing import list_dataset
@@ -62,7 +63,7 @@ def run_plan(
     from shardembed.planner import cluster as descriptions
     from shardembed.planner.cost.access_profile import AccessProfile
     from shardembed.planner.explanation import explain_tables, list_alternatives
-    from shardembed.planner.search import InfeasiblePlanError, search_best_plan
+    from shardembed.planner.search import InfeasiblePlanError, PlanResult, search_best_plan
     from shardembed.planner.snapshot_buffer import limit_buffer, search_buffer_limits
     from shardembed.planner.statistics import collect_statistics, list_vector_rates
 
@@ -99,14 +100,19 @@ def run_plan(
             print(f"The memory for loading the keys is not counted: {error}", file=sys.stderr)
     host = msgspec.structs.replace(host, memory_bytes=host.memory_bytes - reserved_bytes)
     cluster = descriptions.ClusterDescription((host,) * hosts, link)
+    evaluation = job.evaluation  # The search may omit the memory of intermediate evaluations.
+
+    def search_plan(limited_job: Job) -> PlanResult:
+        nonlocal evaluation
+        evaluation = limited_job.evaluation
+        return search_best_plan(AccessProfile(limited_job, layouts, statistics, cluster))
+
     try:
-        result = search_buffer_limits(
-            AccessProfile(job, layouts, statistics, cluster),
-            lambda job: search_best_plan(AccessProfile(job, layouts, statistics, cluster)),
-        )
+        result = search_buffer_limits(AccessProfile(job, layouts, statistics, cluster), search_plan)
     except InfeasiblePlanError as error:
         error.add_reservation(reserved_bytes)
         raise
+    job = msgspec.structs.replace(job, evaluation=evaluation)
     job = limit_buffer(job, result.plan.max_buffer_fraction)
     profile = AccessProfile(job, layouts, statistics, cluster)
     tables, alternatives = explain_tables(profile, result), list_alternatives(profile, result)
