@@ -37,8 +37,6 @@ FIRST_STRING_BATCH_ROW_COUNT = 64
 MAX_PREBUFFERED_BYTES = 128 << 20
 # With little free memory, the limit falls like that of a batch, but not below this size.
 MIN_PREBUFFERED_BYTES = 16 << 20
-# The stream buffers of all columns together, relative to that limit.
-STREAM_BUFFER_DIVISOR = 4
 MIN_STREAM_BUFFER_BYTES = 64 << 10
 # A loader cannot buffer several such extents, so Arrow decodes their columns in parallel instead.
 MIN_THREADED_ROW_COUNT = 65536
@@ -240,7 +238,8 @@ def compute_stream_buffer_bytes(read_bytes: int, leaf_count: int) -> int:
         max_bytes = max(max_bytes, MAX_PREBUFFERED_BYTES * get_batch_bytes() // MAX_BATCH_BYTES)
     if read_bytes <= min(max_bytes, MAX_PREBUFFERED_BYTES):
         return 0
-    return max(MIN_STREAM_BUFFER_BYTES, max_bytes // STREAM_BUFFER_DIVISOR // max(1, leaf_count))
+    total_bytes = min(MAX_BATCH_BYTES // 2, max_bytes // 4)
+    return max(MIN_STREAM_BUFFER_BYTES, total_bytes // max(1, leaf_count))
 
 
 def count_batch_rows(row_bytes: float) -> int:
