@@ -11,6 +11,7 @@ import pytest
 
 from shardembed.export.publishing.rollback import restore_previous_export
 from tests.support.candidates import read_index
+from tests.support.clusters import wait_until
 from tests.support.exports import run_command
 from tests.support.nights import JobSequence, draw_columns
 from tests.support.warehouse import create_table
@@ -123,6 +124,7 @@ def test_accepted_name_is_not_refused_at_a_recovery(harness, etcd, monkeypatch):
     options = ("--set=training.run_name=corrected", "--set=commit.interval_steps=1000")
     agent = harness.start_agent("a", etcd, 1, *options)
     process_id = harness.wait_for_fault("step")
+    wait_until(lambda: harness.read_events("step_committed", step=2)[1:], "the new name's commit")
     writer.append_rows(draw_rows(2, 300))
     os.kill(process_id, signal.SIGKILL)
     assert agent.get_summary()["committed_samples"] == 1280
