@@ -16,8 +16,8 @@ An audit hook runs before all handlers, but would slow the whole server.
 **Cause.** Its handler was registered after the call had begun. `load_model` also imported its modules outside any call, so a child could inherit the lock of an unfinished import.
 
 **Fix.** `os.register_at_fork` is wrapped, so that each later handler first waits for the calls. This replaces the count of modules, and costs a call nothing.
-Registering ours again after each one would leave a window between the two. `load_model` counts as a call, with its imports.
+Registering ours again after each one would leave a window between the two. The imports of `load_model` count as a call.
 
-**Cost.** A fork waits for a running load, also for its download.
+**Failed attempt.** Counting the whole load as a call blocked all predictions during a download, once a fork was waiting. An independent model-run test found that.
 
 **Test.** `test_fork_waits_before_a_later_library_takes_its_lock` and `test_fork_waits_for_the_imports_of_a_first_load`.

@@ -31,6 +31,7 @@ keeps further threads from exiting (`export/inference/thread_exits.py`). Four th
 | Also ending their teams | 0 of 1,101, of which 409 without the join |
 
 **Cost.** A fork waits up to 2 s after the last call of a native thread that outlives its Python state. Threads that use PyTorch but no model are not covered.
+The first version took the end of each gevent request for the exit of the main thread, so each subprocess stalled the server for 2 s. An independent model-run test found that.
 
 **Test.** `EXITING_THREADS` in `test_forked_worker_answers_and_updates`.
 

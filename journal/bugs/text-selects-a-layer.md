@@ -68,9 +68,15 @@ on the way would refuse `print(shorten(text))`.
 | The model | Cause | Fix |
 |---|---|---|
 | Selects with `x.new_ones(...)`, `ones_like(x)` or `type_as(x)` | Every argument passed on a dependence on values | An argument of which only the type or shape is read does not |
-| Selects with a float buffer | All floating-point state counted as trained | Only trained parameters count, and buffers that the training pass writes or replaces |
+| Selects with a float buffer | All floating-point state counted as trained | Only parameters count, and buffers that the training pass writes or replaces |
 | Dispatches experts by `bincount(argmax, minlength=n)` | The replay counted values that `argmax` cannot return | It keeps the bound of an index through views and copies. Trusting any `minlength` would accept a model that fails to score larger values |
 | Logs in a lambda hook | Only a statement counted as an output call | A lambda's body does too, and any call that resolves to a logging package |
 | Passes a message to a function that returns another argument | Its result was followed, whatever it returned | The result is followed only if the text can reach it |
 
 **Test.** `test_count_of_a_constant_selection_is_accepted` and `test_indirect_messages_are_accepted`.
+
+**Corrections,** after an independent model-run test of these fixes. `Base.method(self, text)` was matched with the wrong parameter, and a decorator's own use of a text was skipped.
+A frozen parameter counted as a constant, although a warm start can load a trained one, and so did an integer buffer that training changes.
+
+**Open.** A warm start can also load other values into a buffer that training does not change. If they give a selection another length, the export scores nothing, as in 0.5.0.
+Counting every buffer refuses correct models. Recording the buffers that determine a guard in `retained_hashes` should fix it, and was not tried.

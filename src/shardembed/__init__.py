@@ -3,6 +3,7 @@
 Each function imports its dependencies when it is called, so importing the package is cheap.
 """
 
+import importlib
 import os
 import time
 from collections.abc import Sequence
@@ -70,14 +71,13 @@ def load_model(
     """Open an exported model in a directory or at a URL. See docs/export-format.md."""
     from shardembed.export.inference.fork_barrier import delay_forks
 
-    @delay_forks  # A child would wait forever for the lock of an unfinished import.
-    def import_and_load() -> "ExportedModel":
-        from shardembed.config.error_redaction import redact_exceptions
-        from shardembed.export.inference import model
+    # A child would wait forever for the lock of an unfinished import.
+    for name in ("shardembed.config.error_redaction", "shardembed.export.inference.model"):
+        delay_forks(importlib.import_module)(name)
+    from shardembed.config.error_redaction import redact_exceptions
+    from shardembed.export.inference import model
 
-        with redact_exceptions():
-            return model.load_model(
-                url, code_directory=code_directory, verify_checksums=verify_checksums
-            )
-
-    return import_and_load()
+    with redact_exceptions():
+        return model.load_model(
+            url, code_directory=code_directory, verify_checksums=verify_checksums
+        )

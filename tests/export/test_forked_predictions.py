@@ -152,3 +152,25 @@ def test_no_call_begins_while_a_fork_waits():
             is_released.set()
             forking_thread.join()
     assert not early_calls
+
+
+def test_load_delays_no_fork_after_its_imports(monkeypatch):
+    """A waiting fork blocks all predictions, and a download can take minutes."""
+    monkeypatch.setattr(
+        "shardembed.export.inference.model.load_model",
+        lambda *_, **__: fork_barrier.thread_state.call_lock.locked(),
+    )
+    assert load_model("model") is False
+
+
+def test_end_of_a_greenlet_is_no_exit_of_the_main_thread():
+    """With gevent, each request has its own `threading.local` in the main thread."""
+    script = """
+import sys
+from shardembed.export.inference import thread_exits
+
+thread_exits.track_thread_exit()
+thread_exits.thread_state.marker = None
+sys.exit(len(thread_exits.exiting_threads))
+"""
+    subprocess.run([sys.executable, "-c", script], check=True)

@@ -211,6 +211,34 @@ def test_count_that_a_changing_buffer_selects_is_no_constant(tmp_path, update):
 
 
 @pytest.mark.parametrize(
+    ("constructor", "update"),
+    [
+        ("self.gates = nn.Parameter(torch.ones(2), requires_grad=False)", "pass"),
+        ("self.register_buffer('gates', torch.tensor([2, 9]))", "self.gates -= 1"),
+    ],
+)
+def test_count_that_other_variable_state_selects_is_no_constant(tmp_path, constructor, update):
+    """A warm start can load a parameter that an earlier job has trained."""
+    forward = f"if self.training: {update}\nextra = len(dense[:, self.gates > 0].unbind(1))"
+    with pytest.raises(InvalidJobError, match=r"cannot be traced.*unbind"):
+        describe_host(create_model_job(tmp_path, constructor, forward))
+
+
+@pytest.mark.xfail(strict=True, reason="README.md", raises=InvalidJobError)
+def test_warm_start_may_load_another_mask_into_a_buffer(tmp_path):
+    constructor = "self.register_buffer('gates', torch.tensor(kwargs['gates']))"
+    forward = "extra = sum(dense[:, self.gates > 0].unbind(1))" + RETURN
+    options = {
+        "model": {"kwargs": {"gates": [1, 0]}},
+        "job_options": {"training": {"max_steps": 0}},
+    }
+    run_reference(create_model_job(tmp_path, constructor, forward, **options), tmp_path / "first")
+    overrides = ["warm_start.path=first", "model.kwargs.gates=[1, 1]"]
+    run_reference(shardembed.load_job(tmp_path / "job.toml", overrides), tmp_path / "model")
+    np.testing.assert_allclose(predict_logits(tmp_path, [2.0, -1.0]), [2, -1], atol=1e-5)
+
+
+@pytest.mark.parametrize(
     ("statements", "expected"),
     [
         ("x = dense[:, 0]; x.data = x.data.clamp(max=5000); extra = dense[:, 0] - x", 2),
@@ -273,6 +301,18 @@ def check_finite(tensor, text):
     assert tensor.isfinite().all(), text
     return tensor
 def shift(tensor, text): return tensor + OFFSETS.get(text, 0.0)
+class Router:
+    def route(self, key, label, tensor): LOGGER.debug(label); return shift(tensor, key)
+def add_offsets(function):
+    @functools.wraps(function)
+    def call(tensor, text): return shift(function(tensor, text), text)
+    return call
+def skip_other_ranks(function):
+    @functools.wraps(function)
+    def call(*args, **kwargs):
+        if not NAMES: return function(*args, **kwargs)
+    return call
+check_and_shift, report_once = add_offsets(check_finite), skip_other_ranks(report)
 LOGGED_LAYER = nn.Identity()
 LOGGED_LAYER.register_forward_hook(lambda layer, inputs, output: LOGGER.debug(f"{output.mean()}"))
 """
@@ -309,6 +349,8 @@ def create_indirect_job(directory, forward, model=None):
         "key = str(torch.from_dlpack(export_tensor(scenes)).tolist()[0])",
         "dense = shift(dense, str(scene)); key = ''",
         "key = ''; dense = (lambda: torch.log(shift(dense, str(scene))))()",
+        "dense = Router.route(Router(), str(scene), 'tower', dense); key = ''",
+        "dense = check_and_shift(dense, str(scene)); key = ''",
         "key = str(convert(scenes).tolist()[0])",
     ],
 )
@@ -325,6 +367,7 @@ LOGGER.debug(f"{scene}" if LOGGER.isEnabledFor(10) else "", OFFSETS.get(str(scen
 fields = {"scene": str(scene)}
 LOGGER.debug(" ".join(f"{name}={text.rjust(8)}" for name, text in fields.items()))
 require(True, f"scene {scene}")
+report_once(0, f"scene {scene}")
 print(Path("scenes").joinpath(str(scene)))
 try: require(False, f"scene {scene}")
 except SceneError as error: LOGGER.debug("%s %s", error, traceback.format_exc())

@@ -8,6 +8,7 @@ that no expression on the way has a side effect, and that no handler reads the e
 import ast
 import builtins
 import functools
+import gc
 import inspect
 import io
 import itertools
@@ -140,7 +141,7 @@ def is_file(file: object) -> bool:
 
 
 def list_receiving_parameters(
-    signature: ast.arguments, call: ast.Call, argument: object
+    signature: ast.arguments, call: ast.Call, argument: object, is_bound: bool
 ) -> list[str]:
     """Return the parameters to which `call` may bind `argument`."""
     names = [each.arg for each in ast.walk(signature) if isinstance(each, ast.arg)]
@@ -150,7 +151,7 @@ def list_receiving_parameters(
     if argument not in call.args or any(isinstance(each, ast.Starred) for each in call.args):
         return names
     index = call.args.index(argument)  # type: ignore[arg-type]
-    is_method = isinstance(call.func, ast.Attribute) and positional[:1] in (["self"], ["cls"])
+    is_method = is_bound and positional[:1] in (["self"], ["cls"])
     variadic = [signature.vararg.arg] if signature.vararg else names
     return positional[index + is_method :][:1] or variadic
 
@@ -186,7 +187,7 @@ class TextFlow:
     def reaches_only_outputs(self, node: ast.AST, child: ast.AST | None = None) -> bool:
         """`child` is the operand of `node` that has the text, if that is known."""
         if isinstance(node, ast.Call):
-            if is_in_place_call(node):
+            if is_in_place_call(node) or (child and self._has_reading_wrapper(node, child)):
                 return False
             is_discarded = isinstance(self._parents[node], ast.Expr | ast.withitem)
             is_known = is_discarded or self._is_known_call(node, child)
@@ -236,7 +237,11 @@ class TextFlow:
         if function is None and isinstance(self._parents[call], ast.Lambda):  # As a hook's body.
             return get_called_name(call) != "log"
         package_name = str(getattr(function, "__module__", "")).partition(".")[0].lstrip("_")
-        return get_called_name(call) == "print" or package_name in LOGGING_PACKAGES
+        return (
+            function is print
+            or get_called_name(call) == "print"
+            or package_name in LOGGING_PACKAGES
+        )
 
     def _is_output_call(self, call: ast.Call, argument: ast.AST | None) -> bool:
         name, function = get_called_name(call), resolve_name(call.func, self._namespace)
@@ -288,8 +293,31 @@ class TextFlow:
         if isinstance(call.func, ast.Attribute) and code.co_varnames[:1] in (("self",), ("cls",)):
             owner = resolve_name(call.func.value, self._namespace)
             namespace = namespace | {code.co_varnames[0]: owner}
+        if wrapped := vars(function).get("__wrapped__"):  # Its own analysis covers that function.
+            cells = zip(code.co_freevars, function.__closure__ or (), strict=True)
+            filled_cells = ((name, cell) for name, cell in cells if gc.get_referents(cell))
+            names = (name for name, cell in filled_cells if cell.cell_contents is wrapped)
+            namespace = namespace | dict.fromkeys(names, print)
         parents, visited = read_parents(code.co_filename), set(self._visited)
         return TextFlow(parents, namespace, None, visited, (self, call), is_result_followed)
+
+    def _is_bound(self, call: ast.Call) -> bool:
+        """Return whether a first parameter `self` or `cls` receives no argument of `call`."""
+        if not isinstance(call.func, ast.Attribute):
+            return False
+        owner = resolve_name(call.func.value, self._namespace)
+        is_class_method = isinstance(resolve_name(call.func, self._namespace), classmethod)
+        return is_class_method or not (inspect.isclass(owner) or inspect.ismodule(owner))
+
+    def _has_reading_wrapper(self, call: ast.Call, argument: ast.AST) -> bool:
+        """Return whether a decorator of the model uses `argument` other than to pass it on."""
+        wrapper = resolve_name(call.func, self._namespace)
+        while inspect.isfunction(wrapper) and (wrapped := vars(wrapper).get("__wrapped__")):
+            is_own = is_user_function(wrapper, self._namespace)
+            if is_own and not self._has_output_parameters(wrapper, call, argument):
+                return True
+            wrapper = wrapped
+        return False
 
     def _has_output_parameters(
         self, function: Any, call: ast.Call, argument: object, is_result_followed: bool = False
@@ -301,7 +329,9 @@ class TextFlow:
             if isinstance(node, ast.Lambda)
             else all(
                 flow._is_output_variable(node, name)
-                for name in list_receiving_parameters(node.args, call, argument)
+                for name in list_receiving_parameters(
+                    node.args, call, argument, self._is_bound(call)
+                )
             )
             for node in definitions
         )

@@ -41,7 +41,8 @@ def find_openmp_pause() -> Callable[[], object] | None:
 
 
 def track_thread_exit() -> None:
-    if thread_state.marker is None:
+    """The main thread outlives its greenlets, each of which has its own `thread_state`."""
+    if thread_state.marker is None and threading.get_native_id() != os.getpid():
         thread_state.marker = ExitMarker()
         weakref.finalize(thread_state.marker, record_exit, threading.get_native_id()).atexit = False
 
@@ -59,6 +60,8 @@ def wait_for_exits() -> None:
     exit_lock.acquire()
     while exiting_threads:
         deadline, native_id = exiting_threads.popleft()
+        if native_id == threading.get_native_id():
+            continue
         while time.monotonic() < deadline and os.path.exists(f"/proc/self/task/{native_id}"):
             time.sleep(POLL_INTERVAL_SECONDS)
 

@@ -62,7 +62,7 @@ class Trace(NamedTuple):
     graph_hash: str
     operator_hash: str  # Like `graph_hash`, without the values of `constants`.
     line_hashes: dict[str, str]  # Of the functions and constants of each source line.
-    changing_names: frozenset[str] = frozenset()  # Of the floating-point state, in training.
+    changing_names: frozenset[str] = frozenset()  # Of the state that training may change.
     needs_current_rules: bool = False  # Whether release 0.5.0 recorded this pass differently.
 
 
@@ -218,8 +218,9 @@ def trace_training(runner: DenseRunner, inputs: SyntheticInput) -> Trace:
     changing_names = frozenset(
         name
         for name, tensor in initial_state.items()
-        if tensor.is_floating_point()
-        and (tensor.requires_grad or name in written_names or state.get(name) is not tensor)
+        if (isinstance(tensor, nn.Parameter) and tensor.is_floating_point())
+        or name in written_names
+        or state.get(name) is not tensor
     )
     trace = finish_trace(recorder, recorder.add_node(OUTPUT, root))
     return trace._replace(changing_names=changing_names)
