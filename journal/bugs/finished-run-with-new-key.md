@@ -12,3 +12,11 @@
 **Test.** `test_finished_cold_start_replaces_a_later_night_only_under_a_new_name` in `tests/export/test_run_keys.py`.
 
 **Cost.** Such a rerun exits with 3, where one with the same key exits with 0: the output knows the run only by its old key.
+
+## An unfinished attempt still does (open)
+
+An independent model-run test preempted a named cold start, published another attempt with late rows and a night on top of it, and resumed the first.
+That one records the later night at its last step, and replaces it.
+
+The output knows the name under another key, but so it does for a job that is continued with more steps, which may replace later nights.
+Its log does not record which job published an entry, so no fix was built. `test_resumed_cold_start_replaces_no_successor_of_another_attempt` is an expected failure.

@@ -68,3 +68,17 @@ now compared with an estimate of a whole input. A resumed run of 0.5.0 had the s
 **Cost.** The first night after such an upgrade has no check of its labels and features.
 
 **Test.** `tests/compatibility/test_released_prefix_statistics.py`.
+
+## Three faults of these fixes
+
+An independent model-run test found them. Only unreleased code had them.
+
+| Symptom | Fix |
+|---|---|
+| Between two shortened nights, the loss of a feature with a share of 30% passed | The error was subtracted twice. The significance is now judged against the estimate itself |
+| A shortened first night stored a rate of 0 for a label in one partition, which withheld all later nights | A label without a baseline is counted on all rows too, within the same 2^28 cells. That costs such a run a second read |
+| The rerun of a night that 0.5.0 had withheld lost its baseline, and was published | A finished run keeps it. One that is resumed before its end remains unchecked |
+
+The tests are `test_loss_of_a_feature_is_found_between_two_shortened_nights`, the one after it, and `test_only_a_finished_run_keeps_the_baseline_that_judged_it`.
+
+**Not examined.** With large row groups, the 64 ranges can be from only 16 of them, so their error can be twice the assumed one.

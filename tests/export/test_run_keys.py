@@ -361,6 +361,18 @@ def test_finished_cold_start_replaces_a_later_night_only_under_a_new_name(
     assert (nights.read_published_digest() == later_digest) == bool(expected_status)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md")
+def test_resumed_cold_start_replaces_no_successor_of_another_attempt(nights):
+    sections = {"warm_start": None, "training": DEADLINE | {"run_name": "first"}}
+    settings = load_job(nights.write_job(**sections))
+    job = ResumableJob(settings, nights.output_directory)
+    job.commit_steps(30)
+    nights.run_night(sample_count=256, **sections)
+    expected = nights.run_night(sample_count=256)["model_digest"]
+    job.resume_job(settings, nights.output_directory)
+    assert nights.read_published_digest() == expected
+
+
 def test_first_name_does_not_publish_a_withdrawn_intermediate_commit(nights):
     job_path = nights.write_job(training=DEADLINE)
     job = ResumableJob(load_job(job_path), nights.output_directory)

@@ -94,6 +94,24 @@ def test_loss_of_a_rare_feature_is_found_after_a_shortened_night(nights):
         nights.run_night({"price": make_null}, sample_count=ROW_COUNT)
 
 
+@pytest.mark.parametrize("nights", ["ranges"], indirect=True)
+def test_loss_of_a_feature_is_found_between_two_shortened_nights(nights):
+    def select_rows(values):
+        return pa.array(values, mask=np.arange(len(values)) % 4 > 0)
+
+    nights.run_night({"price": select_rows}, sample_count=ROW_COUNT, training=PREFIX)
+    with pytest.raises(QualityGateError, match="share of dense feature 'price' fell"):
+        nights.run_night({"price": make_null}, sample_count=ROW_COUNT, training=PREFIX)
+
+
+@pytest.mark.parametrize("nights", ["ranges"], indirect=True)
+def test_shortened_first_night_counts_the_label_of_a_small_partition(nights):
+    corrupt = {"label": lambda values: (np.arange(len(values)) - 187) // 100 == 0}
+    for training in PREFIX, {}:
+        summary = nights.run_night(corrupt, sample_count=ROW_COUNT, training=training)
+        assert summary["model_digest"] == nights.read_published_digest()
+
+
 @pytest.mark.parametrize("corrupt", [{"label": lose_half}, {"item": make_null}])
 def test_corrupt_input_is_withheld_although_nights_are_shortened(nights, corrupt):
     run_ordered_night(nights, training=PREFIX)

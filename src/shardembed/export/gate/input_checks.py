@@ -155,7 +155,8 @@ def find_coverage_drop(
     if feature.baseline is None:
         return None
     new, old = statistics.get_coverage(feature), feature.baseline.get_min_coverage()
-    is_significant = old.value - new.value > compute_estimate_error(statistics.size, old.value)
+    share = feature.baseline.coverage.value  # `old` already allows for the error of an estimate.
+    is_significant = share - new.value > compute_estimate_error(statistics.size, share)
     finding: str | None
     if is_significant and has_dropped(new, old, 1 - limit):
         finding = (

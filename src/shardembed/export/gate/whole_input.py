@@ -23,11 +23,13 @@ logger = logging.getLogger(__name__)
 def measure_input(
     job: Job, listing: Listing, trained: InputStatistics, on_progress: Callable[[], None]
 ) -> InputStatistics:
-    """A label may be positive in only one partition, so its change is verified on all rows."""
+    """A label may be positive in only one partition, so all rows verify a new or changed rate."""
     estimate, config = estimate_input(job, listing, trained, on_progress), job.export
     limit = config.max_label_rate_change
     labels = (each for each in estimate.labels if each.name not in config.unchecked_columns)
-    if limit == "off" or not any(find_rate_change(each, limit) for each in labels):
+    if limit == "off" or estimate.size.sample_count == estimate.size.row_count:
+        return estimate
+    if all(each.baseline and not find_rate_change(each, limit) for each in labels):
         return estimate
     try:
         return count_all_labels(job, listing, estimate, on_progress)

@@ -395,7 +395,9 @@ def resume_run(
     check_renamed_run(job, commit.unpinned_job or job, stored)
     has_new_key = current.run_key != stored.run_key
     if (statistics := stored.input_statistics) and not statistics.has_raw_null_counts:
-        statistics = remove_default_coverages(job, remove_prefix_baselines(statistics))
+        statistics = remove_default_coverages(job, statistics)
+        if not (stored.end_reason and commit.end_reason):  # A withheld model must stay withheld.
+            statistics = remove_prefix_baselines(statistics)
     own_files = stored.own_files if is_keyed and not has_new_key else None
     # A finished result is no newer for its new key, unless a new name declares a new run.
     is_renamed = current.run_name not in (None, stored.run_name)
