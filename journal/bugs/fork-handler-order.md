@@ -21,3 +21,6 @@ Registering ours again after each one would leave a window between the two. The 
 **Failed attempt.** Counting the whole load as a call blocked all predictions during a download, once a fork was waiting. An independent model-run test found that.
 
 **Test.** `test_fork_waits_before_a_later_library_takes_its_lock` and `test_fork_waits_for_the_imports_of_a_first_load`.
+
+**Open.** No handler exists yet while the first `load_model` imports the barrier itself. Importing it with the package would wrap `os.register_at_fork` in every agent and worker.
+A library that is imported while a fork waits also runs its later handlers without its first, which prints an ignored error about a lock.

@@ -88,7 +88,13 @@ os._exit(0)
     subprocess.run([sys.executable, "-c", script, str(is_imported_in_call)], check=True)
 
 
-def test_fork_waits_for_the_imports_of_a_first_load():
+KNOWN_ISSUE = pytest.mark.xfail(
+    strict=True, reason="README.md", raises=subprocess.CalledProcessError
+)
+
+
+@pytest.mark.parametrize("module_name", ["model", pytest.param("fork_barrier", marks=KNOWN_ISSUE)])
+def test_fork_waits_for_the_imports_of_a_first_load(module_name):
     """A child would wait forever for the lock of a module that another thread was importing."""
     script = """
 import os, sys, threading
@@ -97,10 +103,11 @@ import shardembed
 is_importing, is_forked, is_resumed = (threading.Event() for _ in range(3))
 
 def block_import(frame, event, argument):
-    if frame.f_globals.get("__name__") == "shardembed.export.inference.model":
+    if frame.f_globals.get("__name__") == f"shardembed.export.inference.{sys.argv[1]}":
         is_importing.set()
         barrier = sys.modules.get("shardembed.export.inference.fork_barrier")
-        while not (is_forked.wait(0.001) or (barrier and barrier.registry_lock.locked())):
+        lock = getattr(barrier, "registry_lock", threading.Lock())
+        while not (is_forked.wait(0.001) or lock.locked()):
             pass
         is_resumed.set()
         sys.exit()
@@ -113,7 +120,7 @@ if (process_id := os.fork()) == 0:
     os._exit(0 if is_resumed.is_set() else 1)
 os._exit(os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1]))
 """
-    subprocess.run([sys.executable, "-c", script], check=True)
+    subprocess.run([sys.executable, "-c", script, module_name], check=True)
 
 
 def test_fork_inside_a_call_does_not_wait_for_that_call():
