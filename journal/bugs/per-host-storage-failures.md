@@ -52,7 +52,7 @@ body limit. 14 generations had the same members, and nothing was committed in 16
 
 **Cause.** The check of `commit.url` wrote 16 KiB, which succeeded.
 
-**Fix** (`check_commit_url`). A host remembers the size of its largest unfinished write to the URL. Its check uploads that much, up to
+**Fix** (`create_url_check`). A host remembers the size of its largest unfinished write to the URL. Its check uploads that much, up to
 just under 10 MiB, until it has succeeded once. In one run of the same test, a commit followed after 39 s and three failed generations.
 
 **Rejected.** A back-off for the host that reports the failure, as for a failed disk: it would blame one host for a common outage. A large
@@ -63,6 +63,20 @@ probe on all hosts: a size limit above that of the job's files would then exclud
 **Not detected.** A host that fails only multipart uploads. Each failed probe of that kind could leave an incomplete upload.
 
 **Test.** `test_storage_check_fails_if_only_large_uploads_fail` in `tests/cluster/test_degraded_members.py`.
+
+<a id="listings-fail-on-the-coordinator"></a>
+
+## A coordinator that alone could not list `commit.url` never resigned (0.5.1)
+
+**Found by** an independent model-run test, as a suspicion. With status 503 for each listing of the coordinator of four hosts, nothing was committed in 160 s.
+
+**Cause.** Each generation begins with a listing, but the check of `commit.url` only wrote and read.
+
+**Fix** (`create_url_check`). The check also lists the location. In one run of the same test, two commits followed within 21 s.
+
+**Cost.** While checks run, each agent lists the URL every 30 s, and at each check while that fails.
+
+**Test.** `test_storage_check_fails_if_only_listings_fail` in `tests/cluster/test_degraded_members.py`.
 
 <a id="leaving-host-without-url-stalls-job"></a>
 

@@ -14,6 +14,7 @@ import pytest
 from shardembed.checkpoint.errors import CommitWriteError
 from shardembed.checkpoint.object_store import open_store
 from shardembed.checkpoint.redundancy.locations import Locations
+from shardembed.cluster.agent import host_checks
 from shardembed.cluster.agent.host_checks import (
     check_listed_file,
     create_file_check,
@@ -229,6 +230,23 @@ def test_storage_check_fails_if_only_large_uploads_fail(tmp_path):
         with inject_faults(fail_large_upload):  # After a success, the probes are small again.
             assert count_failed_checks(checks) == 0
     assert not list(url.glob("probe-*"))
+
+
+def test_storage_check_fails_if_only_listings_fail(tmp_path, monkeypatch):
+    def list_files():
+        if errors:
+            raise errors.pop()
+        return {}
+
+    clock, errors = SimpleNamespace(monotonic=lambda: 0.0), []
+    store = open_store(str(tmp_path / "url"))
+    monkeypatch.setattr(store, "list_files", list_files)
+    monkeypatch.setattr(host_checks, "time", clock)
+    checks = build_storage_checks(create_job(tmp_path / "job"), store)
+    errors += [OSError(errno.EIO, "503 Slow Down")] * 2
+    assert count_failed_checks(checks) == 0  # A listing that has succeeded is not repeated at once.
+    clock.monotonic = lambda: 30.0
+    assert [count_failed_checks(checks) for _ in range(3)] == [1, 1, 0]
 
 
 @pytest.mark.parametrize("bucket_index", [0, 1])

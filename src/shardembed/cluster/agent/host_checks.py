@@ -47,6 +47,8 @@ MAX_ERROR_LENGTH = 300
 TRANSFER_BYTES = 16 << 10
 # The largest request of an S3 upload that needs no multipart upload, which a failure would leave.
 MAX_UPLOAD_PROBE_BYTES = (10 << 20) - 1
+# The minimum time after a successful listing of `commit.url`, which can take many requests.
+LISTING_CHECK_SECONDS = 30.0
 MAX_CHECKED_PATTERN_COUNT = 8
 MAX_FILE_CHECK_COUNT = 8
 WARM_START_CHECK_NAME = "warm_start.path"
@@ -144,13 +146,22 @@ def probe_store(store: ManagedFileStore, name: str, byte_count: int = 0) -> None
             store.delete_file(name)
 
 
-def check_commit_url(locations: Locations, probe_name: str) -> None:
-    """A proxy may refuse only large uploads, so a failed size is tried until it succeeds."""
-    assert locations.shared_store
-    byte_count = locations.failed_upload_bytes
-    probe_store(locations.shared_store, probe_name, byte_count)
-    if locations.failed_upload_bytes == byte_count:
-        locations.failed_upload_bytes = 0
+def create_url_check(locations: Locations, probe_name: str) -> Callable[[], None]:
+    """Only large uploads or listings may fail, so each is repeated until it succeeds."""
+    listing_time = -math.inf
+
+    def check_url() -> None:
+        nonlocal listing_time
+        assert locations.shared_store
+        byte_count = locations.failed_upload_bytes
+        probe_store(locations.shared_store, probe_name, byte_count)
+        if locations.failed_upload_bytes == byte_count:
+            locations.failed_upload_bytes = 0
+        if time.monotonic() - listing_time >= LISTING_CHECK_SECONDS:
+            locations.shared_store.list_files()
+            listing_time = time.monotonic()
+
+    return check_url
 
 
 def probe_disk(state_directory: Path) -> None:
@@ -176,8 +187,7 @@ def list_storage_reads(host: Host, prepared: PreparedJob) -> dict[str, Callable[
         if listing.files:
             reads[f"data.{listing.source_key}"] = create_pattern_check(job, listing)
     if (locations := host.checkpointer.locations).shared_store:
-        probe_name = f"probe-{host.member.disk_id}"
-        reads["commit.url"] = functools.partial(check_commit_url, locations, probe_name)
+        reads["commit.url"] = create_url_check(locations, f"probe-{host.member.disk_id}")
     return reads
 
 
