@@ -160,7 +160,7 @@ def find_coverage_drop(
     finding: str | None
     if is_significant and has_dropped(new, old, 1 - limit):
         finding = (
-            f"the non-null share of {describe_feature(feature)} fell from {100 * old.value:.3g}% "
+            f"the non-null share of {describe_feature(feature)} fell from {100 * share:.3g}% "
             f"to {100 * new.value:.3g}%"
         )
     else:
