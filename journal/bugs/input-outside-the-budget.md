@@ -68,6 +68,9 @@ All limits of the last four rows are 3 above the least accepted. The peaks omit 
 A plan review finds no better plan on such hosts, since it counts the evaluation's memory. With 500 MiB free, a loader of 47 million IDs took 2.1, 2.9 and 2.3 s of CPU time instead of 1.7, 1.5 and 1.9.
 With ample memory, it took 1.8, 1.8 and 1.2 s instead of 2.0, 1.5 and 2.1.
 
+**Still open:** those recoveries. Planning an evaluation's key buffers and replies would not prevent them, since its terms are dropped near the least accepted memory.
+Raising the terms of training would refuse jobs that finish. The expected failure in `tests/planner/test_planned_memory.py` shows the missing terms, not the recoveries, whose count varies.
+
 ## The budget included the memory that tracks rows
 
 **Found by** a model-run review of the plan for 4 billion rows on 64 hosts.

@@ -50,3 +50,15 @@ def test_tables_that_do_not_fit_are_refused_with_exit_status_2(tmp_path):
     with pytest.raises(InfeasiblePlanError, match=r"shortfall is \d+ bytes.*Use \d+ hosts") as info:
         run_plan(write_job(tmp_path, tables=[table]))
     assert info.value.exit_status == 2
+
+
+def test_alternatives_omit_the_memory_of_evaluations_if_the_plan_does(tmp_path):
+    path = write_job(tmp_path, commit={"buffer_fraction": 0})
+    host_bytes = json.loads(run_plan(path, "--json").stdout)["max_host_memory_bytes"] + 8 * 2**20
+    # An intermediate evaluation would need 32 MiB for its loader.
+    expected, evaluating = (
+        json.loads(run_plan(path, "--json", f"--host-memory={host_bytes}", *options).stdout)
+        for options in ([], ["--set=evaluation.interval_steps=2"])
+    )
+    assert not any(each["refusal"] for each in expected["alternatives"])
+    assert evaluating["alternatives"] == expected["alternatives"]

@@ -1,5 +1,7 @@
 """The size of a batch follows its decoded values, not its bytes in the file."""
 
+import weakref
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.orc
@@ -135,6 +137,42 @@ def test_uneven_orc_lists_of_any_type_are_read_in_small_batches(tmp_path, monkey
         assert pa.Table.from_batches(batches)[name].equals(table[name][700:1900])
         assert max(batch.nbytes for batch in batches) < 2 * parquet.MIN_BATCH_BYTES
         assert len(batches) < 20
+
+
+@pytest.mark.parametrize(("long_row_count", "max_batch_count"), [(1, 3), (4, 2000)])
+def test_very_long_orc_lists_do_not_make_the_reader_hold_a_batch_per_row(
+    tmp_path, monkeypatch, long_row_count, max_batch_count
+):
+    monkeypatch.setattr(parquet, "read_available_memory", lambda: 0)
+    lengths = np.ones(2000, np.int64)
+    lengths[1900 : 1900 + long_row_count] = 2**19  # 4 MiB each, which exceeds the limit of a batch.
+    items = pa.ListArray.from_arrays(np.append(0, np.cumsum(lengths)), np.arange(lengths.sum()))
+    table = pa.table({"item": items, "row": np.arange(2000)})
+    pyarrow.orc.write_table(table, path := tmp_path / "items.orc")
+    iterate_batches, references, live_counts = pyarrow.orc.ORCFile.iter_batches, [], []
+
+    def track_batches(reader, size, stripes, names):
+        for batch in iterate_batches(reader, size, stripes, names):
+            if "row" in names:  # The scan reads only lists.
+                references.append(weakref.ref(batch))
+                live_counts.append(sum(each() is not None for each in references))
+            yield batch
+
+    monkeypatch.setattr(pyarrow.orc.ORCFile, "iter_batches", track_batches)
+    rows = OrcSource(create_handle(str(path))).read_rows([0, 1], 0, 2000, False)
+    assert pa.Table.from_batches([each.batch for each in rows]) == table
+    assert len(references) <= max_batch_count
+    assert max(live_counts) < 50  # Each takes about 1 KiB per column.
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md")
+def test_consecutive_long_orc_strings_are_read_in_small_batches(tmp_path, monkeypatch):
+    monkeypatch.setattr(parquet, "read_available_memory", lambda: 0)
+    cells = ["7"] * 20_000
+    cells[12_345:12_385] = ["7" * 240_000] * 40
+    pyarrow.orc.write_table(pa.table({"item": cells}), path := tmp_path / "items.orc")
+    batches = OrcSource(create_handle(str(path))).read_rows([0], 0, 20_000, False)
+    assert max(rows.batch.nbytes for rows in batches) < 2 * parquet.MIN_BATCH_BYTES
 
 
 def test_scanner_counts_the_values_of_each_row(tmp_path):

@@ -19,6 +19,7 @@ from tests.support.planning import (
     change_table,
     create_checked_plan,
     draw_statistics,
+    force_settings,
 )
 
 
@@ -57,6 +58,27 @@ def test_samples_of_an_intermediate_evaluation_are_planned():
     assert with_evaluation.input_bytes == pytest.approx(2 * without.input_bytes)
     assert with_evaluation.private_bytes - without.private_bytes >= 32 * 2**20
     assert with_evaluation.buffer_bytes - without.buffer_bytes >= 80 * without.lookup_count
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md")
+@pytest.mark.parametrize("settings", [{"dynamic": True}, {"embedding_dim": 256}], ids=str)
+def test_key_buffers_and_replies_of_an_intermediate_evaluation_are_planned(settings):
+    def compute_evaluation_bytes(job):
+        job = force_settings(
+            job, sharding="row_wise", scheme="dedup", relocation=False, hot_rows=0, route="direct"
+        )
+        job = replace(job, data=replace(job.data, eval="unused"))
+        evaluating = replace(job, evaluation=replace(job.evaluation, interval_steps=50))
+        without, with_evaluation = (
+            create_checked_plan(each, draw_statistics(SMALL_TABLES), build_cluster(2)).estimate
+            for each in (job, evaluating)
+        )
+        return with_evaluation.hosts[0].memory_bytes - without.hosts[0].memory_bytes
+
+    # A host has over 5,000 distinct IDs of this table per step, each with a query and a reply.
+    job = build_job(SMALL_TABLES)
+    changed_bytes = compute_evaluation_bytes(change_table(job, 0, **settings))
+    assert changed_bytes - compute_evaluation_bytes(job) > 5000 * 100
 
 
 def test_intermediate_evaluations_do_not_make_the_planner_refuse_a_job():

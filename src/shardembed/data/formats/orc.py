@@ -1,7 +1,7 @@
 """Listing and reading ORC files."""
 
 import itertools
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 
 import pyarrow as pa
 import pyarrow.orc
@@ -29,6 +29,8 @@ from shardembed.errors import InvalidInputError
 TRANSACTION_COLUMN_NAMES = {"operation", "originalTransaction", "rowId", "row"}
 # A batch whose row count follows from the mean row may be this much larger than expected.
 MAX_BATCH_FACTOR = 1.5
+# Even a batch of one row takes about 1 KiB per column, so this many are concatenated at once.
+MERGED_PART_COUNT = 16
 
 
 def has_timestamps(data_type: pa.DataType) -> bool:
@@ -50,12 +52,16 @@ def iterate_parts(name: str, data_type: pa.DataType) -> Iterator[tuple[str, pa.D
 
 
 def merge_batches(
-    batches: Iterable[pa.RecordBatch], max_row_count: int, max_bytes: int
+    batches: Iterable[pa.RecordBatch],
+    max_row_count: int,
+    max_bytes: int,
+    on_progress: Callable[[], None],
 ) -> Iterator[pa.RecordBatch]:
     """Concatenate consecutive batches within both limits."""
     parts: list[pa.RecordBatch] = []
     row_count = byte_count = 0
     for batch in batches:
+        on_progress()
         batch_bytes = batch.get_total_buffer_size()
         if parts and (
             row_count + len(batch) > max_row_count or byte_count + batch_bytes > max_bytes
@@ -63,6 +69,9 @@ def merge_batches(
             yield pa.concat_batches(parts)
             parts, row_count, byte_count = [], 0, 0
         parts.append(batch)
+        # Only parts of equal length are merged, so that each row is copied a few times at most.
+        while len(parts) >= MERGED_PART_COUNT and len(parts[-MERGED_PART_COUNT]) == len(parts[-1]):
+            parts[-MERGED_PART_COUNT:] = [pa.concat_batches(parts[-MERGED_PART_COUNT:])]
         row_count, byte_count = row_count + len(batch), byte_count + batch_bytes
     if parts:
         yield pa.concat_batches(parts)
@@ -114,7 +123,7 @@ class OrcSource(ColumnarSource):
                 if size == batch_size:
                     return iter(batches)
                 parts = itertools.islice(batches, -(-row_count // size))
-                return merge_batches(parts, batch_size, get_batch_bytes())
+                return merge_batches(parts, batch_size, get_batch_bytes(), self.handle.on_progress)
 
             stripes = self.find_groups(start, stop)
             row = self.group_starts[stripes.start]

@@ -73,7 +73,11 @@ def scan_row_bytes(
 
 
 def limit_batch_size(row_bytes: NDArray[np.float64], batch_size: int, max_bytes: float) -> int:
-    """Halve `batch_size` until no batch of the rows exceeds `max_bytes`, or it is 1."""
+    """Halve `batch_size` until no batch of the rows exceeds `max_bytes`, or it is 1.
+
+    No `batch_size` divides a row, so the longest one may share its batch with half of `max_bytes`.
+    """
+    max_bytes = max(max_bytes, row_bytes.max(initial=0) + max_bytes / 2)
     while batch_size > 1:
         if np.add.reduceat(row_bytes, np.arange(0, len(row_bytes), batch_size)).max() <= max_bytes:
             break

@@ -31,7 +31,12 @@ message_type { name: "Stripe"
   field { name: "footer_length" number: 4 type: TYPE_UINT64 }
   field { name: "row_count" number: 5 type: TYPE_UINT64 } }
 message_type { name: "StripeFooter"
+  field { name: "streams" number: 1 label: LABEL_REPEATED type_name: "Stream" }
   field { name: "encodings" number: 2 label: LABEL_REPEATED type_name: "Encoding" } }
+message_type { name: "Stream"
+  field { name: "kind" number: 1 type: TYPE_UINT32 }
+  field { name: "column" number: 2 type: TYPE_UINT32 }
+  field { name: "length" number: 3 type: TYPE_UINT64 } }
 message_type { name: "Encoding"
   field { name: "kind" number: 1 type: TYPE_UINT32 } }
 message_type { name: "Type"
@@ -61,6 +66,17 @@ def encode_tail(tail: Any) -> bytes:
     footer = encode_chunks(footer, postscript.compression, postscript.block_size)
     postscript.footer_length, postscript.metadata_length = len(footer), 0
     return bytes(footer + postscript.SerializeToString() + bytes([postscript.ByteSize()]))
+
+
+def check_streams(stripe: Any, footer: Any) -> None:
+    """Raise ValueError unless the streams in `footer` are distinct and fill `stripe` exactly.
+
+    Otherwise Arrow can decode other bytes as list lengths, and crash when it allocates the lists.
+    """
+    if sum(each.length for each in footer.streams) != stripe.index_length + stripe.data_length:
+        raise ValueError("The stream lengths do not add up to the length of the stripe.")
+    if len({(each.column, each.kind) for each in footer.streams}) < len(footer.streams):
+        raise ValueError("A column has two streams of the same kind.")
 
 
 class OrcTail:
@@ -111,6 +127,7 @@ class OrcTail:
         data_start = stripe.offset + stripe.index_length
         content = file.read_at(stripe.footer_length, data_start + stripe.data_length)
         footer = StripeFooter.FromString(decode_chunks(content, *codec))
+        check_streams(stripe, footer)
         for column, encoding in zip(tail.footer.types, footer.encodings, strict=True):
             if not column.subtypes:
                 column.Clear()
