@@ -71,6 +71,11 @@ With ample memory, it took 1.8, 1.8 and 1.2 s instead of 2.0, 1.5 and 2.1.
 **Still open:** those recoveries. Planning an evaluation's key buffers and replies would not prevent them, since its terms are dropped near the least accepted memory.
 Raising the terms of training would refuse jobs that finish. The expected failure in `tests/planner/test_planned_memory.py` shows the missing terms, not the recoveries, whose count varies.
 
+An independent model-run test also saw OOM kills after 7 to 12 such recoveries, on one host with 200 IDs per sample under 1.335 and 1.36 GiB. 0.5.0 was killed at step 0.
+Four repeats on other cores finished with 20 to 22 recoveries, at peaks of 1.29 to 1.33 GiB. One of them had a diagnostic garbage collection at each restore, which freed at most 2 MiB,
+and the agent stayed at about 320 MiB. The likely cause is the evaluation's reader: the budget does not count its batch, and such a plan has no margin.
+Reserving it would refuse jobs that finish, or leave their steps too small a budget, so it was not tried. That has an expected failure in the same file.
+
 ## The budget included the memory that tracks rows
 
 **Found by** a model-run review of the plan for 4 billion rows on 64 hosts.

@@ -100,6 +100,23 @@ def test_intermediate_evaluations_do_not_make_the_planner_refuse_a_job():
     assert not is_accepted(evaluating, min_mib - 1)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md")
+def test_full_host_reserves_memory_for_the_reader_of_an_intermediate_evaluation():
+    job, statistics = build_job(SMALL_TABLES), draw_statistics(SMALL_TABLES)
+    job = replace(job, data=replace(job.data, eval="unused"))
+    job = replace(job, commit=replace(job.commit, buffer_fraction=0.0))
+    evaluating = replace(job, evaluation=replace(job.evaluation, interval_steps=50))
+    estimate = create_checked_plan(job, statistics, build_cluster(1)).estimate
+    cluster = build_cluster(1, memory_bytes=estimate.max_host_memory_bytes + 2**20)
+    layouts = build_table_layouts(job, DENSE_ROW_COUNT)
+    without, with_evaluation = (
+        create_fitting_plan(each, layouts, statistics, cluster).estimate.hosts[0]
+        for each in (job, evaluating)
+    )
+    (host,) = cluster.hosts  # The budget does not count the batch that a reader decodes.
+    assert with_evaluation.count_reserved_bytes(host) > without.count_reserved_bytes(host) + 2**20
+
+
 def test_heap_may_take_the_planned_buffers_and_the_unplanned_memory_but_not_the_shards():
     job, cluster = build_job(SMALL_TABLES), build_cluster(3)
     plan, estimate = create_checked_plan(job, draw_statistics(SMALL_TABLES), cluster)
