@@ -139,6 +139,7 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [A late host kept its work on 3 hosts, and does on small grids](no-balancing-on-few-hosts.md)
 - [Generated code selected other buckets, and omitted range checks](operators-differ-from-aten.md)
 - [An ORC stripe was decoded whole](orc-stripe-decoded-whole.md)
+- [An outage during an ORC read ended the job as invalid input](orc-read-error-loses-its-class.md)
 - [A resume with another `--output` replaced a later night](other-output-replaces-later-night.md)
 - [A hung mount at `commit.url` kept agents from a signal, and discarded their steps](outage-of-the-commit-location.md)
 - [A step above the limit of a message ended with status 1](oversized-step-status.md)

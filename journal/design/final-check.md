@@ -35,3 +35,20 @@ A third of them had over 20% steal time under load, and the calibration measured
 
 The machines and the plan both differ from the earlier run's, and the old source did not run on these machines. So this run neither shows nor excludes a regression.
 It showed one defect: [the spare that had preloaded was not chosen](../bugs/preloading-spare-not-chosen.md).
+
+## The reproductions of earlier bugs
+
+The 279 scripts of the independent model-run tests of releases 0.4.0 to 0.5.0 ran on `2de4a9c4`, under load. 256 passed, and two more on an unchanged rerun.
+A model that wrote none of the fixes adapted the other 21, kept their pass conditions, and saw each copy pass:
+
+| Scripts | Why the original does not pass | The copy |
+|---|---|---|
+| 17 | They lack a setting that 0.5.0 already required (`raw_outputs`, `gate_metrics`, `deadline_reserve_seconds`, `allow_repeated_files`), or expect a status or file that 0.5.0 had changed | Has that setting or expectation |
+| A publication during a warm start | It waits for a HEAD request, and the index is read with GET | Counts GETs, and may miss the window. `test_publication_while_the_hosts_read_the_warm_start` hits it at a named point |
+| A restore starves heartbeats | It reads a constant that the fix deleted | Omits that line. The longest gap was 0.6 s |
+| A blocked deletion prevents the exit | Its `strace` keeps the exited agent from being reaped | Requires status 75. It fails on 0.5.0 |
+| A re-elected coordinator ignores an adoption | Of 8 runs, 4 passed, 3 lost their set-up race, and 1 had its next commit after 46 s instead of 30, without a replay. The automatic interval under load is the likely cause; that run's files were not kept | Has a fixed interval. It passed twice, and fails on 0.5.0 |
+
+That model read the project's tests of 12 of these triggers. Eleven are as strict. That of the blocked deletion checks the store's close, not the process's exit.
+It matched the others by name only, and found no test of one, a regression model's output.
+One script without a verdict showed that bags that grow during a job take up to 16% more memory than the first plan, if no limit applies.

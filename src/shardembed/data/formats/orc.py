@@ -11,6 +11,7 @@ from shardembed.data.decoding.columns import get_element_type
 from shardembed.data.decoding.decode import RawRows
 from shardembed.data.decoding.nested import list_leaf_paths, list_prefixes, select_leaves
 from shardembed.data.formats.columnar import ColumnarSource
+from shardembed.data.formats.orc_files import open_orc_file
 from shardembed.data.formats.orc_list_lengths import (
     count_scan_rows,
     limit_batch_size,
@@ -80,7 +81,7 @@ def merge_batches(
 class OrcSource(ColumnarSource):
     def __init__(self, handle: InputHandle) -> None:
         super().__init__(handle)
-        with handle.open_file() as file:
+        with open_orc_file(handle) as file:
             reader = pyarrow.orc.ORCFile(file)
             self.size, self._schema = file.size(), reader.schema
             tail = reader.reader.serialized_file_tail()
@@ -112,7 +113,7 @@ class OrcSource(ColumnarSource):
         ]
         sizes = zip(self._schema.names, self._tail.column_row_bytes, strict=True)
         batch_size = count_batch_rows(sum(size for name, size in sizes if name in prefixes))
-        with self.handle.open_file() as file:
+        with open_orc_file(self.handle) as file:
             reader = pyarrow.orc.ORCFile(self._hide_unused_timestamps(file, set(names)))
 
             def read_stripe(stripe: int) -> Iterator[pa.RecordBatch]:
