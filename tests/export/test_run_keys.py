@@ -361,16 +361,34 @@ def test_finished_cold_start_replaces_a_later_night_only_under_a_new_name(
     assert (nights.read_published_digest() == later_digest) == bool(expected_status)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md")
-def test_resumed_cold_start_replaces_no_successor_of_another_attempt(nights):
+@pytest.mark.parametrize("starts_first", [True, False])
+def test_resumed_cold_start_replaces_no_successor_of_another_attempt(nights, starts_first):
     sections = {"warm_start": None, "training": DEADLINE | {"run_name": "first"}}
     settings = load_job(nights.write_job(**sections))
+    if not starts_first:
+        nights.run_night(sample_count=256, **sections)
     job = ResumableJob(settings, nights.output_directory)
     job.commit_steps(30)
-    nights.run_night(sample_count=256, **sections)
+    if starts_first:
+        nights.run_night(sample_count=256, **sections)
     expected = nights.run_night(sample_count=256)["model_digest"]
-    job.resume_job(settings, nights.output_directory)
+    assert job.resume_job(settings, nights.output_directory) == 3
     assert nights.read_published_digest() == expected
+    restore_previous_export(nights.output_directory)  # To the result of the other attempt.
+    assert job.resume_job(settings, nights.output_directory) == 0
+
+
+def test_named_cold_start_with_more_steps_replaces_a_later_night(nights):
+    training, output = {"run_name": "first", "max_steps": 1}, nights.output_directory
+    job_path = nights.write_job(sample_count=256, warm_start=None, training=training)
+    job = ResumableJob(load_job(job_path), output)
+    job.commit_steps(1)
+    assert job.resume_job(load_job(job_path), output) == 0
+    later_digest = nights.run_night(sample_count=256)["model_digest"]
+    settings = load_job(job_path, ["training.max_steps=2"])
+    job.add_steps(settings)
+    assert job.resume_job(settings, output) == 0
+    assert nights.read_published_digest() != later_digest
 
 
 def test_first_name_does_not_publish_a_withdrawn_intermediate_commit(nights):

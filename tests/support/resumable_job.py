@@ -59,6 +59,18 @@ class ResumableJob:
         if self.is_complete:
             self._provenance = end_run(job, self._provenance, self._output, "completed")
 
+    def add_steps(self, job):
+        """Resume the commit with a larger `training.max_steps`, and commit the remaining steps."""
+        listing, step = self._inputs.listing, self._trainer.progress.step
+        step_count = StepSchedule(job, listing, "train").step_count
+        self._inputs = self._inputs._replace(job=job, step_count=step_count)
+        provenance = resume_run(self._inputs, ResumedCommit(self._provenance, None, 0, None, False))
+        batches = iterate_batches(job, listing, "train", step, SkippedSampleQueue(job))
+        with isolate_torch_state():
+            for batch in itertools.islice(batches, step_count - step):
+                self._trainer.run_step(batch)
+        self._provenance = end_run(job, provenance, self._output, "completed")
+
     def _build_summary(self, stop_reason):
         return Summary(
             committed_step=self._trainer.progress.step,

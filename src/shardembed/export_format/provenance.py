@@ -78,6 +78,8 @@ class Provenance(Struct, frozen=True, omit_defaults=True):
     unnamed_run_key: str | None = None
     # The key of the same run without the credentials that 0.5.0 hashed, if `run_key` covers them.
     redacted_run_key: str | None = None
+    # The keys of a named job before its settings changed, as by more steps. Empty before 0.5.1.
+    earlier_run_keys: tuple[str, ...] = ()
     # Only in commits. An export has both in its lineage file.
     own_files: TrainedFiles | None = None
     inherited_files: tuple[TrainedFiles, ...] = ()

@@ -24,6 +24,7 @@ from shardembed.export.lineage.run import read_optional
 from shardembed.export.lineage.run_key import has_url_arguments
 from shardembed.export.lineage.run_outcome import (
     find_run_outcome,
+    is_other_attempt_replaced,
     is_run_withdrawn,
     is_unnamed_run_withdrawn,
 )
@@ -224,7 +225,8 @@ def find_conflict(candidate: Candidate, url: str, state: OutputState) -> Publica
     """Return why the lineage forbids `candidate` to replace `state` of the output `url`."""
     job, provenance, summary = candidate.job, candidate.provenance, candidate.summary
     step, run, published = summary.committed_step or 0, provenance.get_identity(), state.published
-    outcome = find_run_outcome(run, state.list_accepted_lineage(), state.publication)
+    lineage = state.list_accepted_lineage()
+    outcome = find_run_outcome(run, lineage, state.publication)
     is_repeated = (
         published is not None
         and not state.is_published_withdrawn
@@ -249,6 +251,13 @@ def find_conflict(candidate: Candidate, url: str, state: OutputState) -> Publica
         conflict = f"{url} has a model that was published after this job had {moment}"
         if not job.warm_start:
             conflict += f". To replace it, {NAME_REMEDY}"
+    if not (job.warm_start or conflict or is_repeated) and is_other_attempt_replaced(
+        provenance, lineage, state.publication
+    ):
+        conflict = (
+            f'another attempt with training.run_name = "{provenance.run_name}" was published in '
+            f"{url}, and a later model has replaced it. To replace that model, {NAME_REMEDY}"
+        )
     if job.warm_start and job.warm_start.check_rollback and not (conflict or is_repeated):
         if job.warm_start.path != url:
             conflict = describe_withdrawn_warm_start(job.warm_start.path, provenance)

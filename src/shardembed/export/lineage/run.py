@@ -401,8 +401,12 @@ def resume_run(
     own_files = stored.own_files if is_keyed and not has_new_key else None
     # A finished result is no newer for its new key, unless a new name declares a new run.
     is_renamed = current.run_name not in (None, stored.run_name)
+    earlier_keys = stored.earlier_run_keys
+    if has_new_key and stored.run_name and stored.run_key not in earlier_keys:
+        earlier_keys += (str(stored.run_key),)
     provenance = replace(
         current,
+        earlier_run_keys=earlier_keys,
         start_time=stored.start_time,
         ancestors=stored.ancestors,
         end_reason=None if is_renamed or not commit.end_reason else stored.end_reason,

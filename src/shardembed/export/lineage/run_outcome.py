@@ -52,6 +52,17 @@ def is_run_replaced(
     return not earlier_keys.isdisjoint(run.run_keys)
 
 
+def is_other_attempt_replaced(
+    provenance: Provenance, lineage: tuple[Ancestor, ...], publication: Publication
+) -> bool:
+    """Return whether another job has published this run's name, and another name has followed."""
+    name = provenance.run_name
+    if name is None or not lineage or lineage[0].run_name == name:
+        return False
+    keys = [entry.run_key for entry in publication.publication_log if entry.run_name == name]
+    return bool(keys) and keys[0] not in (provenance.run_key, *provenance.earlier_run_keys)
+
+
 def find_run_outcome(
     run: RunIdentity, lineage: tuple[Ancestor, ...], publication: Publication
 ) -> RunOutcome | None:
