@@ -55,9 +55,13 @@ def list_start_steps(harness):
 
 
 def watch_restore_reads(harness):
-    """A running commit may read its own file again, so only reads of the first commit count."""
-    options = {"path": "-g1-h0", "after_rule": "first-commit"}
-    harness.faults.add_rule("read", "commit.read", "delay", **options)
+    """Return the rule names. A running commit may read its own file, so only later reads count."""
+    options = {"operation": "head", "skip_count": 1}
+    harness.faults.add_rule("second-commit", "metadata.after_write", "delay", **options)
+    rules = {"read-first": ("-g1-h0", "first-commit"), "read-second": ("-g2-h0", "second-commit")}
+    for name, (path, after_rule) in rules.items():
+        harness.faults.add_rule(name, "commit.read", "delay", path=path, after_rule=after_rule)
+    return list(rules)
 
 
 def count_resumed_hosts(harness):
@@ -67,11 +71,12 @@ def count_resumed_hosts(harness):
 @pytest.mark.parametrize("pre_images", [True, False])
 def test_fault_before_the_updates_loses_no_finished_step(harness, pre_images):
     write_job(harness, pre_images=pre_images)
-    watch_restore_reads(harness)
+    read_rule_names = watch_restore_reads(harness)
     harness.add_step_barrier(FAULT_STEP + 1)
     command = kill_blocked_worker(harness, block_worker_before_updates(harness))
     harness.wait_for_fault("barrier")
-    assert not harness.faults.has_fired("read")
+    assert harness.faults.has_fired("second-commit")
+    assert not any(map(harness.faults.has_fired, read_rule_names))
     harness.faults.release("barrier")
     assert harness.check_result(command)["recovery_count"] == 1
     assert list_start_steps(harness) == [0, FAULT_STEP]
