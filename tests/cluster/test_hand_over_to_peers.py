@@ -1,10 +1,6 @@
 """Leaving hosts hand over their files to an agent that their coordinator, if any, does not hear."""
 
 import contextlib
-import socketserver
-import threading
-from types import SimpleNamespace
-from urllib.parse import urlsplit
 
 import pytest
 
@@ -14,22 +10,15 @@ from shardembed.metadata.etcd import EtcdStore
 from tests.cluster.test_hand_over_without_coordinator import wait_for_copies
 from tests.cluster.test_preemption import OPTIONS, destroy_host, finish_job, send_notice
 from tests.support.clusters import JOB_ID, wait_until
-from tests.support.s3_outage import ProxyHandler
+from tests.support.s3_outage import start_etcd_proxy
 
 AGENT_OPTIONS = (*OPTIONS, "--max-hosts", 3)
 
 
 @pytest.fixture
 def proxy(etcd):
-    """A second route to `etcd`, on which all requests fail while `outage` is set."""
-    endpoint = urlsplit(etcd.urls[0])
-    with socketserver.ThreadingTCPServer((endpoint.hostname, 0), ProxyHandler) as server:
-        server.daemon_threads, server.outage = True, threading.Event()
-        server.upstream_address = (endpoint.hostname, endpoint.port)
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        url = f"http://{endpoint.hostname}:{server.server_address[1]}"
-        yield SimpleNamespace(urls=[url], outage=server.outage)
-        server.shutdown()
+    with start_etcd_proxy(etcd) as route:
+        yield route
 
 
 def start_members(harness, route):

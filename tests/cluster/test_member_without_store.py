@@ -1,28 +1,10 @@
 """A member that cannot reach etcd follows the successor of a dedicated coordinator."""
 
 import contextlib
-import socketserver
-import threading
-from types import SimpleNamespace
-from urllib.parse import urlsplit
 
 from tests.cluster.test_dedicated_coordinator import finish_job, wait_for_members
 from tests.support.clusters import wait_until
-from tests.support.s3_outage import ProxyHandler
-
-
-@contextlib.contextmanager
-def start_etcd_proxy(etcd):
-    endpoint = urlsplit(etcd.urls[0])
-    with socketserver.ThreadingTCPServer((endpoint.hostname, 0), ProxyHandler) as server:
-        server.daemon_threads, server.outage = True, threading.Event()
-        server.upstream_address = (endpoint.hostname, endpoint.port)
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        url = f"http://{endpoint.hostname}:{server.server_address[1]}"
-        try:
-            yield SimpleNamespace(urls=[url], outage=server.outage)
-        finally:
-            server.shutdown()
+from tests.support.s3_outage import start_etcd_proxy
 
 
 def test_successor_adopts_the_generation_of_a_member_without_etcd(harness, etcd):

@@ -1,4 +1,4 @@
-"""A loopback proxy in front of the test S3 server that can simulate an outage."""
+"""A loopback proxy in front of the test S3 server or etcd that can simulate an outage."""
 
 import contextlib
 import os
@@ -6,6 +6,7 @@ import select
 import socket
 import socketserver
 import threading
+from types import SimpleNamespace
 from unittest import mock
 from urllib.parse import urlsplit
 
@@ -36,17 +37,32 @@ class ProxyHandler(socketserver.BaseRequestHandler):
 
 
 @contextlib.contextmanager
-def start_outage_proxy():
-    """Use inside `start_s3`. Yield an event; while it is set, all requests get HTTP status 503."""
-    endpoint = urlsplit(os.environ["AWS_ENDPOINT_URL"])
+def start_proxy(upstream_url):
+    """Yield a second URL of the server, and an event. While it is set, requests get status 503."""
+    endpoint = urlsplit(upstream_url)
     with socketserver.ThreadingTCPServer((endpoint.hostname, 0), ProxyHandler) as server:
         server.daemon_threads = True
         server.upstream_address = (endpoint.hostname, endpoint.port)
         server.outage = threading.Event()
         threading.Thread(target=server.serve_forever, daemon=True).start()
-        url = f"http://{endpoint.hostname}:{server.server_address[1]}"
         try:
-            with mock.patch.dict(os.environ, AWS_ENDPOINT_URL=url, AWS_ENDPOINT_URL_S3=url):
-                yield server.outage
+            yield f"http://{endpoint.hostname}:{server.server_address[1]}", server.outage
         finally:
             server.shutdown()
+
+
+@contextlib.contextmanager
+def start_outage_proxy():
+    """Use inside `start_s3`. Yield an event; while it is set, all requests get HTTP status 503."""
+    with (
+        start_proxy(os.environ["AWS_ENDPOINT_URL"]) as (url, outage),
+        mock.patch.dict(os.environ, AWS_ENDPOINT_URL=url, AWS_ENDPOINT_URL_S3=url),
+    ):
+        yield outage
+
+
+@contextlib.contextmanager
+def start_etcd_proxy(etcd):
+    """Yield a second route to `etcd`, on which all requests fail while its `outage` is set."""
+    with start_proxy(etcd.urls[0]) as (url, outage):
+        yield SimpleNamespace(urls=[url], outage=outage)
