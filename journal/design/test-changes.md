@@ -424,3 +424,20 @@ process limits 25 of 25. The expected failure of local snapshots had step 28 or 
 during the commit of step 0, before the fault. By reading, that is the stripe writer, which reads the full copy when its queue lacks the bytes.
 The rule now counts reads of the first commit's files after that commit, and the test also requires that all hosts resume from memory.
 It then passed 20 of 20 such cases, and the rule fired in a job that rolls back.
+
+### From `420af91a` to `9ce36012`
+
+An independent model-run review read every changed and every new test. No limit, timing or seed of an existing test changed.
+
+| Change | As strict? | Reason, or repair |
+|---|---|---|
+| The rule of the previous section | Restored | It missed reads of the recovery's own commit. A second rule counts them once that commit's head is written. Matching the first sequence number would also miss them. It passed 20 of 20 cases at a load of 90 on 32 cores |
+| The refusal of `.data` by `export-serving`, in `models/test_value_escapes.py` | Yes | It is now accepted, and the scores are compared with values that were computed by hand |
+| Former expected failures of indirect values, shifted sweeps and long ORC lists | Stricter | Their cases remain, and pass |
+| `fail_reads` in `checkpoint/test_process_errors.py`; the locations in `cluster/test_degraded_members.py` | Yes | Each earlier suffix matches the same files, and the real class replaces a mock |
+| The stored schema, frozen steps, and the lock of a later library | Stricter | They only gained fields or cases |
+
+The 20 new cases of input memory, forks, pins and failed stripes had their expected result in ten runs each. Both cases of a loss during a join had it in five runs each.
+
+`test_crash_in_each_phase_of_the_recovery_keeps_the_snapshot` failed once at a load above 80. Its two consecutive restarts took 26 s, and the coordinator
+waits for the restart timeout since the last step, not since the second crash. The job then continued on two hosts from step 0.
