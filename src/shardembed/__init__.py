@@ -72,7 +72,10 @@ def load_model(
     from shardembed.export.inference.fork_barrier import delay_forks
 
     # A child would wait forever for the lock of an unfinished import.
-    for name in ("shardembed.config.error_redaction", "shardembed.export.inference.model"):
+    names = ["shardembed.config.error_redaction", "shardembed.export.inference.model"]
+    if str(url).startswith("s3://"):
+        names.append("shardembed.filesystems.s3.filesystem")
+    for name in names:
         delay_forks(importlib.import_module)(name)
     from shardembed.config.error_redaction import redact_exceptions
     from shardembed.export.inference import model

@@ -93,8 +93,15 @@ KNOWN_ISSUE = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("module_name", ["model", pytest.param("fork_barrier", marks=KNOWN_ISSUE)])
-def test_fork_waits_for_the_imports_of_a_first_load(module_name):
+@pytest.mark.parametrize(
+    ("module_name", "url"),
+    [
+        ("export.inference.model", "model"),
+        ("filesystems.s3.filesystem", "s3://bucket/model"),
+        pytest.param("export.inference.fork_barrier", "model", marks=KNOWN_ISSUE),
+    ],
+)
+def test_fork_waits_for_the_imports_of_a_first_load(module_name, url):
     """A child would wait forever for the lock of a module that another thread was importing."""
     script = """
 import os, sys, threading
@@ -103,7 +110,7 @@ import shardembed
 is_importing, is_forked, is_resumed = (threading.Event() for _ in range(3))
 
 def block_import(frame, event, argument):
-    if frame.f_globals.get("__name__") == f"shardembed.export.inference.{sys.argv[1]}":
+    if frame.f_globals.get("__name__") == f"shardembed.{sys.argv[1]}":
         is_importing.set()
         barrier = sys.modules.get("shardembed.export.inference.fork_barrier")
         lock = getattr(barrier, "registry_lock", threading.Lock())
@@ -114,13 +121,13 @@ def block_import(frame, event, argument):
 
 threading.setprofile(block_import)
 os.register_at_fork(after_in_parent=is_forked.set)
-threading.Thread(target=shardembed.load_model, args=("model",)).start()
+threading.Thread(target=shardembed.load_model, args=(sys.argv[2],)).start()
 is_importing.wait()
 if (process_id := os.fork()) == 0:
     os._exit(0 if is_resumed.is_set() else 1)
 os._exit(os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1]))
 """
-    subprocess.run([sys.executable, "-c", script, module_name], check=True)
+    subprocess.run([sys.executable, "-c", script, module_name, url], check=True)
 
 
 def test_fork_inside_a_call_does_not_wait_for_that_call():

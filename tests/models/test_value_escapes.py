@@ -210,31 +210,49 @@ def test_count_that_a_changing_buffer_selects_is_no_constant(tmp_path, update):
         describe_host(create_model_job(tmp_path, constructor, forward))
 
 
-@pytest.mark.parametrize(
-    ("constructor", "update"),
-    [
-        ("self.gates = nn.Parameter(torch.ones(2), requires_grad=False)", "pass"),
-        ("self.register_buffer('gates', torch.tensor([2, 9]))", "self.gates -= 1"),
-    ],
-)
-def test_count_that_other_variable_state_selects_is_no_constant(tmp_path, constructor, update):
-    """A warm start can load a parameter that an earlier job has trained."""
-    forward = f"if self.training: {update}\nextra = len(dense[:, self.gates > 0].unbind(1))"
+def test_count_that_a_changing_integer_buffer_selects_is_no_constant(tmp_path):
+    constructor = "self.register_buffer('gates', torch.tensor([2, 9]))"
+    forward = "if self.training: self.gates -= 1\nextra = len(dense[:, self.gates > 0].unbind(1))"
     with pytest.raises(InvalidJobError, match=r"cannot be traced.*unbind"):
         describe_host(create_model_job(tmp_path, constructor, forward))
 
 
-@pytest.mark.xfail(strict=True, reason="README.md", raises=InvalidJobError)
-def test_warm_start_may_load_another_mask_into_a_buffer(tmp_path):
-    constructor = "self.register_buffer('gates', torch.tensor(kwargs['gates']))"
+BUFFER_MASK = "self.register_buffer('gates', torch.tensor(kwargs['gates']))"
+FROZEN_MASK = "self.gates = nn.Parameter(torch.tensor(kwargs['gates']), requires_grad=False)"
+
+
+def create_warm_mask_job(directory, constructor, gates):
+    """The export in `first` has the mask [1, 0]."""
     forward = "extra = sum(dense[:, self.gates > 0].unbind(1))" + RETURN
     options = {
-        "model": {"kwargs": {"gates": [1, 0]}},
+        "model": {"kwargs": {"gates": [1.0, 0.0]}},
         "job_options": {"training": {"max_steps": 0}},
     }
-    run_reference(create_model_job(tmp_path, constructor, forward, **options), tmp_path / "first")
-    overrides = ["warm_start.path=first", "model.kwargs.gates=[1, 1]"]
-    run_reference(shardembed.load_job(tmp_path / "job.toml", overrides), tmp_path / "model")
+    run_reference(create_model_job(directory, constructor, forward, **options), directory / "first")
+    overrides = ["warm_start.path=first", f"model.kwargs.gates={gates}"]
+    return shardembed.load_job(directory / "job.toml", overrides)
+
+
+@pytest.mark.parametrize("constructor", [BUFFER_MASK, FROZEN_MASK], ids=["buffer", "parameter"])
+def test_warm_start_with_a_mask_of_another_count_is_refused(tmp_path, constructor):
+    job = create_warm_mask_job(tmp_path, constructor, [1.0, 1.0])
+    with pytest.raises(InvalidJobError, match=r"warm start has other values for 'gates'.*unbind"):
+        run_reference(job, tmp_path / "model")
+    assert not (tmp_path / "model/model.json").exists()
+
+
+def test_cluster_refuses_a_mask_of_another_count(tmp_path):
+    job = create_warm_mask_job(tmp_path, BUFFER_MASK, [1.0, 1.0])
+    with pytest.raises(InvalidJobError, match="warm start has other values for 'gates'"):
+        shardembed.train(job, state_dir=tmp_path / "state", output=tmp_path / "model")
+    assert not (tmp_path / "model/model.json").exists()
+
+
+@pytest.mark.parametrize(
+    ("constructor", "gates"), [(FROZEN_MASK, [1.0, 0.0]), (BUFFER_MASK, [0.0, 1.0])]
+)
+def test_warm_start_may_load_a_mask_with_the_same_count(tmp_path, constructor, gates):
+    run_reference(create_warm_mask_job(tmp_path, constructor, gates), tmp_path / "model")
     np.testing.assert_allclose(predict_logits(tmp_path, [2.0, -1.0]), [2, -1], atol=1e-5)
 
 
@@ -303,6 +321,28 @@ def check_finite(tensor, text):
 def shift(tensor, text): return tensor + OFFSETS.get(text, 0.0)
 class Router:
     def route(self, key, label, tensor): LOGGER.debug(label); return shift(tensor, key)
+    def route_named(this, label, key, tensor): LOGGER.debug(label); return shift(tensor, key)
+def if_verbose(function):
+    @functools.wraps(function)
+    def call(*args, **kwargs):
+        if args[0].verbose: return function(*args, **kwargs)
+    return call
+def log_once(function, texts=set()):
+    @functools.wraps(function)
+    def call(text):
+        if text not in texts: texts.add(text); function(text)
+    return call
+def insert_label(function):
+    @functools.wraps(function)
+    def call(self, *args): return function(self, "tower", *args)
+    return call
+class Reporter(Router):
+    verbose, route_labeled = True, insert_label(Router.route_named)
+    @if_verbose
+    def report(self, text): LOGGER.debug(text)
+@log_once
+def report_new_text(text): LOGGER.debug(text)
+REPORTER = Reporter()
 def add_offsets(function):
     @functools.wraps(function)
     def call(tensor, text): return shift(function(tensor, text), text)
@@ -350,6 +390,11 @@ def create_indirect_job(directory, forward, model=None):
         "dense = shift(dense, str(scene)); key = ''",
         "key = ''; dense = (lambda: torch.log(shift(dense, str(scene))))()",
         "dense = Router.route(Router(), str(scene), 'tower', dense); key = ''",
+        "dense = REPORTER.route_named('tower', str(scene), dense); key = ''",
+        pytest.param(
+            "dense = REPORTER.route_labeled(str(scene), dense); key = ''",
+            marks=pytest.mark.xfail(strict=True, reason="README.md", raises=pytest.fail.Exception),
+        ),
         "dense = check_and_shift(dense, str(scene)); key = ''",
         "key = str(convert(scenes).tolist()[0])",
     ],
@@ -368,6 +413,7 @@ fields = {"scene": str(scene)}
 LOGGER.debug(" ".join(f"{name}={text.rjust(8)}" for name, text in fields.items()))
 require(True, f"scene {scene}")
 report_once(0, f"scene {scene}")
+REPORTER.report(f"scene {scene}")
 print(Path("scenes").joinpath(str(scene)))
 try: require(False, f"scene {scene}")
 except SceneError as error: LOGGER.debug("%s %s", error, traceback.format_exc())
@@ -375,6 +421,11 @@ except OSError as cause: NAMES[:] = [cause.errno]
 if self.training: export_tensor(scenes)
 weights = torch.from_dlpack(export_tensor(torch.tensor([1.0, 0.0])))
 extra = check_finite(LOGGED_LAYER(dense), f"scene {scene}") @ weights"""
+
+
+@pytest.mark.xfail(strict=True, reason="README.md", raises=InvalidJobError)
+def test_decorator_may_skip_repeated_messages(tmp_path):
+    describe_host(create_indirect_job(tmp_path, "report_new_text(f'{scene}'); extra = dense[:, 0]"))
 
 
 def test_indirect_messages_are_accepted(tmp_path):

@@ -220,6 +220,13 @@ class DenseLayout(Struct, frozen=True, omit_defaults=True):
         return xxhash.xxh3_128_hexdigest(msgspec.json.encode(parts))
 
     @property
+    def has_traced_constants(self) -> bool:
+        """Whether a graph was traced with the initial values of untrained tensors."""
+        return bool(self.graph_content) and any(
+            each.row_start >= self.buffer_row_start for each in self.tensors
+        )
+
+    @property
     def graph_content(self) -> bytes:
         return self.graphs.content if self.graphs else b""
 

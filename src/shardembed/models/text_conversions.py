@@ -141,7 +141,7 @@ def is_file(file: object) -> bool:
 
 
 def list_receiving_parameters(
-    signature: ast.arguments, call: ast.Call, argument: object, is_bound: bool
+    signature: ast.arguments, call: ast.Call, argument: object, is_bound: bool, has_receiver: bool
 ) -> list[str]:
     """Return the parameters to which `call` may bind `argument`."""
     names = [each.arg for each in ast.walk(signature) if isinstance(each, ast.arg)]
@@ -151,9 +151,18 @@ def list_receiving_parameters(
     if argument not in call.args or any(isinstance(each, ast.Starred) for each in call.args):
         return names
     index = call.args.index(argument)  # type: ignore[arg-type]
-    is_method = is_bound and positional[:1] in (["self"], ["cls"])
+    is_method = has_receiver or (is_bound and positional[:1] in (["self"], ["cls"]))
     variadic = [signature.vararg.arg] if signature.vararg else names
     return positional[index + is_method :][:1] or variadic
+
+
+def is_leading_vararg(signature: ast.arguments, name: str) -> bool:
+    is_vararg = signature.vararg is not None and signature.vararg.arg == name
+    return is_vararg and not (signature.posonlyargs or signature.args)
+
+
+def is_first_element(node: ast.AST) -> bool:
+    return isinstance(node, ast.Subscript) and ast.unparse(node.slice) == "0"
 
 
 def find_definitions(parents: Parents, code: CodeType) -> list[FunctionNode | ast.Lambda]:
@@ -309,6 +318,14 @@ class TextFlow:
         is_class_method = isinstance(resolve_name(call.func, self._namespace), classmethod)
         return is_class_method or not (inspect.isclass(owner) or inspect.ismodule(owner))
 
+    def _has_receiver(self, call: ast.Call) -> bool:
+        """Return whether `call` is known to pass its owner first, under any parameter name."""
+        if not (isinstance(call.func, ast.Attribute) and self._is_bound(call)):
+            return False
+        owner_type = type(resolve_name(call.func.value, self._namespace))
+        method = inspect.getattr_static(owner_type, call.func.attr, None)
+        return inspect.isfunction(method) and method is resolve_name(call.func, self._namespace)
+
     def _has_reading_wrapper(self, call: ast.Call, argument: ast.AST) -> bool:
         """Return whether a decorator of the model uses `argument` other than to pass it on."""
         wrapper = resolve_name(call.func, self._namespace)
@@ -324,13 +341,16 @@ class TextFlow:
     ) -> bool:
         flow = self._enter_function(function, call, is_result_followed)
         definitions = find_definitions(flow._parents, function.__code__)
+        has_receiver = self._has_receiver(call)
         return bool(definitions) and all(
             flow._is_output_lambda(node)
             if isinstance(node, ast.Lambda)
             else all(
-                flow._is_output_variable(node, name)
+                flow._is_output_variable(
+                    node, name, has_receiver and is_leading_vararg(node.args, name)
+                )
                 for name in list_receiving_parameters(
-                    node.args, call, argument, self._is_bound(call)
+                    node.args, call, argument, self._is_bound(call), has_receiver
                 )
             )
             for node in definitions
@@ -448,7 +468,10 @@ class TextFlow:
             or (isinstance(node, ast.Call) and get_called_name(node) in EXCEPTION_READING_NAMES)
         )
 
-    def _is_output_variable(self, function: FunctionNode | None, name: str) -> bool:
+    def _is_output_variable(
+        self, function: FunctionNode | None, name: str, starts_with_receiver: bool = False
+    ) -> bool:
+        """With `starts_with_receiver`, `name` is a tuple whose first element lacks the text."""
         if function is None or (function, name) in self._visited:
             return function is not None
         self._visited.add((function, name))
@@ -456,6 +479,8 @@ class TextFlow:
         if any(isinstance(x, ast.Global | ast.Nonlocal) and name in x.names for x in nodes):
             return False
         uses = [x for x in nodes if isinstance(x, ast.Name) and x.id == name]
+        if starts_with_receiver and all(isinstance(x.ctx, ast.Load) for x in uses):
+            uses = [x for x in uses if not is_first_element(self._parents[x])]
         return all(self.reaches_only_outputs(x) for x in uses if isinstance(x.ctx, ast.Load))
 
     def _is_output_result(self, function: FunctionNode | None) -> bool:

@@ -138,6 +138,7 @@ def run_checks(
     if job.warm_start is not None:
         index = read_warm_start_index(job)
         warm_start = WarmStart(job, layouts, dense_layout, index)
+        trainer.check_loaded_masks(warm_start)
         for table_index, layout in enumerate(layouts if is_full else ()):
             for _ in warm_start.iterate_chunks(get_table_region(table_index, layout)):
                 pass  # Reading verifies the checksums and the range of the weights.

@@ -151,11 +151,19 @@ class ReferenceTrainer:
             self.job = inherit_id_rules(job, index.job, list_decimal_columns)
             try:
                 warm_start = WarmStart(job, self.layouts, dense_layout, index)
+                self.check_loaded_masks(warm_start)
                 self._load_warm_start(warm_start)
             except InvalidExportError:
                 check_warm_start_unchanged(job, index)
                 raise
         self.runner.bind_values(self.dense_values)
+
+    def check_loaded_masks(self, warm_start: WarmStart) -> None:
+        from shardembed.models.preflight.loaded_masks import check_loaded_masks  # Imports torch.
+
+        if self.dense_layout.has_traced_constants:
+            values = warm_start.read_dense_values(self.runner.get_initial_values())
+            check_loaded_masks(self.runner, self.dense_layout, values, "The warm start")
 
     def run_step(self, batch: SampleBatch) -> None:
         """Train on one global batch."""

@@ -31,6 +31,7 @@ from shardembed.system.linux import open_pidfd, send_pidfd_signal
 from shardembed.workers.calls import WorkerCall, send_call
 from shardembed.workers.serialization import serialize_value
 from shardembed.workers.template_requests import (
+    CheckMasksRequest,
     CompareConstantsRequest,
     ForkRequest,
     ReapRequest,
@@ -122,14 +123,21 @@ class WorkerPool:
         self, constants: ModelConstants | None, hashes: dict[str, str]
     ) -> list[str]:
         """Return the paths of the model's constants that differ from a commit's before 0.5.0."""
+        paths: list[str] = self._query_model(CompareConstantsRequest(constants, hashes))
+        return paths
+
+    def check_loaded_masks(self, values: NDArray[np.float32]) -> None:
+        """Raise InvalidJobError if the graphs do not apply to a warm start's dense `values`."""
+        self._query_model(CheckMasksRequest(values))
+
+    def _query_model(self, request: object) -> Any:
         with self._lock:
             try:
                 self.describe_model()
-                paths: list[str] = self._call_template(CompareConstantsRequest(constants, hashes))
+                return self._call_template(request)
             except WorkerError:
                 self.fence_workers()  # The caller's next attempt needs a new template.
                 raise
-            return paths
 
     def get_worker_pids(self) -> list[int]:
         return list(self.worker_descriptors)

@@ -3,6 +3,9 @@
 import signal
 from typing import NamedTuple
 
+import numpy as np
+from numpy.typing import NDArray
+
 from shardembed.models.layout import ModelConstants
 
 
@@ -23,6 +26,12 @@ class CompareConstantsRequest(NamedTuple):
 
     constants: ModelConstants | None
     hashes: dict[str, str]
+
+
+class CheckMasksRequest(NamedTuple):
+    """The reply is None, or the error of `check_loaded_masks` for a warm start's dense table."""
+
+    values: NDArray[np.float32]
 
 
 class SelectExecutionRequest(NamedTuple):

@@ -448,6 +448,9 @@ class CommandHandler:
         except InvalidJobError as error:  # The coordinator has read it, so the cause is this host.
             raise_unavailable(str(error))
         warm_start = WarmStart(host.job, prepared.layouts, prepared.dense_layout, index)
+        if prepared.dense_layout.has_traced_constants:
+            pool = prepared.workers.pool
+            pool.check_loaded_masks(warm_start.read_dense_values(pool.get_initial_dense_values()))
         mark_rows = host.checkpointer.rows.mark_loaded_rows
         load_warm_start(warm_start, prepared.store.shards, mark_rows, self.record_work)
         report = warm_start.report.format_summary() if self.host_index == 0 else ()

@@ -39,6 +39,7 @@ from shardembed.export_format.rows import (
 from shardembed.models.execution.runner import DenseRunner
 from shardembed.models.layout import DenseLayout, DenseTensor
 from shardembed.models.preflight.code_description import build_stored_layout
+from shardembed.models.preflight.loaded_masks import check_loaded_masks
 from shardembed.numerics.rows import initialize_rows
 from shardembed.telemetry.summary import Summary
 
@@ -254,6 +255,7 @@ def build_dense_table(runner: DenseRunner, arrays: dict[str, NDArray]) -> tuple[
     for tensor in loaded:
         tensor.write(values, arrays[tensor.name])
     layout.check_retained_values(values, loaded, "the checkpoint")
+    check_loaded_masks(runner, layout, values, "The checkpoint")
     if exact_names := [name for name, array in arrays.items() if not fits_float32(array)]:
         runner = DenseRunner(runner.job, exact_names)
         fields = ("tensors", "row_count", "buffer_row_start", "constant_row_start")

@@ -343,16 +343,19 @@ class WarmStart:
             return
         yield WarmStartEntry("optimizer state", "dense", "initialized", detail)
 
+    def read_dense_values(self, initial_values: NDArray[np.float32]) -> NDArray[np.float32]:
+        """Return a copy of the dense table `initial_values` with the loaded tensors."""
+        values = initial_values.copy()
+        if self._loaded_tensors or self._resized_tensors:
+            region = get_table_region(len(self._layouts) - 1, self._layouts[-1])
+            for chunk in self.iterate_dense_chunks(region):
+                values[chunk.row_ids] = chunk.weights
+        return values
+
     def _check_retained_values(self) -> None:
         layout = self._layouts[-1]
-        values = np.zeros((layout.row_count, layout.width), np.float32)
+        values = self.read_dense_values(np.zeros((layout.row_count, layout.width), np.float32))
         loaded = [*self._loaded_tensors, *self._resized_tensors]
-        for chunk in (
-            self.iterate_dense_chunks(get_table_region(len(self._layouts) - 1, layout))
-            if loaded
-            else ()
-        ):
-            values[chunk.row_ids] = chunk.weights
         self._dense_layout.check_retained_values(values, loaded, "the warm start")
 
     def _check_new_ties(self) -> None:

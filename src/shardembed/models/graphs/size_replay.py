@@ -212,7 +212,7 @@ class SizeReplay:
     def __init__(
         self, trace: Trace, observed_indices: Collection[int], changing_names: Collection[str]
     ) -> None:
-        """`changing_names` are those of the state that this job or an earlier one may train."""
+        """`changing_names` are those of the state that training may change."""
         self._trace, self._observed_indices = trace, observed_indices
         self._nodes = trace.graph.nodes[: max(observed_indices) + 1]
         self._arguments = [[x["node"] for x in iterate_references(node)] for node in self._nodes]

@@ -218,9 +218,7 @@ def trace_training(runner: DenseRunner, inputs: SyntheticInput) -> Trace:
     changing_names = frozenset(
         name
         for name, tensor in initial_state.items()
-        if (isinstance(tensor, nn.Parameter) and tensor.is_floating_point())
-        or name in written_names
-        or state.get(name) is not tensor
+        if tensor.requires_grad or name in written_names or state.get(name) is not tensor
     )
     trace = finish_trace(recorder, recorder.add_node(OUTPUT, root))
     return trace._replace(changing_names=changing_names)
