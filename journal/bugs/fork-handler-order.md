@@ -24,3 +24,15 @@ Registering ours again after each one would leave a window between the two. The 
 
 **Open.** No handler exists yet while the first `load_model` imports the barrier itself. Importing it with the package would wrap `os.register_at_fork` in every agent and worker.
 A library that is imported while a fork waits also runs its later handlers without its first, which prints an ignored error about a lock.
+
+## A fork during a load from S3
+
+**Found by** an independent model-run test. A child that was forked during the first import of boto3 hung in its own load. A child that ended with `sys.exit` deleted its parent's download, as in 0.5.0.
+
+**Cause.** The S3 modules were imported outside the barrier, and the child ran the exit handler of `TemporaryDirectory`.
+
+**Fix.** `load_model` imports those modules inside the barrier, and the download uses `mkdtemp`. The creation of the client stays outside, because it may request credentials over the network.
+
+**Cost.** A process that exits while a daemon thread downloads leaves that directory behind.
+
+**Test.** `test_fork_waits_for_the_imports_of_a_first_load` and `test_exit_of_a_child_keeps_the_download_of_its_parent`.

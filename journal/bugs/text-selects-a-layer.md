@@ -78,5 +78,23 @@ on the way would refuse `print(shorten(text))`.
 **Corrections,** after an independent model-run test of these fixes. `Base.method(self, text)` was matched with the wrong parameter, and a decorator's own use of a text was skipped.
 A frozen parameter counted as a constant, although a warm start can load a trained one, and so did an integer buffer that training changes.
 
-**Open.** A warm start can also load other values into a buffer that training does not change. If they give a selection another length, the export scores nothing, as in 0.5.0.
-Counting every buffer refuses correct models. Recording the buffers that determine a guard in `retained_hashes` should fix it, and was not tried.
+Counting frozen parameters as variable refused correct models of 0.5.0, and was undone: see the next section.
+A further test found that `args[0].verbose` in a decorator counted as a use of the text, and that a first parameter not named `self` shifted the match. Both are fixed.
+
+**Open.** A decorator that inserts an argument makes the check inspect the wrong parameter. Checking all parameters would refuse every logging method with such a decorator.
+A local variable that shadows a logging function, and `format(**locals())`, are accepted too. A decorator that stores each text to log it once is refused.
+
+## A warm start loads another mask
+
+**Found by** an independent model-run test. `train` exited with 0, and each `predict` of its export failed, as in 0.5.0.
+
+**Cause.** The graph has the length of `dense[:, self.mask].split(1, 1)` for the mask's initial values, and nothing ran it on the loaded ones.
+
+**Fix.** If a warm start or an import changes untrained tensors, a fork scores one fixed micro-batch with the graphs (`models/preflight/loaded_masks.py`).
+The job is refused if a guard of a size fails only with the loaded values. A guard that this micro-batch does not reach is not checked.
+
+**Rejected, by reading.** Comparing hashes would refuse another mask with the same count, which scores correctly. Tracing with the loaded values would make a resume depend on the warm start.
+
+**Cost.** For a traced model with untrained tensors, each host reads the warm start's dense table once more, and forks once if they differ. It was not timed.
+
+**Test.** `test_warm_start_with_a_mask_of_another_count_is_refused`, `test_cluster_refuses_a_mask_of_another_count` and `test_warm_start_may_load_a_mask_with_the_same_count`.

@@ -188,3 +188,36 @@ thread_exits.thread_state.marker = None
 sys.exit(len(thread_exits.exiting_threads))
 """
     subprocess.run([sys.executable, "-c", script], check=True)
+
+
+def test_exit_of_a_child_keeps_the_download_of_its_parent(tmp_path):
+    script = """
+import os, sys, threading
+from unittest import mock
+from shardembed.export.inference import model
+
+is_downloading, has_exited, paths = threading.Event(), threading.Event(), []
+
+def block_download(directory, index, path):
+    paths.append(path)
+    is_downloading.set()
+    has_exited.wait()
+
+def open_remote_export():
+    with model.open_export("model", verify_checksums=False):
+        pass
+
+model.ExportDirectory = lambda url: mock.Mock(is_local=False)
+model.download_weights = block_download
+(thread := threading.Thread(target=open_remote_export)).start()
+is_downloading.wait()
+if (process_id := os.fork()) == 0:
+    sys.exit()
+os.waitpid(process_id, 0)
+is_kept = os.path.isdir(paths[0])
+has_exited.set()
+thread.join()
+assert is_kept and not os.path.exists(paths[0])
+"""
+    environment = os.environ | {"TMPDIR": str(tmp_path)}
+    subprocess.run([sys.executable, "-c", script], check=True, env=environment)

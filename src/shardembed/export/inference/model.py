@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import tempfile
 import threading
 from collections.abc import Iterator, Sequence
@@ -341,7 +342,9 @@ def open_export(
         try:
             directory.check_file_sizes(index.get_scoring_files())
             if not directory.is_local:
-                path = stack.enter_context(tempfile.TemporaryDirectory(prefix="shardembed-"))
+                # The exit of a forked child would delete a `TemporaryDirectory`.
+                path = tempfile.mkdtemp(prefix="shardembed-")
+                stack.callback(shutil.rmtree, path, ignore_errors=True)
                 download_weights(directory, index, path)
                 directory = ExportDirectory(path)
         except OSError as error:
