@@ -98,3 +98,6 @@ The job is refused if a guard of a size fails only with the loaded values. A gua
 **Cost.** For a traced model with untrained tensors, each host reads the warm start's dense table once more, and forks once if they differ. It was not timed.
 
 **Test.** `test_warm_start_with_a_mask_of_another_count_is_refused`, `test_cluster_refuses_a_mask_of_another_count` and `test_warm_start_may_load_a_mask_with_the_same_count`.
+
+**Open.** A loop over `nonzero()` of state that training itself changes is accepted, as in 0.5.0, and the export cannot score once the count differs.
+`GuardCoverage._classify_sizes` varies only the nodes that depend on an input. Varying those of changing state too should fix it. That affects the check of every model with a size guard, and was not tried.

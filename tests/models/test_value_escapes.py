@@ -217,6 +217,15 @@ def test_count_that_a_changing_integer_buffer_selects_is_no_constant(tmp_path):
         describe_host(create_model_job(tmp_path, constructor, forward))
 
 
+@pytest.mark.xfail(strict=True, reason="README.md", raises=pytest.fail.Exception)
+def test_count_of_the_indices_of_a_changing_buffer_is_no_constant(tmp_path):
+    constructor = "self.register_buffer('gates', torch.tensor([2, 9]))"
+    forward = "if self.training: self.gates -= 1\n"
+    forward += "extra = sum(dense[:, i] for i in (self.gates > 0).nonzero().flatten())" + RETURN
+    with pytest.raises(InvalidJobError, match=r"cannot be traced.*nonzero"):
+        describe_host(create_model_job(tmp_path, constructor, forward))
+
+
 BUFFER_MASK = "self.register_buffer('gates', torch.tensor(kwargs['gates']))"
 FROZEN_MASK = "self.gates = nn.Parameter(torch.tensor(kwargs['gates']), requires_grad=False)"
 
