@@ -53,16 +53,35 @@ body limit. 14 generations had the same members, and nothing was committed in 16
 **Cause.** The check of `commit.url` wrote 16 KiB, which succeeded.
 
 **Fix** (`create_url_check`). A host remembers the size of its largest unfinished write to the URL. Its check uploads that much, up to
-just under 10 MiB, until it has succeeded once. In one run of the same test, a commit followed after 39 s and three failed generations.
+10 MiB, until it has succeeded once. In one run of the same test, a commit followed after 39 s and three failed generations.
 
 **Rejected.** A back-off for the host that reports the failure, as for a failed disk: it would blame one host for a common outage. A large
 probe on all hosts: a size limit above that of the job's files would then exclude hosts that can commit.
 
 **Cost.** One upload of up to 10 MiB per member after a storage failure, and one per check while it fails. None in a healthy job.
 
-**Not detected.** A host that fails only multipart uploads. Each failed probe of that kind could leave an incomplete upload.
-
 **Test.** `test_storage_check_fails_if_only_large_uploads_fail` in `tests/cluster/test_degraded_members.py`.
+
+## A member whose multipart uploads to `commit.url` failed was chosen again (0.5.1)
+
+**Found by** an independent model-run test of the previous fix. One of four members got status 502 for each `UploadPart`, and nothing was committed in 160 s.
+
+**Cause.** The probe ended one byte below the size of a part, so it was a single PUT.
+
+**Fix.** The limit is exactly one part, so a failed write of at least 10 MiB is probed by a multipart upload. `publish_file` aborts it after a failure.
+The remembered size includes the `append` that failed, which is the one that starts the upload. In one run of the same test, two commits followed within 46 s, without that host.
+
+**Cost.** One byte and two requests more per large probe. As for a commit file, an incomplete upload remains if the abort fails too, or the agent is killed.
+
+**Test.** `test_storage_check_fails_if_only_multipart_uploads_fail` in `tests/checkpoint/test_shared_storage.py`.
+
+## `verify` implied that a deleted head is repaired at once (0.5.1)
+
+**Found by** an independent model-run test: with a commit interval of 600 s, the head was still missing after 50 s.
+
+**Cause.** Hosts monitor their pieces, but not their heads. Each commit stores its head on all agents (`confirm_commit`).
+
+**Fix.** Only the message changed: a running job repairs the files "with its next commit". It has no test.
 
 <a id="listings-fail-on-the-coordinator"></a>
 

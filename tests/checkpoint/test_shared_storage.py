@@ -2,6 +2,7 @@ import errno
 import secrets
 import types
 
+import boto3
 import pytest
 
 from shardembed.checkpoint.errors import CommitUnavailableError, CommitWriteError
@@ -9,6 +10,8 @@ from shardembed.checkpoint.inspection import verify_commit
 from shardembed.checkpoint.object_store import ObjectStore, open_store
 from shardembed.checkpoint.reader import open_commit
 from shardembed.checkpoint.redundancy.retention import read_heads
+from shardembed.cluster.agent.host_checks import create_url_check
+from shardembed.filesystems.s3.client import get_client
 from tests.support.checkpoints import CheckpointCluster, build_job, inject_faults, read_latest_head
 from tests.support.s3 import connect_arrow_client, start_s3
 
@@ -130,3 +133,28 @@ def test_setting_the_url_later_moves_the_commit_there(tmp_path):
         cluster.commit()
         cluster.destroy_hosts(0, 1, 2)
         cluster.begin_generation([3])
+
+
+@pytest.mark.parametrize("method_name", ["create_multipart_upload", "upload_part"])
+def test_storage_check_fails_if_only_multipart_uploads_fail(
+    tmp_path, bucket_url, monkeypatch, method_name
+):
+    def fail_request(**_):
+        raise OSError(errno.EIO, "502 Bad Gateway")
+
+    client, bucket = boto3.Session().client("s3"), bucket_url.removeprefix("s3://")
+    job = build_job(((50_000, 64),), url=f"{bucket_url}/{method_name}")
+    with CheckpointCluster(tmp_path, job) as cluster:
+        cluster.begin_generation([0])
+        check_url = create_url_check(cluster.members[0].checkpointer.locations, "probe")
+        with monkeypatch.context() as patch:
+            patch.setattr(get_client(), method_name, fail_request)
+            with pytest.raises(CommitWriteError, match="502"):
+                cluster.train(fraction=1.0)
+            # The retained error keeps the garbage collector from aborting the upload.
+            with pytest.raises(OSError, match="502") as probe_error:
+                check_url()
+            uploads = client.list_multipart_uploads(Bucket=bucket).get("Uploads", [])
+            assert f"{method_name}/probe" not in [each["Key"] for each in uploads], probe_error
+        check_url()
+    assert not client.list_objects_v2(Bucket=bucket, Prefix=f"{method_name}/probe").get("Contents")

@@ -76,15 +76,18 @@ class PieceWriter:
     def __init__(self, store: FileStore, name: str) -> None:
         self.name = name
         self.byte_count = 0
+        self.attempted_byte_count = 0  # It includes an `append` that has not returned.
         self.hasher = xxhash.xxh3_64()
         self._file = store.create_file(name)
 
     def append(self, content: Bytes) -> None:
         self.hasher.update(content)
+        self.attempted_byte_count += len(content)
         self._file.append(content)
         self.byte_count += len(content)
 
     def finish(self) -> None:
+        self.attempted_byte_count += TRAILER.size
         self._file.append(build_trailer(self.name, self.byte_count, self.hasher.intdigest()))
         self._file.finish()
 

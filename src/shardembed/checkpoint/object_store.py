@@ -77,8 +77,12 @@ class ObjectStore:
 
     def publish_file(self, name: str, content: bytes) -> None:
         file = self.create_file(name)
-        file.append(content)
-        file.finish()
+        try:
+            file.append(content)
+            file.finish()
+        except Exception:
+            file.discard()  # It aborts a multipart upload.
+            raise
 
     def read_range(self, name: str, offset: int, byte_count: int) -> memoryview:
         reach_fault_point("commit.read", path=Path(self._path, name))

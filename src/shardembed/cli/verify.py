@@ -36,7 +36,7 @@ def run_verify(
         error_console.print("\n".join(problems))
         raise ShardembedError(
             f"the commit of step {result['step']} can be restored, but {len(problems)} of its "
-            "files are missing or corrupt; a running job repairs them"
+            "files are missing or corrupt; a running job repairs them with its next commit"
         )
     if not as_json:
         output_console.print(

@@ -45,8 +45,8 @@ MAX_PROBE_SECONDS = 0.5
 MAX_ERROR_LENGTH = 300
 # It exceeds a jumbo frame, since a wrong MTU drops only large packets.
 TRANSFER_BYTES = 16 << 10
-# The largest request of an S3 upload that needs no multipart upload, which a failure would leave.
-MAX_UPLOAD_PROBE_BYTES = (10 << 20) - 1
+# The smallest multipart upload to S3: one part, which is as large as any request of a commit.
+MAX_UPLOAD_PROBE_BYTES = 10 << 20
 # The minimum time after a successful listing of `commit.url`, which can take many requests.
 LISTING_CHECK_SECONDS = 30.0
 MAX_CHECKED_PATTERN_COUNT = 8
