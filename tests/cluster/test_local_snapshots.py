@@ -140,6 +140,9 @@ def test_crash_in_each_phase_of_the_recovery_keeps_the_snapshot(harness, point, 
     harness.write_job(STEP_COUNT, commit=COMMIT, plan=RELOCATION)
     harness.faults.add_rule("load", "local_snapshot.loading", "delay")
     harness.faults.add_rule("crash", point, "kill", after_rule="load", **context)
+    # The restart timeout counts from the last step, so both restarts would have to fit into it.
+    options = {"after_rule": "load", "is_repeated": True}
+    harness.faults.add_rule("timeout", "cluster.control_loop", "extend_restart_timeout", **options)
     command = start_job(harness)
     stored_step = max(list_snapshot_steps(harness))
     kill_agent(harness)
