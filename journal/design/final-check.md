@@ -52,3 +52,5 @@ A model that wrote none of the fixes adapted the other 21, kept their pass condi
 That model read the project's tests of 12 of these triggers. Eleven are as strict. That of the blocked deletion checks the store's close, not the process's exit.
 It matched the others by name only, and found no test of one, a regression model's output.
 One script without a verdict showed that bags that grow during a job take up to 16% more memory than the first plan, if no limit applies.
+
+On `b551c3b1`, all 279 passed, with those copies in place of their originals, except the last one of the table.
