@@ -93,6 +93,10 @@ A local variable that shadows a logging function, and `format(**locals())`, are 
 **Fix.** If a warm start or an import changes untrained tensors, a fork scores one fixed micro-batch with the graphs (`models/preflight/loaded_masks.py`).
 The job is refused if a guard of a size fails only with the loaded values. A guard that this micro-batch does not reach is not checked.
 
+An independent model-run test then found two faults of this check, which told the guards of sizes from those of values by their source line. A line with both refused
+a model without a mask, which 0.5.0 accepted. And a guard of values that the fixed input failed hid a later mask. The fork now runs the graphs without their guards of values:
+`test_check_of_a_size_and_of_values_in_one_line_is_no_mask` and `test_mask_after_a_failed_check_of_values_is_refused`.
+
 **Rejected, by reading.** Comparing hashes would refuse another mask with the same count, which scores correctly. Tracing with the loaded values would make a resume depend on the warm start.
 
 **Cost.** For a traced model with untrained tensors, each host reads the warm start's dense table once more, and forks once if they differ. It was not timed.

@@ -440,3 +440,31 @@ def test_decorator_may_skip_repeated_messages(tmp_path):
 def test_indirect_messages_are_accepted(tmp_path):
     run_reference(create_indirect_job(tmp_path, INDIRECT_MESSAGES), tmp_path / "model")
     np.testing.assert_allclose(predict_logits(tmp_path, [2.0, -1.0]), [2, -1], atol=1e-5)
+
+
+IS_IN_RANGE = "(dense - self.offset).abs().max() < 1e4"
+
+
+def run_shifted_warm_start(directory, forward, gates):
+    """The fixed inputs fail `IS_IN_RANGE` with the loaded `offset`, which real inputs need not."""
+    constructor = BUFFER_MASK + "; self.register_buffer('offset', torch.tensor(kwargs['offset']))"
+    forward += "\nif self.training: self.offset += 2e4" + RETURN
+    options = {
+        "model": {"kwargs": {"gates": [1.0, 0.0], "offset": 0.0}},
+        "job_options": {"training": {"max_steps": 1}, "data": {"eval": None}},
+    }
+    run_reference(create_model_job(directory, constructor, forward, **options), directory / "first")
+    overrides = ["warm_start.path=first", f"model.kwargs.gates={gates}", "training.max_steps=0"]
+    run_reference(shardembed.load_job(directory / "job.toml", overrides), directory / "model")
+
+
+def test_check_of_a_size_and_of_values_in_one_line_is_no_mask(tmp_path):
+    forward = f"assert len(dense) > 0 and {IS_IN_RANGE}\nextra = dense[:, 0] - self.offset"
+    run_shifted_warm_start(tmp_path, forward, [1.0, 0.0])
+    assert (tmp_path / "model/model.json").exists()
+
+
+def test_mask_after_a_failed_check_of_values_is_refused(tmp_path):
+    forward = f"assert {IS_IN_RANGE}\nextra = sum(dense[:, self.gates > 0].unbind(1))"
+    with pytest.raises(InvalidJobError, match=r"warm start has other values for 'gates'.*unbind"):
+        run_shifted_warm_start(tmp_path, forward, [1.0, 1.0])

@@ -13,29 +13,43 @@ from shardembed.models.evaluation.evaluation_mode import create_graph_runner, se
 from shardembed.models.execution.runner import DenseRunner
 from shardembed.models.graphs.coverage import SIZE_FUNCTIONS, find_dependent_nodes
 from shardembed.models.graphs.execution import GuardError
-from shardembed.models.graphs.records import DENSE, EMBEDDING_METHODS, STATE, decode_graph_file
+from shardembed.models.graphs.records import (
+    DENSE,
+    EMBEDDING_METHODS,
+    SAMPLE_COUNT,
+    STATE,
+    Node,
+    decode_graph_file,
+    encode_graph_file,
+)
 from shardembed.models.graphs.tracing import EAGER_REMEDY
 from shardembed.models.layout import DenseLayout
 from shardembed.system.forks import call_in_fork
 
 
-def list_size_guard_locations(content: bytes) -> set[str]:
-    """The other guards validate values, which a fixed input need not satisfy."""
-    locations = set[str]()
-    for graph in decode_graph_file(content)[0].graphs:
+def remove_value_guards(content: bytes) -> bytes | None:
+    """Return the graph file with only its guards of sizes, or None if it has none.
+
+    The other guards validate values, which a fixed input need not satisfy.
+    """
+    scoring_graphs, constants = decode_graph_file(content)
+    for graph in scoring_graphs.graphs:
         sources = (DENSE, STATE, *EMBEDDING_METHODS)
         value_indices = find_dependent_nodes(graph.nodes, sources, SIZE_FUNCTIONS)
-        locations.update(x for i, x in graph.guard_locations.items() if i not in value_indices)
-    return locations
+        for index in value_indices.intersection(graph.guard_locations):
+            graph.nodes[index] = Node(SAMPLE_COUNT)  # It has no effect, and keeps all indices.
+            del graph.guard_locations[index]
+    has_guards = any(graph.guard_locations for graph in scoring_graphs.graphs)
+    return encode_graph_file(scoring_graphs, constants) if has_guards else None
 
 
 def find_changed_mask(
     runner: DenseRunner, layout: DenseLayout, values: NDArray[np.float32]
 ) -> tuple[str, str] | None:
     """Return the name of the tensor and the location of the guard that fails. Call it in a fork."""
-    if not (locations := list_size_guard_locations(layout.graph_content)):
+    if not (content := remove_value_guards(layout.graph_content)):
         return None
-    create_graph_runner(runner, layout.graph_content)
+    create_graph_runner(runner, content)
     inputs = create_synthetic_input(runner.spec, runner.job.training.micro_batch_size, key=0)
 
     def find_failed_guard(row_stop: int) -> str | None:
@@ -46,7 +60,7 @@ def find_changed_mask(
         try:
             select_serving_runner(runner).predict_logits(*inputs)
         except InvalidJobError as error:
-            if isinstance(error, GuardError) and error.location in locations:
+            if isinstance(error, GuardError):
                 return error.location
         return None
 
