@@ -295,3 +295,12 @@ agent's check decodes that range until it has succeeded once.
 that is an invalid row.
 
 **Test.** `test_check_of_a_file_fails_if_this_hosts_copy_is_silently_corrupt` in `tests/cluster/test_degraded_members.py`.
+
+## Large downloads from `commit.url`
+
+**Found by** an independent model-run test of the release candidate. After a restart with empty disks, one of four hosts got HTTP 502 for each ranged GET above 64 KiB.
+The job did not train in 160 s, because the probe read only 16 KiB and so blamed no host.
+
+**Fix.** A failed read records its size, as a failed upload does, and the probe reads back all that it writes. A large read that hangs records nothing.
+
+**Test.** `test_storage_check_fails_if_only_large_downloads_fail`. **Cost.** After a failed transfer, a probe also reads up to 10 MiB.

@@ -9,10 +9,12 @@ from types import SimpleNamespace
 
 import msgspec
 import psutil
+import pyarrow.fs
 import pytest
 
 from shardembed.checkpoint.errors import CommitWriteError
-from shardembed.checkpoint.object_store import open_store
+from shardembed.checkpoint.format.records import SHARED_ADDRESS
+from shardembed.checkpoint.object_store import ObjectStore, open_store
 from shardembed.checkpoint.redundancy.locations import Locations
 from shardembed.cluster.agent import host_checks
 from shardembed.cluster.agent.host_checks import (
@@ -230,6 +232,32 @@ def test_storage_check_fails_if_only_large_uploads_fail(tmp_path):
         with inject_faults(fail_large_upload):  # After a success, the probes are small again.
             assert count_failed_checks(checks) == 0
     assert not list(url.glob("probe-*"))
+
+
+def test_storage_check_fails_if_only_large_downloads_fail(tmp_path, monkeypatch):
+    def read_small_range(name, offset, byte_count):
+        if byte_count > 2**16:
+            raise OSError(errno.EIO, "502 Bad Gateway")
+        return read_range(name, offset, byte_count)
+
+    url = tmp_path / "url"
+    url.mkdir()
+    store = ObjectStore(pyarrow.fs.LocalFileSystem(), str(url), str(url))
+    store.publish_file("segment", bytes(2**17))
+    read_range = store.read_range
+    with CheckpointCluster(tmp_path, build_job(((1000, 64),), url=str(url))) as cluster:
+        cluster.begin_generation([0])
+        checkpointer = cluster.members[0].checkpointer
+        checkpointer.locations.shared_store = store
+        job = create_job(tmp_path / "job")
+        checks = build_storage_checks(job, locations=checkpointer.locations)
+        with monkeypatch.context() as patch:
+            patch.setattr(store, "read_range", read_small_range)
+            with pytest.raises(OSError, match="502"):
+                reader = checkpointer.files.create_reader()
+                reader.read_piece("segment", SHARED_ADDRESS, [(0, 2**17)])
+            assert [count_failed_checks(checks) for _ in range(2)] == [1, 1]
+        assert count_failed_checks(checks) == 0
 
 
 def test_storage_check_fails_if_only_listings_fail(tmp_path, monkeypatch):

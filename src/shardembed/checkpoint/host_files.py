@@ -118,6 +118,7 @@ class HostFiles:
             self.maintainer.report_corruption,
             functools.partial(get_store, self.locations, FAST_READ_TIMEOUT_SECONDS),
             self.non_member_addresses,
+            self.locations.record_failed_transfer,
         )
 
     def create_writer(

@@ -103,7 +103,9 @@ class FileReader:
         report_corruption: Callable[[str], object] = lambda name: None,
         get_fast_store: Callable[[str], FileStore] | None = None,
         non_member_addresses: Collection[str] = (),
+        report_url_outage: Callable[[int], object] = lambda byte_count: None,
     ) -> None:
+        self._report_url_outage = report_url_outage
         self._get_store = get_store
         self._get_fast_store = get_fast_store or get_store
         self._local_address = local_address
@@ -248,7 +250,9 @@ class FileReader:
             self._unreachable_addresses.add(address)
             raise FastReadError(str(error)) from error
         except STORE_ERRORS as error:
-            if not (is_process_error(error) or (address == SHARED_ADDRESS and is_outage(error))):
+            if address == SHARED_ADDRESS and is_outage(error):
+                self._report_url_outage(max(byte_count for _, byte_count in ranges))
+            elif not is_process_error(error):
                 self._report_corruption(name)
             raise
         if isinstance(store, RemoteDirectory):

@@ -50,10 +50,13 @@ class Locations:
         self.client = client
         # For the coordinator's calls, and for reads whose direct link is broken.
         self.router = client
-        # The size of the largest unfinished write to `shared_store`, until a probe of it succeeds.
-        self.failed_upload_bytes = 0
+        # The size of the largest failed read or write of `shared_store`, until a probe succeeds.
+        self.failed_transfer_bytes = 0
         self._failure_times: dict[str, float] = {}
         self._write_times: dict[tuple[object, str], float] = {}  # The starts of running waits.
+
+    def record_failed_transfer(self, byte_count: int) -> None:
+        self.failed_transfer_bytes = max(self.failed_transfer_bytes, byte_count)
 
     def get_store(self, address: str, read_timeout: float = READ_TIMEOUT_SECONDS) -> FileStore:
         if address == SHARED_ADDRESS and self.shared_store:

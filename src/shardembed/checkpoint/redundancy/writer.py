@@ -119,8 +119,7 @@ class RedundantWriter:
             file = self._write_redundancy()
         except Exception:  # An upload that hangs ends with the generation's cancellation.
             if (locations := self._host_locations).shared_store and self._copy_writer:
-                byte_count = self._copy_writer.attempted_byte_count
-                locations.failed_upload_bytes = max(locations.failed_upload_bytes, byte_count)
+                locations.record_failed_transfer(self._copy_writer.attempted_byte_count)
             raise
         finally:
             if cache and cache.has_failed:

@@ -46,7 +46,7 @@ MAX_ERROR_LENGTH = 300
 # It exceeds a jumbo frame, since a wrong MTU drops only large packets.
 TRANSFER_BYTES = 16 << 10
 # The smallest multipart upload to S3: one part, which is as large as any request of a commit.
-MAX_UPLOAD_PROBE_BYTES = 10 << 20
+MAX_PROBE_BYTES = 10 << 20
 # The minimum time after a successful listing of `commit.url`, which can take many requests.
 LISTING_CHECK_SECONDS = 30.0
 MAX_CHECKED_PATTERN_COUNT = 8
@@ -138,25 +138,26 @@ def create_file_check(job: Job, prepared: PreparedJob, file_key: FileKey) -> Cal
 
 def probe_store(store: ManagedFileStore, name: str, byte_count: int = 0) -> None:
     """Write and read a file, as a commit does. Commits also succeed if deletions fail."""
-    store.publish_file(name, bytes(min(max(byte_count, TRANSFER_BYTES), MAX_UPLOAD_PROBE_BYTES)))
+    byte_count = min(max(byte_count, TRANSFER_BYTES), MAX_PROBE_BYTES)
+    store.publish_file(name, bytes(byte_count))
     try:
-        store.read_range(name, 0, TRANSFER_BYTES)
+        store.read_range(name, 0, byte_count)
     finally:
         with contextlib.suppress(OSError):
             store.delete_file(name)
 
 
 def create_url_check(locations: Locations, probe_name: str) -> Callable[[], None]:
-    """Only large uploads or listings may fail, so each is repeated until it succeeds."""
+    """Only large transfers or listings may fail, so each is repeated until it succeeds."""
     listing_time = -math.inf
 
     def check_url() -> None:
         nonlocal listing_time
         assert locations.shared_store
-        byte_count = locations.failed_upload_bytes
+        byte_count = locations.failed_transfer_bytes
         probe_store(locations.shared_store, probe_name, byte_count)
-        if locations.failed_upload_bytes == byte_count:
-            locations.failed_upload_bytes = 0
+        if locations.failed_transfer_bytes == byte_count:
+            locations.failed_transfer_bytes = 0
         if time.monotonic() - listing_time >= LISTING_CHECK_SECONDS:
             locations.shared_store.list_files()
             listing_time = time.monotonic()
