@@ -185,6 +185,7 @@ Each note has a short name as its anchor, by which comments and tests refer to i
 - [A compiled square root had other bits than PyTorch's on one type of CPU](square-root-depends-on-the-cpu.md)
 - [The tests filled the disk of CI](tests-fill-the-disk.md)
 - [A dedicated coordinator took the shards of a straggler](coordinator-replaces-straggler.md)
+- [A leaving host missed its release, because its only routes had exited](release-through-a-leaving-host.md)
 - [One spare preloaded, and another replaced the member](preloading-spare-not-chosen.md)
 - [A late coordinator lost its heartbeat tree, and stayed overloaded](heartbeat-tree-collapse.md)
 - [A coordinator decided from what only an earlier term knew](state-of-an-earlier-term.md)

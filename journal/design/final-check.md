@@ -54,3 +54,9 @@ It matched the others by name only, and found no test of one, a regression model
 One script without a verdict showed that bags that grow during a job take up to 16% more memory than the first plan, if no limit applies.
 
 On `b551c3b1`, all 279 passed, with those copies in place of their originals, except the last one of the table.
+
+## The release candidate
+
+On `ce4525fd`, the demo trained to one digest from the README's command in a fresh clone, from a wheel and from a git URL, the last two outside the checkout.
+`check_faults.sh` ran on it beside the tests, at a load of about 150. One job of the stage `preemptions` found [a missed release](../bugs/release-through-a-leaving-host.md).
+That fix, and those of [large downloads](../bugs/per-host-storage-failures.md#large-downloads-from-commiturl) and of [the check of masks](../bugs/text-selects-a-layer.md), are the only later changes of the source.

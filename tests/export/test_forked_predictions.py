@@ -101,8 +101,9 @@ KNOWN_ISSUE = pytest.mark.xfail(
         pytest.param("export.inference.fork_barrier", "model", marks=KNOWN_ISSUE),
     ],
 )
-def test_fork_waits_for_the_imports_of_a_first_load(module_name, url):
+def test_fork_waits_for_the_imports_of_a_first_load(monkeypatch, module_name, url):
     """A child would wait forever for the lock of a module that another thread was importing."""
+    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")  # The load ends before it has a client.
     script = """
 import os, sys, threading
 import shardembed

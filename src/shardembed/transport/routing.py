@@ -108,6 +108,9 @@ class Router:
             for attempt in attempts:
                 attempt.cancel()
 
+    def has_detour(self, address: str) -> bool:
+        return self._detours.get(address) is not None
+
     def suggest_detours(self, address: str, intermediaries: Sequence[str]) -> None:
         """Send the next call to `address` also through one of these, which have reached it."""
 

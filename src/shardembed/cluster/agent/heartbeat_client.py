@@ -283,6 +283,8 @@ class HeartbeatClient:
         heartbeat, control_rpc = self._build_heartbeat(), self._host.control_rpc
         if reason := self._describe_blocked_disk():  # It would stall each generation that has it.
             heartbeat = msgspec.structs.replace(heartbeat, fingerprint=None, waiting_for=reason)
+        if control_rpc.router.has_detour(coordinator.address):
+            heartbeat = msgspec.structs.replace(heartbeat, has_detour=True)
         relay_address = state.relay_address if (state := self.recipient_state) else None
         is_direct = relayed or self.is_leaving or heartbeat.sequence % DIRECT_HEARTBEAT_PERIOD == 0
 

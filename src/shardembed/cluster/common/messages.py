@@ -93,6 +93,7 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     leaving_seconds: float = 0.0  # Since the signal.
     # False for a leaving agent that exits at once, because the job has nothing on its host.
     needs_release: bool = True
+    has_detour: bool = False  # Whether the coordinator's last reply came through another agent.
     # For a leaving agent: whether the commit is at `commit.url`, or its disk outlives the agent.
     is_disk_expendable: bool = False
     # Of the latest local snapshot: its generation, host index and training time since the head.

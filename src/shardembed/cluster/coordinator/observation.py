@@ -46,6 +46,7 @@ class AgentView:
     is_leaving: bool = False
     leaving_seconds: float = 0.0
     needs_release: bool = True
+    has_detour: bool = False  # See `Heartbeat`.
     is_disk_expendable: bool = False
     has_trained: bool = False
     has_head: bool = False  # On its disk.

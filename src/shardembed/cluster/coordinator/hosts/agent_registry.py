@@ -154,6 +154,7 @@ class AgentRegistry:
                 is_leaving=heartbeat.is_leaving,
                 leaving_seconds=heartbeat.leaving_seconds,
                 needs_release=heartbeat.needs_release,
+                has_detour=heartbeat.has_detour,
                 is_disk_expendable=heartbeat.is_disk_expendable,
                 has_trained=heartbeat.generation is not None,
                 has_head=heartbeat.has_commit,

@@ -198,8 +198,14 @@ def select_released_ids(
     is_redundant = observation.generation and observation.generation.is_redundant
     # A host that exits at once may be back before the others have restored the commit.
     is_repair_quick = observation.transfer_seconds < MAX_QUICK_TRANSFER_SECONDS
-    if is_redundant or not is_repair_quick or isinstance(decision, Wait):
-        return agent_ids
-    return agent_ids.intersection(
-        a.agent_id for a in observation.agents if a.leaving_seconds > MAX_OPTIONAL_STAY_SECONDS
+    if is_repair_quick and not (is_redundant or isinstance(decision, Wait)):
+        agent_ids = agent_ids.intersection(
+            a.agent_id for a in observation.agents if a.leaving_seconds > MAX_OPTIONAL_STAY_SECONDS
+        )
+    # The other agents may be the only routes on which these receive their release.
+    routed_ids = agent_ids.intersection(
+        a.agent_id
+        for a in select_connected(observation, policy)
+        if a.has_detour and a.is_registered
     )
+    return routed_ids or agent_ids
